@@ -49,7 +49,7 @@ use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
 use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing};
 use crate::fence::{Point, Probe};
-use crate::groups::Groups;
+use crate::groups::{Arrivals, Groups};
 use crate::handler::{Call, Handler};
 use crate::security::Logins;
 use crate::transactions::{OffsetPermits, Passage, Transactions};
@@ -132,6 +132,7 @@ pub struct Api {
     probed: BTreeMap<ConnectionId, (Box<dyn Handler>, Responder)>,
     forwarded_requests: ForwardedRequests,
     groups: Groups,
+    arrivals: Arrivals,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -161,6 +162,7 @@ impl Api {
             probed: BTreeMap::new(),
             forwarded_requests: ForwardedRequests::new(seed),
             groups: Groups::new(seed),
+            arrivals: Arrivals::default(),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }
@@ -179,6 +181,7 @@ impl Api {
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.connections.forget(connection);
+        self.arrivals.forget(connection);
         self.transactions.hang_ups.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
@@ -191,6 +194,7 @@ impl Api {
     /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
     pub fn handle_given_up(&mut self, connection: ConnectionId) {
         self.connections.give_up(connection);
+        self.arrivals.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
@@ -331,6 +335,7 @@ impl Api {
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         (self.registered, self.index) = (true, replicas.image().index);
         self.metadata.invalidate(delta);
+        self.arrivals.handle_image(replicas.image());
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
         self.forwarded_requests.handle_image(replicas.image());
@@ -390,6 +395,7 @@ impl Api {
             self.resume(now, connection, present, replicas);
         }
         self.poll_participant(now, replicas);
+        self.poll_arrivals(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -434,6 +440,7 @@ impl Api {
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.groups.deadline(),
+            self.arrivals.deadline(),
             self.transactions.deadline(),
             self.offset_permits.deadline(),
         ])

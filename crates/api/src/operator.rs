@@ -7,7 +7,7 @@ use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
-use shoal_metadata::{Absence, Admin, Image, Mirror, MirrorChange, Operation, QuorumStatus};
+use shoal_metadata::{Absence, Admin, CopyNote, Image, Mirror, MirrorChange, Operation, QuorumStatus};
 use shoal_status::{Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint};
 
 use crate::admin::{ReadIndexNeed, unconfirmed};
@@ -28,6 +28,7 @@ impl Handler for EnvelopeRequest {
                 | Question::Topics { .. }
                 | Question::Excuse { .. }
                 | Question::Greedy
+                | Question::CommitsCopied { .. }
                 | Question::Coordinators,
             )
             | Err(_) => ReadIndexNeed::None,
@@ -62,10 +63,22 @@ impl Handler for EnvelopeRequest {
                     image.topic_named(shoal_groups::TOPIC).into_iter().flat_map(|it| it.partitions());
                 answer(&Vec::from_iter(shares.map(|(_, share)| share.leader.map_or(-1, |leader| leader.0))))
             }
+            Ok(Question::CommitsCopied { topics, as_of, again_within_ms }) => {
+                match call.to.rights.on_cluster(image, Operation::Alter) {
+                    Ok(()) => {
+                        api.arrivals.note_copied(call.now.at, image, &topics, as_of, again_within_ms);
+                        answer(&call.now.at)
+                    }
+                    Err(code) => refuse(code.into()),
+                }
+            }
             Ok(_) if call.to.read_index.is_none() => refuse(unconfirmed()),
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
             Ok(Question::Mirrors) => Mirror::check_exists_in(image.version)
                 .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&MirroredTopic::all(image))),
+            Ok(Question::CopyNotes) => {
+                check_notes(image).map_or_else(refuse, |()| answer(&Vec::from_iter(image.copy_notes())))
+            }
             Ok(Question::Mirror { change: asked }) => match mirroring(image, asked) {
                 Ok(step) => return change(api, call, vec![step]),
                 Err(failure) => refuse(failure),
@@ -73,8 +86,9 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Credentials) => {
                 all_credentials(image, &call.to.rights).map_or_else(refuse, |users| answer(&users))
             }
-            Ok(Question::SetCredential { user, hash, credential }) => {
-                match copied_credential(api, user, hash, credential) {
+            Ok(Question::SetCredential { user, hash, credential, promotions }) => {
+                let planned = topics::check_promotions(image, promotions.as_ref().map(|it| it.0.as_bytes()));
+                match planned.and_then(|()| copied_credential(api, user, hash, credential)) {
                     Ok(step) => return change(api, call, vec![step]),
                     Err(failure) => refuse(failure),
                 }
@@ -153,7 +167,15 @@ fn mirroring(image: &Image, change: MirrorChange) -> Result<Admin, Failure> {
     if matches!(&change, MirrorChange::Create { name, .. } if topics::is_internal(name)) {
         return Err(Failure::new(ErrorCode::InvalidRequest, "The brokers' own topics cannot be mirrored."));
     }
+    if matches!(change, MirrorChange::Note(_)) {
+        check_notes(image)?;
+    }
     Ok(Admin::Mirror(Box::new(change)))
+}
+
+fn check_notes(image: &Image) -> Result<(), Failure> {
+    let why = "Notes on copies need cluster version 11; see `shoal raise-version`.";
+    (image.version >= CopyNote::SINCE).then_some(()).ok_or(Failure::new(ErrorCode::InvalidRequest, why))
 }
 
 fn absence_has_ended() -> Failure {

@@ -261,6 +261,11 @@ impl NewBatch {
         self.seal();
     }
 
+    pub fn clear_transactional(&mut self) {
+        self.bytes[ATTRIBUTES + 1] &= !TRANSACTIONAL;
+        self.seal();
+    }
+
     /// Makes it a transaction's marker.
     pub fn set_control(&mut self) {
         self.bytes[ATTRIBUTES + 1] |= CONTROL;

@@ -1,5 +1,7 @@
 //! The settings of a topic, or of the whole cluster.
 
+use std::collections::BTreeMap;
+
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
 use kafka_protocol::messages::{DescribeConfigsRequest, IncrementalAlterConfigsRequest};
@@ -65,6 +67,15 @@ impl Client {
         scope: Scope<'_>,
         changes: &[(String, Option<String>)],
     ) -> Result<()> {
+        self.change_settings_tagged(scope, changes, BTreeMap::new()).await
+    }
+
+    pub async fn change_settings_tagged(
+        &self,
+        scope: Scope<'_>,
+        changes: &[(String, Option<String>)],
+        tags: BTreeMap<i32, bytes::Bytes>,
+    ) -> Result<()> {
         let change = |(name, value): &(String, Option<String>)| {
             AlterableConfig::default()
                 .with_name(name.clone().into())
@@ -76,7 +87,9 @@ impl Client {
             .with_resource_type(kind)
             .with_resource_name(name)
             .with_configs(changes.iter().map(change).collect());
-        let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
+        let request = IncrementalAlterConfigsRequest::default()
+            .with_resources(vec![resource])
+            .with_unknown_tagged_fields(tags);
         self.call(Target::Any, &request, |response| {
             let result = only(&response.responses)?;
             check(result.error_code, result.error_message.as_deref())

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use kafka_protocol::ResponseError::{
     self, GroupAuthorizationFailed, GroupIdNotFound, TopicAuthorizationFailed, UnsupportedVersion,
 };
+use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
@@ -25,6 +26,7 @@ use crate::{Client, Edge, Error, Offsets, Result, Target, check};
 const TOPIC: &str = "__consumer_offsets";
 /// Of those that a broker is asked about. For a longer one, the lists must cover all groups.
 const LONGEST_NAME: usize = 255;
+const GROUPS_A_REQUEST: usize = 500;
 
 #[derive(Debug, Default)]
 pub struct Groups {
@@ -56,6 +58,9 @@ pub struct Member {
     pub id: String,
     pub client: String,
     pub host: String,
+    /// Its partitions, by topic.
+    #[serde(skip)]
+    pub assigned: Vec<(String, Vec<i32>)>,
 }
 
 #[derive(Debug, Serialize)]
@@ -161,10 +166,23 @@ impl Client {
         check(listed.error_code, None)?;
         let unlisted = unlisted(&listed.unknown_tagged_fields);
         listed.groups.retain(|group| named.as_ref().is_none_or(|name| **group.group_id == **name));
-        if listed.groups.is_empty() {
-            return Ok((Groups::default(), unlisted));
+        let (mut groups, mut left) = (Groups::default(), listed.groups);
+        while !left.is_empty() {
+            let some = left.split_off(left.len().saturating_sub(GROUPS_A_REQUEST));
+            left.extend(self.describe_groups(broker, some, &mut groups).await?);
         }
-        let ids = Vec::from_iter(listed.groups.iter().map(|group| group.group_id.clone()));
+        Ok((groups, unlisted))
+    }
+
+    /// Adds at least one to `groups`. Gives those that must be asked about again, as when the answer had no room for them.
+    async fn describe_groups(
+        &self,
+        broker: BrokerId,
+        mut listed: Vec<ListedGroup>,
+        groups: &mut Groups,
+    ) -> Result<Vec<ListedGroup>> {
+        let there = Target::Broker(broker);
+        let ids = Vec::from_iter(listed.iter().map(|group| group.group_id.clone()));
         // Each of the two protocols has its own request, which finds only its own groups.
         let classic =
             self.call_once(there, &DescribeGroupsRequest::default().with_groups(ids.clone())).await?;
@@ -178,32 +196,49 @@ impl Client {
         let request = OffsetFetchRequest::default().with_groups(ids.into_iter().map(everything).collect());
         let committed = self.call_once(there, &request).await?;
 
-        let mut forbidden = BTreeSet::new();
+        let (mut forbidden, mut refused) = (BTreeSet::new(), BTreeMap::new());
         let codes = classic.groups.iter().map(|it| (&it.group_id, it.error_code));
         let codes = codes.chain(modern.groups.iter().map(|it| (&it.group_id, it.error_code)));
         for (id, code) in codes.chain(committed.groups.iter().map(|it| (&it.group_id, it.error_code))) {
             match ResponseError::try_from_code(code) {
-                Some(GroupIdNotFound | UnsupportedVersion) => {}
+                None | Some(GroupIdNotFound | UnsupportedVersion) => {}
                 Some(GroupAuthorizationFailed | TopicAuthorizationFailed) => {
                     _ = forbidden.insert(id.to_string())
                 }
-                _ => check(code, None)?,
+                Some(_) => _ = refused.insert(id, code),
             }
         }
-        listed.groups.retain(|group| !forbidden.contains(group.group_id.as_str()));
+        if refused.len() >= listed.len() {
+            refused.values().try_for_each(|&code| check(code, None))?;
+        }
+        let again = Vec::from_iter(listed.extract_if(.., |group| refused.contains_key(&group.group_id)));
+        listed.retain(|group| !forbidden.contains(group.group_id.as_str()));
 
-        let member = |id: &str, client: &str, host: &str| Member {
+        let member = |id: &str, client: &str, host: &str, assigned| Member {
             id: id.into(),
             client: client.into(),
             host: host.into(),
+            assigned,
         };
-        let groups = listed.groups.iter().map(|group| {
+        let found = listed.iter().map(|group| {
             let id = &group.group_id;
             let classic = classic.groups.iter().filter(|it| it.group_id == *id).flat_map(|it| &it.members);
             let modern = modern.groups.iter().filter(|it| it.group_id == *id).flat_map(|it| &it.members);
             let members = classic
-                .map(|it| member(&it.member_id, &it.client_id, &it.client_host))
-                .chain(modern.map(|it| member(&it.member_id, &it.client_id, &it.client_host)));
+                .map(|it| {
+                    member(
+                        &it.member_id,
+                        &it.client_id,
+                        &it.client_host,
+                        assigned(&it.member_assignment).unwrap_or_default(),
+                    )
+                })
+                .chain(modern.map(|it| {
+                    let topics =
+                        it.assignment.topic_partitions.iter().chain(&it.target_assignment.topic_partitions);
+                    let assigned = topics.map(|it| (it.topic_name.to_string(), it.partitions.clone()));
+                    member(&it.member_id, &it.client_id, &it.client_host, assigned.collect())
+                }));
             let topics = committed.groups.iter().filter(|it| it.group_id == *id).flat_map(|it| &it.topics);
             let positions = topics.flat_map(|topic| {
                 topic.partitions.iter().filter(|it| it.committed_offset >= 0).map(|it| Position {
@@ -226,8 +261,9 @@ impl Client {
                 positions: positions.collect(),
             }
         });
-        let (found, forbidden) = (groups.collect(), forbidden.into_iter().collect());
-        Ok((Groups { found, forbidden, ..Groups::default() }, unlisted))
+        groups.found.extend(found);
+        groups.forbidden.extend(forbidden);
+        Ok(again)
     }
 
     /// Refused while the group has members.
@@ -261,6 +297,17 @@ impl Client {
     pub async fn coordinator(&self, group: &str) -> Result<Target<'static>> {
         self.call(Target::Any, &find_coordinator(group), found_coordinator).await.map(Target::Broker)
     }
+}
+
+/// `None` unless the bytes are an assignment of the classic protocol's consumers. Any member may have made them up.
+fn assigned(bytes: &[u8]) -> Option<Vec<(String, Vec<i32>)>> {
+    let mut rest = bytes.get(size_of::<i16>()..)?;
+    let topics = (0..rest.try_get_i32().ok()?).map(|_| {
+        let length = rest.try_get_u16().ok()?;
+        let name = String::from_utf8_lossy(rest.split_off(..usize::from(length))?).into_owned();
+        Some((name, (0..rest.try_get_i32().ok()?).map(|_| rest.try_get_i32().ok()).collect::<Option<_>>()?))
+    });
+    topics.collect()
 }
 
 pub(crate) fn unlisted(tagged: &BTreeMap<i32, Bytes>) -> u64 {

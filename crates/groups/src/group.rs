@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Moment, TopicId, Undecodable, decode, or_default};
-use shoal_metadata::{Image, Mirror, Topic};
+use shoal_metadata::{Image, Topic};
 
 use crate::classic::Classic;
 use crate::consumer::Consumer;
@@ -18,8 +18,8 @@ use crate::record::Key;
 use crate::silence::Silences;
 use crate::since::Since;
 use crate::{
-    Answer, Caller, Committed, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender,
-    Summary, Ticket, Transaction,
+    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Summary,
+    Ticket, Transaction,
 };
 
 /// Kept from when a group first has a member.
@@ -125,14 +125,7 @@ impl Group {
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
             Question::Beat(beat) => self.consumer.beat(cx, beat),
-            // Members of other topics must not keep a group from its place in this one. Its own commits stand.
-            Question::Commit(_, mut positions) if are_copied(cx.world.image, &positions) => {
-                let present = self.offsets.read(Some(&positions.keys().copied().collect()));
-                positions.retain(|id, _| {
-                    present.get(id).is_none_or(|it| it.leader_epoch == Mirror::COPIED_COMMIT)
-                });
-                self.offsets.commit(cx, sender, false, positions).map(|_| Answer::Done)
-            }
+            Question::Copy(copies) => self.offsets.copy(cx, sender, copies).map(|()| Answer::Done),
             Question::Commit(caller, positions) => {
                 let partitions = positions.keys().copied().collect();
                 self.check_committer(cx, &caller, &partitions)?;
@@ -382,15 +375,6 @@ impl Group {
         }
         *self = Self { alarm: self.alarm, owner: self.owner, ..Self::default() };
     }
-}
-
-/// Whether a mirror or a restore has sent them.
-fn are_copied(image: &Image, positions: &Committed) -> bool {
-    !positions.is_empty()
-        && positions.iter().all(|(id, position)| {
-            position.leader_epoch == Mirror::COPIED_COMMIT
-                && image.topic(id.topic).is_some_and(|it| it.mirror.is_some())
-        })
 }
 
 #[cfg(test)]

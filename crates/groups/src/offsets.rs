@@ -1,8 +1,10 @@
 //! One group's committed offsets.
 
+mod copies;
+
 use std::collections::BTreeMap;
 
-use shoal_base::{Account, PartitionId, or_default};
+use shoal_base::{Account, Offset, PartitionId, or_default};
 
 use crate::context::Context;
 use crate::fence::Fence;
@@ -15,6 +17,8 @@ pub struct Entry {
     pub committed: Since,
     /// Of the group.
     pub owner: Account,
+    /// Of a copied commit whose output may not have been copied yet: where a forced promotion takes the group back to.
+    safe: Option<Offset>,
     fence: Fence,
 }
 
@@ -24,6 +28,8 @@ shoal_base::stored_form! {
         committed: Since,
         #[serde(deserialize_with = "or_default")]
         owner: Account,
+        #[serde(deserialize_with = "or_default")]
+        safe: Option<Offset>,
     }
     without fence
 }
@@ -87,9 +93,7 @@ impl Offsets {
         is_member: bool,
         positions: Committed,
     ) -> Result<(), Refusal> {
-        let growth = positions.iter().map(|(id, position)| {
-            weight(position).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
-        });
+        let growth = positions.iter().map(|(id, position)| self.growth(id, position));
         if growth.sum::<usize>() > cx.room {
             return Err(Refusal::NoRoomForOffsets);
         }
@@ -114,9 +118,24 @@ impl Offsets {
     }
 
     fn save(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
-        let entry = Entry { position, committed: cx.clock.at(cx.world.time), owner: cx.owner, fence };
+        self.save_with(cx, id, position, None, fence);
+    }
+
+    fn save_with(
+        &mut self,
+        cx: &mut Context,
+        id: PartitionId,
+        position: Position,
+        safe: Option<Offset>,
+        fence: Fence,
+    ) {
+        let entry = Entry { position, committed: cx.clock.at(cx.world.time), owner: cx.owner, safe, fence };
         cx.save(Key::Offset(id), &entry);
         self.set(id, Some(entry));
+    }
+
+    fn growth(&self, id: &PartitionId, position: &Position) -> usize {
+        weight(position).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
     }
 
     pub fn commit_times(&self) -> impl Iterator<Item = Since> {

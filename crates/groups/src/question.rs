@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Offset, PartitionId, ProducerEpoch};
-use shoal_metadata::Caller as User;
+use shoal_metadata::{Caller as User, CommitCopy};
 
 use crate::{Assignor, Sender, Ticket};
 
@@ -41,6 +41,8 @@ pub enum Question {
 
     Commit(Caller, BTreeMap<PartitionId, Position>),
     CommitInTransaction(Caller, BTreeMap<PartitionId, Position>, Transaction),
+    /// From a mirror or a restore. Members of other topics must not keep a group from its place in these.
+    Copy(Vec<(PartitionId, Position, CommitCopy)>),
     /// Of these partitions, or of all.
     Offsets(Caller, Option<Partitions>),
     DeleteOffsets(Partitions),
@@ -51,7 +53,10 @@ pub enum Question {
 impl Question {
     /// Whether it is one of those with which a group begins.
     pub(crate) fn founds_groups(&self) -> bool {
-        matches!(self, Self::Join(_) | Self::Beat(_) | Self::Commit(..) | Self::CommitInTransaction(..))
+        matches!(
+            self,
+            Self::Join(_) | Self::Beat(_) | Self::Commit(..) | Self::Copy(_) | Self::CommitInTransaction(..)
+        )
     }
 }
 

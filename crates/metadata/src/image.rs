@@ -16,9 +16,9 @@ use crate::event::Events;
 use crate::packed::Packed;
 use crate::page::PAGE;
 use crate::{
-    Access, Broker, BrokerHealth, Budget, ClockState, DeletedNames, Delta, ElectionHistory, Event, Fences,
-    FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals, ReplicaState, Settings,
-    TierChange, Tiers, Topic,
+    Access, Broker, BrokerHealth, Budget, ClockState, CopyNote, DeletedNames, Delta, ElectionHistory, Event,
+    Fences, FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals, ReplicaState,
+    Settings, TierChange, Tiers, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -58,6 +58,7 @@ pub struct Image {
     pub fences: Fences,
     pub first_epochs: FirstEpochs,
     pub tiers: Tiers,
+    copy_notes: OrdMap<(Option<Uuid>, String), String>,
 }
 
 shoal_base::stored_form! {
@@ -88,7 +89,7 @@ shoal_base::stored_form! {
         next_topic: TopicId,
         partition_count: usize,
     }
-    without drained_disks, gone, version, fences, first_epochs, tiers
+    without drained_disks, gone, version, fences, first_epochs, tiers, copy_notes
 }
 
 impl Image {
@@ -113,7 +114,17 @@ impl Image {
         records.extend(self.first_epochs.records());
         records.extend(self.tiers.changes().map(|change| Record::Tiering(change.into())));
         records.extend(self.topics().filter_map(|it| Some(Record::TopicMirrored(it.id, it.mirror.clone()?))));
+        records.extend(self.copy_notes().map(|note| Record::CopyNoted(note.into())));
         records
+    }
+
+    pub fn copy_notes(&self) -> impl Iterator<Item = CopyNote> {
+        let notes = self.copy_notes.iter();
+        notes.map(|((topic, name), text)| CopyNote {
+            topic: *topic,
+            name: name.clone(),
+            text: Some(text.clone()),
+        })
     }
 
     pub fn broker(&self, id: BrokerId) -> Option<&Broker> {
@@ -421,6 +432,10 @@ impl Image {
                 self.inherit(id);
                 delta.topics.push(id);
             }
+            Record::CopyNoted(note) => match note.text {
+                Some(text) => _ = self.copy_notes.insert((note.topic, note.name), text),
+                None => _ = self.copy_notes.remove(&(note.topic, note.name)),
+            },
             Record::TopicDeleted(id) => {
                 if let Some(topic) = self.topics.remove(&id) {
                     self.partition_count = self.partition_count.saturating_sub(topic.partitions.len());
@@ -572,6 +587,10 @@ impl Image {
         self.deleted_names.remember(&topic.name);
         self.first_epochs.of_topics.remove(&topic.id);
         self.tiers.forget_topic(topic.id);
+        let later = self.copy_notes.range((Some(topic.uuid), String::new())..).map(|(key, _)| key.clone());
+        for key in Vec::from_iter(later.take_while(|key| key.0 == Some(topic.uuid))) {
+            self.copy_notes.remove(&key);
+        }
         self.deleted_topics.insert(topic.id, topic.uuid);
         if self.deleted_topics.len() > DELETED_TOPICS_KEPT {
             self.deleted_topics = self.deleted_topics.without_min().1;

@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{LeaderEpoch, Version};
+use shoal_base::{LeaderEpoch, Offset, Version};
 use uuid::Uuid;
 
 use crate::{Refusal, RefusalKind};
 
 /// A tagged field by which a mirror marks its own writes. On a partition of Produce it is a big-endian `i64`, the offset
-/// at which the log must end. On OffsetCommit and DeleteRecords it is empty. Each is refused unless the topic is mirrored.
+/// at which the log must end. On OffsetCommit and DeleteRecords it is empty, and on a partition of the former it is a
+/// [`CommitCopy`]. Each is refused unless the topic is mirrored. On a change of ACLs, configs or quotas it is [`Promotions`].
 /// On Fetch it is empty, and asks for every placeholder of records that were given up.
 pub const MIRROR_TAG: i32 = 0x536d;
 
@@ -64,4 +65,60 @@ pub enum MirrorChange {
         topic: Uuid,
         source_epoch: LeaderEpoch,
     },
+    Note(Vec<CopyNote>),
+}
+
+/// What a cluster remembers for mirrors and restores, which may be killed at any time. Only they read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyNote {
+    /// It goes when this topic does.
+    pub topic: Option<Uuid>,
+    pub name: String,
+    /// `None` removes it.
+    pub text: Option<String>,
+}
+
+impl CopyNote {
+    pub const SINCE: Version = Version::THIRD;
+}
+
+/// Stands for the set of promoted topics. A change that was planned under another set is refused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promotions(pub Uuid);
+
+impl Promotions {
+    pub fn of<'a>(copies: impl Iterator<Item = (Uuid, &'a Mirror)>) -> Self {
+        let promoted = copies.filter(|(_, mirror)| mirror.is_promoted);
+        Self(Uuid::from_u128(promoted.fold(0, |all, (id, _)| all ^ id.as_u128())))
+    }
+}
+
+/// What a mirror's commit means. A group that moves needs its newest commit, and a forced promotion needs the last *safe*
+/// one, whose output has been copied. So the coordinator keeps both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommitCopy {
+    /// It is the source's newest, or -1 if the source has none. Without a safe one, that stays what it was.
+    Newest { safe: Option<Offset> },
+    /// A group that is still at `from` goes back to this commit, or to its safe one, but not before the log's `start`.
+    TakeBack { from: Offset, start: Offset },
+}
+
+impl CommitCopy {
+    pub fn to_bytes(self) -> Vec<u8> {
+        let offsets = match self {
+            Self::Newest { safe } => Vec::from_iter(safe),
+            Self::TakeBack { from, start } => vec![from, start],
+        };
+        offsets.into_iter().flat_map(Offset::to_be_bytes).collect()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let offset = Offset::from_be_bytes;
+        match bytes.as_chunks() {
+            ([], []) => Some(Self::Newest { safe: None }),
+            (&[safe], []) => Some(Self::Newest { safe: Some(offset(safe)) }),
+            (&[from, start], []) => Some(Self::TakeBack { from: offset(from), start: offset(start) }),
+            _ => None,
+        }
+    }
 }

@@ -106,6 +106,7 @@ pub enum Record {
     TopicMirrored(TopicId, Box<crate::Mirror>),
     /// One edit for each partition of a topic from this one on.
     PartitionsEdited(PartitionId, Vec<crate::PartitionEdit>),
+    CopyNoted(Box<crate::CopyNote>),
 }
 
 impl Record {
@@ -114,6 +115,7 @@ impl Record {
         match self {
             Self::Tiering(change) => change.since(),
             Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::SECOND,
+            Self::CopyNoted(_) => crate::CopyNote::SINCE,
             _ => Version::FIRST,
         }
     }

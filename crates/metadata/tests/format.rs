@@ -135,6 +135,9 @@ fn one_of_each_kind() -> Vec<Record> {
                 .into(),
         ),
         Record::PartitionsEdited(id, vec![decode(&encode(&0b10_1011_u16)).unwrap()]),
+        Record::CopyNoted(
+            shoal_metadata::CopyNote { topic: None, name: "a".into(), text: Some("b".into()) }.into(),
+        ),
     ]
 }
 

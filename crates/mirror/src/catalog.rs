@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::Credential;
+use shoal_metadata::Promotions;
 use shoal_status::MirroredTopic;
 use uuid::Uuid;
 
@@ -37,7 +38,21 @@ pub struct Topic {
     pub given: BTreeSet<String>,
 }
 
+/// How many partitions each topic has.
+#[derive(Clone, Default)]
+pub struct Outline(pub BTreeMap<Uuid, i32>);
+
+impl Outline {
+    pub fn has_all_of(&self, other: &Self) -> bool {
+        other.0.iter().all(|(id, partitions)| self.0.get(id) >= Some(partitions))
+    }
+}
+
 impl Catalog {
+    pub fn outline(&self) -> Outline {
+        Outline(self.topics.values().map(|it| (it.id, it.partitions)).collect())
+    }
+
     /// What a copy of this topic remembers of where it came from.
     pub fn source_of(&self, topic: &Topic) -> String {
         let backup = self.backup.as_ref().map(|name| format!("@{name}")).unwrap_or_default();
@@ -53,6 +68,10 @@ impl Catalog {
     pub fn is_copied_as(&self, topic: &Topic, copy: &MirroredTopic) -> bool {
         copy.mirror.source.starts_with(&format!("{}/{}", self.cluster, topic.id.simple()))
     }
+}
+
+pub fn promotions(copies: &BTreeMap<String, MirroredTopic>) -> Promotions {
+    Promotions::of(copies.values().map(|it| (it.id, &it.mirror)))
 }
 
 /// The backup that it came from. A restore of release 0.3.0 did not note that.

@@ -21,8 +21,8 @@ pub trait Source: Send + Sync + 'static {
     fn read(&self, cursors: &[Cursor], limits: Limits) -> impl Future<Output = Vec<Outcome<Fetched>>> + Send;
 }
 
-/// Likewise.
-pub trait Sink: Send + Sync + 'static {
+/// Likewise. It can be read back.
+pub trait Sink: Source {
     fn tails(&self, keys: &[Key]) -> impl Future<Output = Vec<Outcome<Tail>>> + Send;
 
     /// What has succeeded is durable. What has failed may be there in part, but only without a hole.
@@ -31,8 +31,8 @@ pub trait Sink: Send + Sync + 'static {
     /// Whether a transaction that has batches before `end` still lacks its marker. The sink has all up to there.
     fn has_open_transaction(&self, key: &Key, end: Offset) -> impl Future<Output = Outcome<bool>> + Send;
 
-    /// Those whose transactions it takes for open, though it may have deleted their records.
-    fn open_producers(&self, key: &Key) -> impl Future<Output = Outcome<Vec<ProducerEpoch>>> + Send;
+    /// Those that it takes for open, though it may have deleted their records.
+    fn open_transactions(&self, key: &Key) -> impl Future<Output = Outcome<Vec<Open>>> + Send;
 
     fn raise_starts(&self, starts: &[(Key, Offset)]) -> impl Future<Output = Vec<Outcome<()>>> + Send;
 }
@@ -129,6 +129,15 @@ pub struct Piece {
     pub from: Offset,
     /// At least one.
     pub batches: Batches,
+    /// Compaction has been here first, and may have removed the tombstone of a value that the sink has.
+    pub is_thinned: bool,
+}
+
+/// A transaction without a marker.
+pub struct Open {
+    pub producer: ProducerEpoch,
+    /// Its first batch begins where these do, and none lies beyond them.
+    pub offsets: std::ops::Range<Offset>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -147,6 +156,9 @@ pub struct Digest {
     attributes: i16,
     /// `None` if compaction has thinned it.
     checksum: Option<u32>,
+    /// Of the leader that stored it. Backups of release 0.3.0 do not tell.
+    #[serde(default)]
+    pub epoch: Option<i32>,
 }
 
 impl Digest {
@@ -157,6 +169,7 @@ impl Digest {
             producer: batch.sequence().map(|it| (it.producer, it.first)),
             attributes: batch.attributes(),
             checksum: is_dense(batch).then(|| batch.checksum()),
+            epoch: Some(batch.leader_epoch().0),
         }
     }
 
@@ -236,9 +249,19 @@ impl Batches {
         Self(self.0.split_to(size), end)
     }
 
+    pub fn split(mut self) -> impl Iterator<Item = Batch> {
+        std::iter::from_fn(move || self.pop_front())
+    }
+
     pub fn pop_front(&mut self) -> Option<Batch> {
         let size = self.headers().next()?.size();
         Some(Batch::of_verified(self.0.split_to(size)))
+    }
+}
+
+impl FromIterator<Batch> for Batches {
+    fn from_iter<I: IntoIterator<Item = Batch>>(batches: I) -> Self {
+        Self::concat(&Vec::from_iter(batches.into_iter().map(Self::from)))
     }
 }
 

@@ -4,7 +4,7 @@
 //!   the sink where it ends, and goes on from there.
 //! - `cluster`, `backup`: the two kinds of end. A cluster that is a source may be Kafka.
 //! - `catalog`, `plan`: all that a cluster has besides records, and the steps that give it to another.
-//! - `mirror`, `verify`, `promote`: what the commands do with these.
+//! - `mirror`, `status`, `verify`, `promote`: what the commands do with these.
 
 mod backup;
 mod catalog;
@@ -15,6 +15,7 @@ mod flow;
 mod mirror;
 mod plan;
 mod promote;
+mod status;
 mod trailing;
 mod verify;
 
@@ -22,9 +23,10 @@ pub use backup::{Reach, Store, Summary};
 pub use catalog::Selection;
 pub use cluster::Cluster;
 pub use flow::Progress;
-pub use mirror::{Mirror, News, TopicStatus, first_and_count, status};
+pub use mirror::{Mirror, News, first_and_count};
 pub use plan::{Options, Preview};
 pub use promote::promote_by_force;
+pub use status::{TopicStatus, status};
 pub use verify::Verdict;
 
 /// How many topics, groups or partitions are dealt with at once, where each takes requests of its own.

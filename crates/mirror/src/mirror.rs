@@ -1,7 +1,7 @@
 //! One cluster that follows another.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,20 +9,24 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use shoal_base::Offset;
+use shoal_metadata::CommitCopy;
 use shoal_metadata::words::{count, number};
 use tokio::time::{Instant, sleep};
 
-use crate::catalog::{Catalog, Selection};
+use crate::catalog::Catalog;
 use crate::cluster::Cluster;
-use crate::commits::{self, Ends};
-use crate::ends::{Key, Name};
+use crate::commits::{self, Commit, without_ends};
+use crate::ends::Key;
 use crate::flow::{Flow, Progress};
 use crate::plan::{Options, Plan, Planner, Preview};
-use crate::trailing::Trailing;
+use crate::trailing::{Followed, Trailing};
+use crate::verify::audit;
 
 const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
 const BETWEEN_PLANS: Duration = Duration::from_secs(2);
 const BETWEEN_COMMITS: Duration = Duration::from_secs(1);
+/// A single copy waits so long for open transactions. Its commits are safe only if those end.
+const TRANSACTIONS_END: Duration = Duration::from_secs(5);
 /// A look at a large cluster is followed by a rest of so many times its length.
 const REST: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_secs(30);
@@ -35,16 +39,6 @@ pub enum News {
     Progress(Progress),
     /// Something that a person should know, once each time that it arises.
     Warning(String),
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct TopicStatus {
-    pub name: String,
-    pub source: String,
-    pub is_promoted: bool,
-    pub partitions: i32,
-    /// In offsets. It is known only if the source was asked, and still has the topic.
-    pub lag: Option<i64>,
 }
 
 pub struct Mirror {
@@ -97,26 +91,55 @@ impl Mirror {
 
     /// Copies what the source has now, and ends.
     pub async fn copy_once(&mut self, mut report: impl FnMut(News)) -> Result<()> {
-        let source = self.source.clone();
-        let ((catalog, plan), groups) = tokio::try_join!(self.first_look(), source.groups())?;
+        let (source, target) = (self.source.clone(), self.target.clone());
+        // Commits come first, so that all that was written before them is copied.
+        let groups = source.groups().await?;
+        let (catalog, plan) = self.first_look().await?;
         report(News::Preview(plan.preview.clone()));
+        let mut doubted = BTreeSet::from_iter(plan.compacted());
         let keys = self.planner.carry_out_whole(&catalog, plan).await?.mirrored();
-        self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
-        let lacking = commits::lacking(&groups, &self.target.groups().await?, &without_ends(&keys));
-        self.target
-            .commit(&lacking, true)
-            .await?
-            .iter()
-            .for_each(|group| report(News::Warning(has_members_here(group))));
+        let are_safe = groups.is_empty() || self.await_open_transactions(&keys).await?;
+        doubted.extend(self.catch_up(&keys, |progress| report(News::Progress(progress))).await?.1);
+
+        let present = target.groups().await?;
+        let wanted =
+            commits::select(&commits::wanted(&groups, &present, &without_ends(&keys)), |_, _, _, it| {
+                Some(Commit {
+                    how: Some(CommitCopy::Newest { safe: are_safe.then_some(it.offset) }),
+                    ..it.clone()
+                })
+            });
+        let mut left =
+            Vec::from_iter(target.commit(&wanted, true).await?.iter().map(|it| has_members_here(it)));
+        target.commit(&source.deleted_commits(&groups, &present, &keys).await, true).await?;
+        left.extend(audit(&source, &target, &Vec::from_iter(doubted)).await?.into_values());
+        ensure!(left.is_empty(), "the copy is not whole: {}", left.join("; "));
         Ok(())
     }
 
-    /// Gives the ends that the source had when it began.
-    pub(crate) async fn catch_up(&self, keys: &[Key], report: impl FnMut(Progress)) -> Result<Vec<Offset>> {
+    /// Whether those that are open at the source have ended.
+    async fn await_open_transactions(&self, keys: &[Key]) -> Result<bool> {
+        let (ends, give_up) = (self.source.ends(keys).await?, Instant::now() + TRANSACTIONS_END);
+        while self.source.last_stable_offsets(keys).await?.iter().zip(&ends).any(|(stable, end)| stable < end)
+        {
+            if give_up <= Instant::now() {
+                return Ok(false);
+            }
+            sleep(BETWEEN_REPORTS).await;
+        }
+        Ok(true)
+    }
+
+    /// Gives the ends that the source had when it began, and its [doubts](Flow::take_doubts).
+    pub(crate) async fn catch_up(
+        &self,
+        keys: &[Key],
+        report: impl FnMut(Progress),
+    ) -> Result<(Vec<Offset>, Vec<Key>)> {
         let ends = self.source.ends(keys).await?;
         let flow = Flow::start(self.source.clone(), self.target.clone());
         flow.copy(keys.iter().cloned().zip(ends.iter().copied().map(Some)));
-        flow.finish(report).await.map(|()| ends)
+        flow.finish(report).await.map(|()| (ends, flow.take_doubts()))
     }
 
     /// Ends once every topic has been promoted. From its first copy on, no failure ends it.
@@ -135,12 +158,15 @@ impl Mirror {
         let warnings_of = |plan: &Plan| [&plan.preview.obstacles[..], &plan.preview.differences].concat();
         let mut told = BTreeSet::from_iter(warnings_of(&plan));
         let (source, target) = (self.source.clone(), self.target.clone());
-        let (flow, mirrored) = (Flow::start(source.clone(), target.clone()), RefCell::new(Vec::new()));
+        let (flow, followed) = (Flow::start(source.clone(), target.clone()), RefCell::<Followed>::default());
+        // An earlier run may have ended with doubts.
+        let (mut doubted, selection) =
+            (BTreeSet::from_iter(plan.compacted()), self.planner.options.selection.clone());
 
         let mut planned = Ok(self.planner.carry_out(&catalog, plan).await?);
         // Only the target is asked, since the source may be gone for good.
         let is_over = async || {
-            let (keys, copies): (Vec<Key>, _) = (mirrored.borrow().clone(), target.mirrors());
+            let (keys, copies): (Vec<Key>, _) = (followed.borrow().keys.clone(), target.mirrors());
             let copies = copies.await.unwrap_or_default();
             let is_promoted = |key: &Key| copies.get(&key.topic.text).is_some_and(|it| it.mirror.is_promoted);
             !keys.is_empty() && keys.iter().all(is_promoted)
@@ -162,7 +188,11 @@ impl Mirror {
                     }
                     Ok(plan) => {
                         let keys = plan.mirrored();
-                        mirrored.replace(keys.clone());
+                        followed.replace(Followed {
+                            keys: keys.clone(),
+                            outline: plan.outline.clone(),
+                            keeps_both: plan.remembers,
+                        });
                         flow.copy(keys.into_iter().map(|key| (key, None)));
                         warn(&mut told, warnings_of(plan));
                     }
@@ -180,13 +210,30 @@ impl Mirror {
             }
         };
         let committing = async {
-            let (mut told, mut pace, mut trailing) =
-                (BTreeSet::new(), Pace::new(BETWEEN_COMMITS), Trailing::default());
+            let (mut told, mut pace) = (BTreeSet::new(), Pace::new(BETWEEN_COMMITS));
+            let mut trailing = Trailing::new(&source, &target, &selection);
+            loop {
+                let followed = followed.borrow().clone();
+                warn(
+                    &mut told,
+                    trailing.copy(&followed).await.unwrap_or_else(|error| vec![format!("{error:#}")]),
+                );
+                pace.rest().await;
+            }
+        };
+        let auditing = async {
+            let (mut told, mut pace) = (BTreeSet::new(), Pace::new(BETWEEN_PLANS));
             loop {
                 pace.rest().await;
-                let keys = mirrored.borrow().clone();
-                let warnings = trailing.copy(&source, &target, &keys).await;
-                warn(&mut told, warnings.unwrap_or_else(|error| vec![format!("{error:#}")]));
+                doubted.extend(flow.take_doubts());
+                doubted.retain(|key| followed.borrow().keys.binary_search(key).is_ok());
+                match audit(&source, &target, &Vec::from_iter(doubted.iter().cloned())).await {
+                    Ok(flaws) => {
+                        doubted.clear();
+                        warn(&mut told, flaws.into_values().collect());
+                    }
+                    Err(error) => warn(&mut told, vec![format!("{error:#}")]),
+                }
             }
         };
         let reporting = async {
@@ -196,59 +243,14 @@ impl Mirror {
             }
         };
         tokio::select! {
+            biased;
             () = planning => Ok(()),
             () = watching => Ok(()),
             never = committing => never,
+            never = auditing => never,
             never = reporting => never,
         }
     }
-}
-
-/// The topics that mirrors have made, whether or not one is running.
-pub async fn status(
-    source: Option<&Cluster>,
-    target: &Cluster,
-    selection: &Selection,
-) -> Result<Vec<TopicStatus>> {
-    let (ours, mirrors) = (target.catalog(selection, false).await?, target.mirrors().await?);
-    let theirs = match source {
-        Some(source) => source.catalog(selection, false).await?,
-        None => Catalog::default(),
-    };
-    let (mut topics, mut keys, mut copied_keys) = (BTreeMap::new(), Vec::new(), Vec::new());
-    for (name, copy) in mirrors {
-        let Some(&crate::catalog::Topic { partitions, .. }) = ours.topics.get(&name) else { continue };
-        let original = theirs.topics.get(&name).filter(|it| theirs.is_copied_as(it, &copy));
-        let original = original.filter(|_| !copy.mirror.is_promoted);
-        for key in original.iter().flat_map(|it| it.keys(&name, copy.id)) {
-            copied_keys.extend((key.index < partitions).then(|| key.clone()));
-            keys.push(key);
-        }
-        let (source, is_promoted, lag) = (copy.mirror.source, copy.mirror.is_promoted, original.map(|_| 0));
-        topics.insert(name.clone(), TopicStatus { name, source, is_promoted, partitions, lag });
-    }
-    if let Some(source) = source {
-        let copied = BTreeMap::from_iter(copied_keys.iter().zip(target.ends(&copied_keys).await?));
-        for (key, located) in keys.iter().zip(source.locate_all(&keys).await?) {
-            let lag = located.bounds.end - copied.get(key).map_or(0, |&end| end).max(located.bounds.start);
-            topics.entry(key.topic.text.clone()).and_modify(|it| it.lag = it.lag.map(|sum| sum + lag.max(0)));
-        }
-    }
-    Ok(topics.into_values().collect())
-}
-
-/// While a topic is mirrored, a consumer may be ahead of its end. It waits there.
-pub(crate) fn without_ends(keys: &[Key]) -> Ends {
-    ends_of(keys, std::iter::repeat(Offset::MAX))
-}
-
-pub(crate) fn ends_of(keys: &[Key], ends: impl IntoIterator<Item = Offset>) -> Ends {
-    let mut all = Ends::new();
-    for (Key { topic, index }, end) in keys.iter().zip(ends) {
-        let Name { text, .. } = &**topic;
-        all.entry(text.clone()).or_default().insert(*index, end);
-    }
-    all
 }
 
 pub(crate) fn has_members_here(group: &str) -> String {

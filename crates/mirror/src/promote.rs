@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use shoal_base::{LeaderEpoch, Offset};
-use shoal_metadata::MirrorChange;
+use shoal_metadata::{CommitCopy, MirrorChange};
 use shoal_status::MirroredTopic;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Selection;
 use crate::cluster::Cluster;
-use crate::commits::{self, Ends, Groups, end_in};
+use crate::commits::{self, Commit, Ends, Groups, end_in, ends_of, without_ends};
 use crate::ends::{Key, Source};
-use crate::mirror::{Mirror, ends_of, first_and_count, has_members_here};
+use crate::mirror::{Mirror, first_and_count, has_members_here};
+use crate::plan::Plan;
+use crate::verify::audit;
 
 /// For so long the source must take no write.
 const QUIET: Duration = Duration::from_secs(2);
@@ -27,24 +29,24 @@ impl Mirror {
             !plan.copies.is_empty(),
             "no topic of that source is mirrored here; run `shoal mirror` first"
         );
-        let plan = self.planner.carry_out_whole(&catalog, plan).await?;
-        let (source, target, keys) = (&*self.source, &*self.target, plan.mirrored());
-        self.catch_up(&keys, drop).await?;
-        // A mirror that was away for longer than a tombstone lives has missed it, and only a comparison shows that.
-        let compacted = plan.keys(|topic, copy| topic.is_compacted() && !copy.mirror.is_promoted);
-        if let Some(difference) = self.compare(&plan, &compacted).await?.differences.first() {
-            bail!("nothing was promoted: {difference}; delete the copy, and mirror the topic again");
-        }
+        let mut plan = self.planner.carry_out_whole(&catalog, plan).await?;
+        let (source, target) = (self.source.clone(), self.target.clone());
+        let mut doubted = plan.compacted();
+        doubted.extend(self.catch_up(&plan.mirrored(), drop).await?.1);
+        self.refuse_flaws(doubted).await?;
 
         let give_up = Instant::now() + patience;
-        let ends = loop {
-            let began = Instant::now();
-            let ends = self.catch_up(&keys, drop).await?;
+        let (keys, ends) = loop {
+            let (began, keys, groups) = (Instant::now(), plan.mirrored(), source.groups().await?);
+            let (ends, doubted) = self.catch_up(&keys, drop).await?;
+            self.refuse_flaws(doubted).await?;
             sleep(QUIET.saturating_sub(began.elapsed())).await;
-            match self.objection(&keys, &ends).await? {
-                None => break ends,
+            match self.objection(&plan, &ends, &groups).await? {
+                None => break (keys, ends),
                 Some(objection) => ensure!(Instant::now() < give_up, "nothing was promoted: {objection}"),
             }
+            let (catalog, next) = self.look().await?;
+            plan = self.planner.carry_out_whole(&catalog, next).await?;
         };
         let copies = plan.copies.values().filter(|(_, copy)| !copy.mirror.is_promoted);
         target.promote(copies.map(|(topic, copy)| (copy, topic.epoch)), &keys).await?;
@@ -52,31 +54,59 @@ impl Mirror {
         // A mirror that was running may have put an older commit over ours, until the promotion stopped it. And a
         // promotion that was interrupted here is finished by the next.
         let all = plan.keys(|_, _| true);
-        let (reached, present) = (ends_of(&all, target.ends(&all).await?), target.groups().await?);
-        target.commit(&commits::lacking(&source.groups().await?, &present, &reached), false).await?;
+        let (reached, present) =
+            (ends_of(&all, target.ends_at_promotion(&all).await?), target.groups().await?);
+        let occupied =
+            target.commit(&commits::lacking(&source.groups().await?, &present, &reached), false).await?;
         if let Some(key) = moved(&keys, &ends, &source.ends(&keys).await?) {
             bail!(
                 "the topics are promoted, but {key} has since been written to at the source, and those records are not here"
             );
         }
+        ensure!(
+            plan.outline.has_all_of(&source.outline(&self.planner.options.selection).await?),
+            "the topics are promoted, but the source has since gained partitions, which are not here"
+        );
+        ensure!(
+            occupied.is_empty(),
+            "the topics are promoted, but the groups {occupied:?} lack their last commits; stop them here, and run this again"
+        );
         Ok(plan.copies.into_keys().collect())
     }
 
-    /// Copies the commits, unless there is a reason not to promote. The copies have these ends.
-    async fn objection(&self, keys: &[Key], ends: &[Offset]) -> Result<Option<String>> {
-        let (by_name, groups) = (ends_of(keys, ends.iter().copied()), self.source.groups().await?);
-        let lacking = commits::lacking(&groups, &self.target.groups().await?, &by_name);
-        let occupied = self.target.commit(&lacking, true).await?;
-        let stable = self.source.last_stable_offsets(keys).await?;
-        Ok(if let Some(key) = moved(keys, ends, &self.source.ends(keys).await?) {
+    async fn refuse_flaws(&self, mut doubted: Vec<Key>) -> Result<()> {
+        doubted.sort();
+        doubted.dedup();
+        let flaws = Vec::from_iter(audit(&self.source, &self.target, &doubted).await?.into_values());
+        ensure!(flaws.is_empty(), "nothing was promoted: {}", flaws.join("; "));
+        Ok(())
+    }
+
+    /// Copies the commits, unless there is a reason not to promote. The copies have these ends, and the source had the
+    /// `earlier` groups when it had them.
+    async fn objection(&self, plan: &Plan, ends: &[Offset], earlier: &Groups) -> Result<Option<String>> {
+        let (keys, groups) = (&plan.mirrored(), self.source.groups().await?);
+        let (stable, located) =
+            (self.source.last_stable_offsets(keys).await?, self.source.locate_all(keys).await?);
+        let (starts, by_name) =
+            (ends_of(keys, located.iter().map(|it| it.bounds.start)), ends_of(keys, ends.iter().copied()));
+        let earlier = commits::wanted(earlier, &Groups::new(), &without_ends(keys));
+        Ok(if let Some(key) = moved(keys, ends, &Vec::from_iter(located.iter().map(|it| it.bounds.end))) {
             Some(format!("{key} is still being written to at the source; stop its producers"))
+        } else if !plan.outline.has_all_of(&self.source.outline(&self.planner.options.selection).await?) {
+            Some("the source is still gaining topics or partitions".into())
         } else if let Some(key) = moved(keys, ends, &stable) {
             Some(format!("{key} has an open transaction at the source; end it, or let it time out"))
-        } else if let Some(group) = still_reading(&groups, &by_name) {
+        } else if let Some(group) = still_reading(&groups, &starts, &by_name) {
             Some(format!(
                 "group {group:?} has members at the source, and records left to read; stop them, or let them finish"
             ))
+        } else if let Some(group) = commits::lacking(&groups, &earlier, &without_ends(keys)).keys().next() {
+            Some(format!("group {group:?} is still committing at the source; stop it, or let it finish"))
         } else {
+            // All are written, since each is safe now, and begins to age.
+            let wanted = commits::wanted(&groups, &self.target.groups().await?, &by_name);
+            let occupied = self.target.commit(&wanted, true).await?;
             occupied.first().map(|group| has_members_here(group) + "; stop those here for a moment")
         })
     }
@@ -90,11 +120,16 @@ fn moved(keys: &[Key], before: &[Offset], after: &[Offset]) -> Option<String> {
 }
 
 /// What such a group commits later would not be copied.
-fn still_reading<'a>(groups: &'a Groups, ends: &Ends) -> Option<&'a String> {
-    let is_behind = |(topic, index, commit): (&String, i32, &commits::Commit)| {
-        end_in(ends, topic, index) > Some(commit.offset)
+fn still_reading<'a>(groups: &'a Groups, starts: &Ends, ends: &Ends) -> Option<&'a String> {
+    let is_behind = |group: &commits::Group| {
+        let assigned =
+            group.assigned.iter().flat_map(|(topic, indexes)| indexes.iter().map(move |&it| (topic, it)));
+        assigned.chain(group.all().map(|(topic, index, _)| (topic, index))).any(|(topic, index)| {
+            end_in(ends, topic, index)
+                > group.get(topic, index).map(|it| it.offset).or(end_in(starts, topic, index))
+        })
     };
-    groups.iter().find(|(_, group)| group.has_members && group.all().any(is_behind)).map(|(name, _)| name)
+    groups.iter().find(|(_, group)| group.has_members && is_behind(group)).map(|(name, _)| name)
 }
 
 /// For when the source is gone. What had not been copied is given up. Gives the topics' names.
@@ -106,18 +141,47 @@ pub async fn promote_by_force(target: &Cluster, selection: &Selection) -> Result
     let keys = Vec::from_iter(
         mirrors.values().flat_map(|copy| catalog.topics[&copy.name].keys(&copy.name, copy.id)),
     );
-    // A group that was further on at the source would pass over what is written here next.
-    let take_back = async |only_while_mirrored| {
-        let (ends, groups) = (ends_of(&keys, target.ends(&keys).await?), target.groups().await?);
-        target.commit(&commits::lacking(&groups, &groups, &ends), only_while_mirrored).await
+    let (present, back) = target.groups_taken_back(&keys, &without_ends(&keys)).await?;
+    let goes_back = |name: &String| {
+        back[name].all().any(|(topic, index, it)| {
+            present[name].get(topic, index).is_some_and(|was| it.offset < was.offset)
+        })
     };
-    take_back(true).await?;
+    let running = Vec::from_iter(back.keys().filter(|&name| present[name].has_members && goes_back(name)));
+    ensure!(
+        running.is_empty(),
+        "nothing was promoted: the groups {running:?} run here beyond the copy's end, and would pass over what is written next; \
+         stop them for a moment"
+    );
+    target.commit(&back, true).await?;
     target.promote(mirrors.values().map(|copy| (copy, 0)), &keys).await?;
-    take_back(false).await?;
+    // A mirror may have been at work until then.
+    let copied = ends_of(&keys, target.ends_at_promotion(&keys).await?);
+    target.commit(&target.groups_taken_back(&keys, &copied).await?.1, true).await?;
+
+    let notes = target.notes().await?;
+    let flaws = Vec::from_iter(
+        mirrors.values().filter(|it| !it.mirror.is_promoted).flat_map(|it| notes.flaws(it.id)),
+    );
+    ensure!(flaws.is_empty(), "the topics are promoted, but the mirror had found that {}", flaws.join("; "));
     Ok(mirrors.into_keys().collect())
 }
 
 impl Cluster {
+    /// The groups as they are, and what takes each back to its safe commit, within the log and within what was `copied`.
+    async fn groups_taken_back(&self, keys: &[Key], copied: &Ends) -> Result<(Groups, Groups)> {
+        let (groups, located) = (self.groups().await?, self.locate_all(keys).await?);
+        let starts = ends_of(keys, located.iter().map(|it| it.bounds.start));
+        let ends = ends_of(keys, located.iter().map(|it| it.bounds.end));
+        let back = commits::select(&groups, |_, topic, index, commit| {
+            let [start, end, copied] = [&starts, &ends, copied].map(|it| end_in(it, topic, index));
+            let offset = commit.offset.min(if commit.is_copied { end.min(copied)? } else { end? });
+            let how = Some(CommitCopy::TakeBack { from: commit.offset, start: start? });
+            (commit.is_copied || offset < commit.offset).then(|| Commit { offset, how, ..commit.clone() })
+        });
+        Ok((groups, back))
+    }
+
     /// Each topic comes with its source's highest epoch. It returns once all these partitions' leaders take writes.
     pub(crate) async fn promote(
         &self,
@@ -140,6 +204,7 @@ impl Cluster {
             });
             checked.collect()
         };
-        self.insist(keys, ask).await.map(drop)
+        self.insist(keys, ask).await?;
+        self.note_ends_at_promotion(keys).await
     }
 }

@@ -1,30 +1,52 @@
-//! A running group's commits trail the records, so that a standby never has an offset without what was made of its input.
+//! Keeps a standby's commits up to date. Each is copied at once, so that its group can move, and a [safe](CommitCopy) one
+//! trails it, so that a forced promotion skips no work.
 //!
-//! Commits are read, and then the source's ends. They are written once the copy is stable up to those. After a forced
-//! promotion a group so repeats some work, and skips none. A group that has stopped may be about to move, and does not wait.
+//! Commits are read, and then the source's ends. They are safe once the copy is stable up to those: it then has all that
+//! was written before them, with the outcome of every transaction.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
 use shoal_base::Offset;
+use shoal_metadata::CommitCopy;
 use tokio::time::{Instant, sleep};
+use uuid::Uuid;
 
+use crate::catalog::{Outline, Selection};
 use crate::cluster::Cluster;
-use crate::commits::{self, Groups};
+use crate::commits::{self, Commit, Groups, find, select, without_ends};
 use crate::ends::Key;
-use crate::mirror::{has_members_here, without_ends};
+use crate::mirror::has_members_here;
 
 /// A mirror that keeps up has the records by then.
 const SOON: Duration = Duration::from_millis(200);
-/// A transaction that is still open at the source so long after commits were read has made none of them.
-const MARKERS_WITHIN: Duration = Duration::from_secs(3);
 const LASTING: Duration = Duration::from_secs(30);
+/// Consumers that move wait for a look that is late by as much again, and by this.
+const SLACK: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
-pub struct Trailing {
-    /// At the last look.
-    seen: Groups,
+/// What the last plan has found.
+#[derive(Clone, Default)]
+pub struct Followed {
+    /// The mirrored partitions, in order.
+    pub keys: Vec<Key>,
+    /// Of the source, with the topics that are promoted or cannot be copied.
+    pub outline: Outline,
+    /// Whether the target's cluster version lets it keep two commits.
+    pub keeps_both: bool,
+}
+
+pub struct Trailing<'a> {
+    source: &'a Cluster,
+    target: &'a Cluster,
+    selection: &'a Selection,
+    /// The source's at the last look, and when that ended.
+    seen: (Groups, Instant),
     waiting: Option<Waiting>,
+    safe: Groups,
+    /// The target does not tell its safe commits, so this is what we have told it.
+    told: Groups,
+    announced: BTreeSet<Uuid>,
 }
 
 struct Waiting {
@@ -34,61 +56,100 @@ struct Waiting {
     ends: Vec<(Key, Offset)>,
 }
 
-impl Trailing {
-    /// One look at the commits in these partitions, which are in order. Gives warnings.
-    pub async fn copy(&mut self, source: &Cluster, target: &Cluster, keys: &[Key]) -> Result<Vec<String>> {
-        let write = async |groups: &Groups, present: &Groups| {
-            let occupied =
-                target.commit(&commits::lacking(groups, present, &without_ends(keys)), true).await?;
-            anyhow::Ok(Vec::from_iter(occupied.iter().map(|group| has_members_here(group))))
-        };
+impl<'a> Trailing<'a> {
+    pub fn new(source: &'a Cluster, target: &'a Cluster, selection: &'a Selection) -> Self {
+        let (waiting, safe, told, announced) = Default::default();
+        Self {
+            source,
+            target,
+            selection,
+            seen: (Groups::new(), Instant::now()),
+            waiting,
+            safe,
+            told,
+            announced,
+        }
+    }
+
+    /// One look at the commits. Gives warnings.
+    pub async fn copy(&mut self, followed: &Followed) -> Result<Vec<String>> {
+        let (source, target, keys) = (self.source, self.target, &followed.keys);
+        let topics = BTreeSet::from_iter(keys.iter().map(|key| key.topic.copy_id));
+        let new = Vec::from_iter(&topics - &std::mem::replace(&mut self.announced, topics.clone()));
+        let began = target.tell_commits_copied(&new, &BTreeMap::new(), SLACK).await;
+
         // The source's are read last, so that they are the newer.
-        let (present, groups) = (target.groups().await?, source.groups().await?);
-        let seen = std::mem::replace(&mut self.seen, groups.clone());
-        let (stopped, running): (Groups, Groups) = groups.into_iter().partition(|(name, group)| {
-            !group.has_members && seen.get(name).is_some_and(|seen| seen.commits == group.commits)
-        });
-        if let Some(waiting) = &mut self.waiting {
-            waiting.groups.retain(|name, _| running.contains_key(name));
-            waiting.ends.retain(|(key, _)| keys.binary_search(key).is_ok());
+        let (present, listed) = (target.groups().await?, source.groups().await?);
+        let newest = commits::wanted(&listed, &present, &without_ends(keys));
+        if self.waiting.is_none() && !commits::lacking(&newest, &self.safe, &without_ends(keys)).is_empty() {
+            self.waiting = self.ends_of_source(followed).await.map(|ends| Waiting {
+                groups: newest.clone(),
+                since: Instant::now(),
+                ends,
+            });
         }
-        let mut warnings = write(&stopped, &present).await?;
-        if self.waiting.as_ref().is_none_or(|waiting| waiting.groups.is_empty()) {
-            self.waiting = None;
-            let groups = commits::lacking(&running, &present, &without_ends(keys));
-            if !groups.is_empty() {
-                let ends = keys.iter().cloned().zip(source.ends(keys).await?).collect();
-                self.waiting = Some(Waiting { groups, since: Instant::now(), ends });
-                sleep(SOON).await;
+        self.review(keys).await;
+        let mut warnings = self.write(followed, &listed, &present).await?;
+        target.commit(&source.deleted_commits(&listed, &present, keys).await, true).await?;
+        let period = self.seen.1.elapsed().min(LASTING);
+        target.tell_commits_copied(&Vec::from_iter(topics), &began, 2 * period + SLACK).await;
+
+        if self.waiting.is_some() {
+            sleep(SOON).await;
+            self.review(keys).await;
+            match &self.waiting {
+                None => warnings = self.write(followed, &listed, &present).await?,
+                Some(Waiting { since, ends, .. }) if since.elapsed() > LASTING => warnings.push(format!(
+                    "a forced promotion would take groups far back, since the copy of {} is behind or has an open transaction",
+                    ends[0].0
+                )),
+                Some(_) => {}
             }
         }
-        let Some(waiting) = &mut self.waiting else { return Ok(warnings) };
-        waiting.forget_reached(source, target).await?;
-        match waiting.ends.first() {
-            None => {
-                warnings.extend(write(&waiting.groups, &present).await?);
-                self.waiting = None;
-            }
-            Some((key, _)) if waiting.since.elapsed() > LASTING => warnings
-                .push(format!("the commits of running groups wait until the copy of {key} has caught up")),
-            Some(_) => {}
-        }
+        self.seen = (listed, Instant::now());
         Ok(warnings)
     }
-}
 
-impl Waiting {
-    async fn forget_reached(&mut self, source: &Cluster, target: &Cluster) -> Result<()> {
-        let keys = Vec::from_iter(self.ends.iter().map(|(key, _)| key.clone()));
-        let mut reached = target.last_stable_offsets(&keys).await?;
-        if self.since.elapsed() > MARKERS_WITHIN {
-            let (ends, theirs) = (target.ends(&keys).await?, source.last_stable_offsets(&keys).await?);
-            for ((ours, end), theirs) in reached.iter_mut().zip(ends).zip(theirs) {
-                *ours = if theirs <= *ours { end } else { *ours };
-            }
+    /// `None` if any is not known, or if the source has a partition that no plan has seen.
+    async fn ends_of_source(&self, Followed { keys, outline, .. }: &Followed) -> Option<Vec<(Key, Offset)>> {
+        self.source.outline(self.selection).await.ok().filter(|now| outline.has_all_of(now))?;
+        let ends = keys.iter().zip(self.source.ends_now(keys, false).await);
+        ends.map(|(key, end)| Some((key.clone(), end.ok()?))).collect()
+    }
+
+    async fn review(&mut self, mirrored: &[Key]) {
+        let Some(Waiting { ends, .. }) = &mut self.waiting else { return };
+        ends.retain(|(key, _)| mirrored.binary_search(key).is_ok());
+        let keys = Vec::from_iter(ends.iter().map(|(key, _)| key.clone()));
+        let mut stable = self.target.ends_now(&keys, true).await.into_iter();
+        ends.retain(|&(_, end)| stable.next().and_then(Result::ok) < Some(end));
+        if let Some(reached) = self.waiting.take_if(|it| it.ends.is_empty()) {
+            self.safe = reached.groups;
         }
-        let mut reached = reached.into_iter();
-        self.ends.retain(|&(_, end)| reached.next() < Some(end));
-        Ok(())
+    }
+
+    async fn write(&mut self, followed: &Followed, listed: &Groups, present: &Groups) -> Result<Vec<String>> {
+        let has_stopped = |(name, group): &(&String, &commits::Group)| {
+            !group.has_members && self.seen.0.get(*name).is_some_and(|seen| seen.commits == group.commits)
+        };
+        let stopped = BTreeSet::from_iter(listed.iter().filter(has_stopped).map(|(name, _)| name.as_str()));
+        let newest = commits::wanted(listed, present, &without_ends(&followed.keys));
+        let wanted = select(&newest, |name, topic, index, newest| {
+            let safe = find(&self.safe, name, topic, index);
+            // Where only one is kept, a group that has stopped may be about to move, and any other needs the safe one.
+            let commit = if followed.keeps_both || stopped.contains(name) { newest } else { safe? };
+            Some(Commit {
+                how: Some(CommitCopy::Newest { safe: safe.map(|it| it.offset) }),
+                ..commit.clone()
+            })
+        });
+        let news = select(&wanted, |name, topic, index, commit| {
+            let is_there = find(present, name, topic, index)
+                .is_some_and(|it| (it.offset, &it.note) == (commit.offset, &commit.note));
+            (!is_there || find(&self.told, name, topic, index) != Some(commit)).then(|| commit.clone())
+        });
+        let occupied = self.target.commit(&news, true).await?;
+        self.told = wanted;
+        Ok(occupied.iter().map(|group| has_members_here(group)).collect())
     }
 }

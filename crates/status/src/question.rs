@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
+use shoal_base::Moment;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "ask", rename_all = "snake_case")]
@@ -72,6 +73,17 @@ pub enum Question {
         user: String,
         hash: Hash,
         credential: Option<Credential>,
+        #[serde(default)]
+        promotions: Option<shoal_metadata::Promotions>,
+    },
+    /// Gives every [`CopyNote`](shoal_metadata::CopyNote). It is refused before cluster version 11.
+    CopyNotes,
+    /// A mirror has copied all commits that these topics' source had at an earlier answer of this broker, and will say so
+    /// again. Gives the broker's present [`Moment`].
+    CommitsCopied {
+        topics: Vec<uuid::Uuid>,
+        as_of: Moment,
+        again_within_ms: u32,
     },
 }
 

@@ -6,7 +6,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::incremental_alter_configs_request::AlterableConfig;
 use shoal_kafka_codec::messages::incremental_alter_configs_response::AlterConfigsResourceResponse;
 use shoal_kafka_codec::messages::{IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse};
-use shoal_metadata::{Admin, ListEdit, tidy_config_name, tidy_config_value};
+use shoal_metadata::{Admin, ListEdit, MIRROR_TAG, tidy_config_name, tidy_config_value};
 
 use super::{configuring, rehearsed_if};
 use crate::Api;
@@ -26,11 +26,20 @@ impl Handler for IncrementalAlterConfigsRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let copied = self.unknown_tagged_fields.get(&MIRROR_TAG);
+        let planned = crate::topics::check_promotions(call.replicas.image(), copied);
         let steps = configuring::steps(
             &call,
             &self.resources,
             |it| (it.resource_type, &it.resource_name),
-            |asked, resource| Ok(rehearsed_if(self.validate_only, change(resource, &asked.configs)?)),
+            |asked, resource| match resource {
+                Resource::Topic(topic) if copied.is_some() && !topic.is_mirrored() => {
+                    Err(ErrorCode::PolicyViolation.into())
+                }
+                _ => planned
+                    .clone()
+                    .and(Ok(rehearsed_if(self.validate_only, change(resource, &asked.configs)?))),
+            },
         );
         api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {
             let results = self.resources.into_iter().map(|asked| {

@@ -1,5 +1,6 @@
 //! Consumer groups. Each handler puts its request to the coordinator as questions, and words the answers.
 
+mod arrivals;
 mod consumer_group_describe;
 mod consumer_group_heartbeat;
 mod delete_groups;
@@ -27,6 +28,7 @@ use crate::inquiries::LEFT_CONNECTION;
 use crate::security::Rights;
 use crate::topics::by_topic;
 
+pub(crate) use arrivals::Arrivals;
 pub(crate) use offset_commit::position;
 pub(crate) use questions::{Groups, partition_code};
 

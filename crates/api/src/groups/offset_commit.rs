@@ -2,12 +2,13 @@
 
 use shoal_base::PartitionId;
 use shoal_groups::{Committed, LONGEST_NOTE, Position, Question};
+use shoal_kafka_codec::messages::offset_commit_request::OffsetCommitRequestPartition;
 use shoal_kafka_codec::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
 use shoal_kafka_codec::messages::{OffsetCommitRequest, OffsetCommitResponse};
 use shoal_kafka_codec::{ErrorCode, StrBytes};
-use shoal_metadata::{MIRROR_TAG, Mirror, Operation, Topic};
+use shoal_metadata::{CommitCopy, MIRROR_TAG, Mirror, Operation, Topic};
 
 use super::questions::partition_code;
 use super::{caller, owned};
@@ -18,12 +19,17 @@ use crate::{Api, topics};
 impl Handler for OffsetCommitRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let request = *self;
-        let (mut positions, mut errors) = (Committed::new(), Vec::new());
+        let (mut positions, mut copies, mut errors) = (Committed::new(), Vec::new(), Vec::new());
         let is_copied = request.unknown_tagged_fields.contains_key(&MIRROR_TAG);
         for asked in &request.topics {
             let topic = call.to.rights.topic(call.replicas.image(), Operation::Read, &asked.name);
             // A mirror that has yet to hear of a promotion must not take a group back.
-            let topic = topic.and_then(|topic| match is_copied && !topic.is_mirrored() {
+            let takes_back =
+                |it: &OffsetCommitRequestPartition| matches!(copy_of(it), Some(CommitCopy::TakeBack { .. }));
+            let may_copy = |topic: &Topic| {
+                topic.is_mirrored() || topic.mirror.is_some() && asked.partitions.iter().all(takes_back)
+            };
+            let topic = topic.and_then(|topic| match is_copied && !may_copy(topic) {
                 true => Err(ErrorCode::PolicyViolation),
                 false => Ok(topic),
             });
@@ -32,17 +38,22 @@ impl Handler for OffsetCommitRequest {
                 let checked = topic.and_then(|topic| {
                     position(topic, it.partition_index, offset, epoch, &it.committed_metadata)
                 });
-                let checked = checked.map(|(id, position)| match is_copied {
-                    true => (id, Position { leader_epoch: Mirror::COPIED_COMMIT, ..position }),
-                    false => (id, position),
+                let taken = checked.and_then(|(id, position)| {
+                    if is_copied {
+                        copies.push((id, position, copy_of(it).ok_or(ErrorCode::InvalidRequest)?));
+                    } else {
+                        positions.insert(id, position);
+                    }
+                    Ok(())
                 });
-                errors.push(checked.map(|(id, position)| positions.insert(id, position)).err());
+                errors.push(taken.err());
             }
         }
         let caller =
             caller(&request.member_id, &request.group_instance_id, request.generation_id_or_member_epoch);
         let OffsetCommitRequest { group_id, topics, .. } = request;
-        api.groups.ask_one(call, Ok((&group_id, Question::Commit(caller, positions))), |_, answer| {
+        let question = if is_copied { Question::Copy(copies) } else { Question::Commit(caller, positions) };
+        api.groups.ask_one(call, Ok((&group_id, question)), |_, answer| {
             let mut errors = errors.into_iter();
             let topics = topics.into_iter().map(|topic| {
                 let partitions = topic.partitions.iter().zip(&mut errors).map(|(partition, error)| {
@@ -57,6 +68,12 @@ impl Handler for OffsetCommitRequest {
             OffsetCommitResponse::default().with_topics(topics.collect())
         });
     }
+}
+
+/// The mirror of release 0.3.0 does not say, and its commits pass for safe.
+fn copy_of(asked: &OffsetCommitRequestPartition) -> Option<CommitCopy> {
+    let plain = CommitCopy::Newest { safe: Some(asked.committed_offset) };
+    asked.unknown_tagged_fields.get(&MIRROR_TAG).map_or(Some(plain), |it| CommitCopy::from_bytes(it))
 }
 
 pub(crate) fn position(

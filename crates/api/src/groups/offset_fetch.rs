@@ -22,31 +22,35 @@ const MOST_UNKNOWN: usize = 20_000;
 
 impl Handler for OffsetFetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let (version, is_stable) = (call.to.header.version, self.require_stable);
-        let mut groups = if version >= 8 { self.groups } else { vec![only_group(*self)] };
-        let mut seen = BTreeSet::new();
-        groups.retain(|group| seen.insert(group.group_id.clone()));
-        let named = groups.iter().flat_map(|group| group.topics.iter().flatten());
-        let unknown = named.map(|asked| count_unknown(call.replicas.image(), &call.to.rights, asked));
-        if unknown.sum::<usize>() > MOST_UNKNOWN {
-            return api.connections.close(call.to, "it asks for the offsets of too many unknown partitions");
-        }
-        let questions = Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked)));
-        let ids = Vec::from_iter(groups.iter().map(|asked| asked.group_id.clone()));
-        let parts = ids.iter().map(|id| id.as_str()).zip(questions).map(Ok);
-        let rights = call.to.rights.clone();
-        api.groups.ask(call, parts, move |image, answers| {
-            let groups = groups
-                .into_iter()
-                .zip(answers)
-                .map(|(asked, answer)| group(image, &rights, asked, answer, version, is_stable));
-            let mut groups = Vec::from_iter(groups);
-            match version {
-                8.. => OffsetFetchResponse::default().with_groups(groups),
-                _ => in_old_types(groups.remove(0)),
-            }
-        });
+        api.fetch_offsets_once_copied(self, call);
     }
+}
+
+pub(super) fn answer(request: OffsetFetchRequest, api: &mut Api, call: Call<'_>) {
+    let (version, is_stable) = (call.to.header.version, request.require_stable);
+    let mut groups = if version >= 8 { request.groups } else { vec![only_group(request)] };
+    let mut seen = BTreeSet::new();
+    groups.retain(|group| seen.insert(group.group_id.clone()));
+    let named = groups.iter().flat_map(|group| group.topics.iter().flatten());
+    let unknown = named.map(|asked| count_unknown(call.replicas.image(), &call.to.rights, asked));
+    if unknown.sum::<usize>() > MOST_UNKNOWN {
+        return api.connections.close(call.to, "it asks for the offsets of too many unknown partitions");
+    }
+    let questions = Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked)));
+    let ids = Vec::from_iter(groups.iter().map(|asked| asked.group_id.clone()));
+    let parts = ids.iter().map(|id| id.as_str()).zip(questions).map(Ok);
+    let rights = call.to.rights.clone();
+    api.groups.ask(call, parts, move |image, answers| {
+        let groups = groups
+            .into_iter()
+            .zip(answers)
+            .map(|(asked, answer)| group(image, &rights, asked, answer, version, is_stable));
+        let mut groups = Vec::from_iter(groups);
+        match version {
+            8.. => OffsetFetchResponse::default().with_groups(groups),
+            _ => in_old_types(groups.remove(0)),
+        }
+    });
 }
 
 fn count_unknown(image: &Image, rights: &Rights, asked: &OffsetFetchRequestTopics) -> usize {

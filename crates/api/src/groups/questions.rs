@@ -139,6 +139,7 @@ fn need(question: &Question) -> Operation {
         | Question::Leave(_)
         | Question::Beat(_)
         | Question::Commit(..)
+        | Question::Copy(_)
         | Question::CommitInTransaction(..) => Operation::Read,
     }
 }

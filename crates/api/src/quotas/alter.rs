@@ -8,7 +8,7 @@ use shoal_kafka_codec::messages::alter_client_quotas_request::{EntityData, Entry
 use shoal_kafka_codec::messages::{
     AlterClientQuotasRequest, AlterClientQuotasResponse, alter_client_quotas_response,
 };
-use shoal_metadata::{Admin, EntityName, QuotaEntity, QuotaKey};
+use shoal_metadata::{Admin, EntityName, MIRROR_TAG, QuotaEntity, QuotaKey};
 
 use super::{CLIENT_ID, USER};
 use crate::Api;
@@ -22,7 +22,12 @@ impl Handler for AlterClientQuotasRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let planned = crate::topics::check_promotions(
+            call.replicas.image(),
+            self.unknown_tagged_fields.get(&MIRROR_TAG),
+        );
         let step = |entry: &EntryData| {
+            planned.clone()?;
             let change =
                 Admin::ChangeQuotas { entity: entity(&entry.entity)?, changes: changes(&entry.ops)? };
             Ok(if self.validate_only { Admin::Rehearse(Box::new(change)) } else { change })

@@ -10,7 +10,7 @@ use shoal_kafka_codec::messages::{
     CreateAclsRequest, CreateAclsResponse, DeleteAclsRequest, DeleteAclsResponse, DescribeAclsRequest,
     DescribeAclsResponse,
 };
-use shoal_metadata::{Acl, AclFilter, Admin, Image, NameFilter, Operation, ResourceKind, Rule};
+use shoal_metadata::{Acl, AclFilter, Admin, Image, MIRROR_TAG, NameFilter, Operation, ResourceKind, Rule};
 
 use super::unheard::Success;
 use crate::Api;
@@ -60,7 +60,12 @@ impl Handler for CreateAclsRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let step = |asked| enforced(api).and_then(|()| creation(asked)).map(Admin::CreateAcl);
+        let planned = crate::topics::check_promotions(
+            call.replicas.image(),
+            self.unknown_tagged_fields.get(&MIRROR_TAG),
+        );
+        let step =
+            |asked| enforced(api).and(planned.clone()).and_then(|()| creation(asked)).map(Admin::CreateAcl);
         let steps = self.creations.iter().map(step).collect();
         api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
             let success = Success::despite(image, &outcomes.unheard);
@@ -79,9 +84,13 @@ impl Handler for DeleteAclsRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        let planned = crate::topics::check_promotions(
+            call.replicas.image(),
+            self.unknown_tagged_fields.get(&MIRROR_TAG),
+        );
         let most_filters = MOST_TRIES.div_ceil(call.replicas.image().access().acls().count().max(1));
         let filters = Vec::from_iter(self.filters.iter().enumerate().map(|(position, asked)| {
-            enforced(api)?;
+            enforced(api).and(planned.clone())?;
             if position >= most_filters {
                 let advice = "The request has too many filters for this many ACLs; send the rest again.";
                 return Err(Failure::new(ErrorCode::ThrottlingQuotaExceeded, advice));

@@ -135,6 +135,7 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
             match &**change {
                 MirrorChange::Create { name, source, .. } => format!("mirror topic {name:?} from {source:?}"),
                 MirrorChange::Follow { topic, .. } => format!("keep {} like its source", named(*topic)),
+                MirrorChange::Note(_) => "note what has been copied".into(),
                 MirrorChange::Promote { topic, .. } => format!("promote {}", named(*topic)),
             }
         }

@@ -2,8 +2,10 @@
 
 use shoal_base::{Batch, LeaderEpoch, Marker, NewBatch, ProducerEpoch, Sequence, Skip};
 use shoal_kafka_codec::ErrorCode::{self, *};
-use shoal_kafka_codec::messages::{EnvelopeRequest, ProduceRequest};
-use shoal_metadata::{ElectionHistory, MIRROR_TAG, Mirror, Operation, Record, ResourceKind};
+use shoal_kafka_codec::messages::*;
+use shoal_metadata::{
+    CommitCopy, ElectionHistory, MIRROR_TAG, Mirror, Operation, Promotions, Record, ResourceKind,
+};
 use shoal_records::{Codec, marker_batch};
 
 use crate::cluster::{Cluster, TOPIC, partition};
@@ -157,4 +159,134 @@ fn a_marker_that_was_given_up_is_served_as_a_placeholder_before_which_a_copy_is_
     assert!(!Skip::is_placeholder(record.header()) && Skip::is_placeholder(marker.header()));
     let copied = with(&record).ask(0, 13, &fetch(&[(0, 0)]));
     assert_eq!(copied.responses[0].partitions[0].last_stable_offset, 0);
+}
+
+fn copy_commit(cluster: &mut Cluster, offset: i64, how: CommitCopy) {
+    let mut request =
+        groups::commit(&[(0, offset)]).with_unknown_tagged_field(MIRROR_TAG, Default::default());
+    request.topics[0].partitions[0].unknown_tagged_fields.insert(MIRROR_TAG, how.to_bytes().into());
+    assert_eq!(cluster.ask(0, 9, &request).topics[0].partitions[0].error_code, 0);
+}
+
+fn offset_fetch() -> OffsetFetchRequest {
+    let topic = offset_fetch_request::OffsetFetchRequestTopic::default().with_name(TopicName(TOPIC.into()));
+    OffsetFetchRequest::default()
+        .with_group_id(groups::commit(&[]).group_id)
+        .with_topics(Some(vec![topic.with_partition_indexes(vec![0])]))
+}
+
+fn committed(cluster: &mut Cluster) -> i64 {
+    cluster.ask(0, 7, &offset_fetch()).topics[0].partitions[0].committed_offset
+}
+
+#[test]
+fn a_group_is_taken_back_to_its_safe_commit_even_by_another_coordinator() {
+    for (safe, from, start, end, back) in
+        [(Some(4), 9, 0, 8, 4), (Some(4), 9, 0, 3, 3), (None, 9, 2, 8, 2), (Some(4), 7, 0, 8, 9)]
+    {
+        let cluster = &mut groups::cluster(1).upgraded();
+        cluster.commit([mirrored(false)]);
+        copy_commit(cluster, 7, CommitCopy::Newest { safe });
+        copy_commit(cluster, 9, CommitCopy::Newest { safe: None });
+        assert_eq!(committed(cluster), 9);
+        for coordinator in [1, 0] {
+            cluster.commit([groups::succession(cluster, coordinator)]);
+            cluster.wait(100);
+        }
+        cluster.commit([mirrored(true)]);
+        copy_commit(cluster, end, CommitCopy::TakeBack { from, start });
+        assert_eq!(committed(cluster), back);
+    }
+}
+
+#[test]
+fn a_mirror_removes_a_copied_commit_and_no_other() {
+    let cluster = &mut groups::cluster(1).upgraded();
+    cluster.commit([mirrored(false)]);
+    for offset in [7, -1] {
+        copy_commit(cluster, offset, CommitCopy::Newest { safe: None });
+    }
+    assert!(cluster.ask(0, 7, &offset_fetch().with_topics(None)).topics.is_empty());
+    cluster.ask(0, 9, &groups::commit(&[(0, 5)]));
+    copy_commit(cluster, -1, CommitCopy::Newest { safe: None });
+    assert_eq!(committed(cluster), 5);
+}
+
+#[test]
+fn a_consumer_waits_for_the_commits_from_before_its_arrival_but_not_for_a_silent_mirror() {
+    let cluster = &mut groups::cluster(1).upgraded();
+    cluster.commit([mirrored(false)]);
+    let tell = |cluster: &mut Cluster, as_of| {
+        cluster.wait(10);
+        let topics = vec![cluster.image.topic_named(TOPIC).unwrap().uuid];
+        let question = serde_json::to_vec(&shoal_status::Question::CommitsCopied {
+            topics,
+            as_of,
+            again_within_ms: 1000,
+        });
+        let response =
+            cluster.ask(0, 0, &EnvelopeRequest::default().with_request_data(question.unwrap().into()));
+        cluster.wait(10);
+        serde_json::from_slice(&response.response_data.unwrap()).unwrap()
+    };
+    let (before, consumer) = (tell(cluster, Default::default()), cluster.connect(0));
+    let answer = |cluster: &mut Cluster| {
+        cluster
+            .receive::<OffsetFetchRequest>(consumer, 7)
+            .map(|it| it.topics[0].partitions[0].committed_offset)
+    };
+    cluster.send(consumer, 7, &offset_fetch());
+    let after = tell(cluster, before);
+    assert_eq!(answer(cluster), None);
+    copy_commit(cluster, 7, CommitCopy::Newest { safe: None });
+    tell(cluster, after);
+    assert_eq!(answer(cluster), Some(7));
+
+    cluster.send(consumer, 7, &offset_fetch());
+    assert_eq!(answer(cluster), None);
+    cluster.wait(1000);
+    assert_eq!(answer(cluster), Some(7));
+}
+
+#[test]
+fn no_change_that_was_planned_before_a_promotion_is_made_after_it() {
+    let cluster = &mut Cluster::locked(1).upgraded();
+    cluster.commit([mirrored(true)]);
+    let (admin, planned) = (cluster.connect_as("admin"), Promotions::default());
+    let tags = || [(MIRROR_TAG, planned.0.as_bytes().to_vec().into())].into();
+    let create = CreateAclsRequest::default().with_creations(vec![Default::default()]);
+    let delete = DeleteAclsRequest::default().with_filters(vec![Default::default()]);
+    let quota = AlterClientQuotasRequest::default().with_entries(vec![Default::default()]);
+    let resources = [(2, TOPIC), (4, "")].map(|(kind, name)| {
+        incremental_alter_configs_request::AlterConfigsResource::default()
+            .with_resource_type(kind)
+            .with_resource_name(name.into())
+    });
+    let configure = IncrementalAlterConfigsRequest::default().with_resources(resources.into());
+    let user = shoal_status::Question::SetCredential {
+        user: "billing".into(),
+        hash: shoal_auth::Hash::Sha256,
+        credential: None,
+        promotions: Some(planned),
+    };
+    let mut codes = vec![
+        cluster.call(admin, 3, &create.with_unknown_tagged_fields(tags())).results[0].error_code,
+        cluster.call(admin, 3, &delete.with_unknown_tagged_fields(tags())).filter_results[0].error_code,
+        cluster.call(admin, 1, &quota.with_unknown_tagged_fields(tags())).entries[0].error_code,
+        cluster
+            .call(
+                admin,
+                0,
+                &EnvelopeRequest::default().with_request_data(serde_json::to_vec(&user).unwrap().into()),
+            )
+            .error_code,
+    ];
+    codes.extend(
+        cluster
+            .call(admin, 1, &configure.with_unknown_tagged_fields(tags()))
+            .responses
+            .iter()
+            .map(|it| it.error_code),
+    );
+    assert_eq!(codes, [PolicyViolation.code(); 6]);
 }

@@ -32,6 +32,7 @@ pub fn effort(image: &Image, admin: &Admin, has_layout: bool) -> usize {
                 MirrorChange::Create { partitions, .. } | MirrorChange::Follow { partitions, .. } => {
                     placing(partitions as usize)
                 }
+                MirrorChange::Note(ref notes) => notes.len(),
                 MirrorChange::Promote { topic, .. } => {
                     PLACING * image.topic_with_uuid(topic).map_or(0, |topic| topic.partitions.len())
                 }

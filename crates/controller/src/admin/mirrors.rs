@@ -56,6 +56,10 @@ pub fn change(
                 draft.note(format!("topic {name} is promoted, and takes writes"));
             }
         }
+        MirrorChange::Note(mut notes) => {
+            notes.retain(|it| it.topic.is_none_or(|topic| draft.image().topic_with_uuid(topic).is_some()));
+            notes.into_iter().for_each(|note| draft.push(Record::CopyNoted(note.into())));
+        }
     }
     Ok(())
 }

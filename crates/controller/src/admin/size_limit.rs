@@ -46,6 +46,10 @@ fn may_add_much(admin: &Admin) -> bool {
     let is_retention = |name: &str, value: &str| name.starts_with("retention.") && value.len() <= 20;
     match admin {
         Admin::CreateTopic { .. } | Admin::CreateAcl(_) | Admin::EditTopicLists { .. } => true,
+        Admin::Mirror(change) if let shoal_metadata::MirrorChange::Note(notes) = &**change => {
+            // Those about topics are few, and a promotion needs them.
+            notes.iter().any(|it| it.topic.is_none() && it.text.is_some())
+        }
         Admin::SetCredential { credential, .. } => credential.is_some(),
         Admin::ChangeQuotas { changes, .. } => changes.values().any(Option::is_some),
         Admin::ConfigureTopic { changes, .. } => {

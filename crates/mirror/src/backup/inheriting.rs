@@ -60,8 +60,14 @@ impl Store {
 }
 
 impl Cluster {
-    /// Whether the partition ends before this log of it did, or has another batch there.
+    /// Whether the partition ends before this log of it did, has another batch there, or began a later epoch before there.
     async fn has_lost(&self, key: &Key, log: &Log) -> Result<bool> {
+        if let Some(epoch) = log.last.and_then(|it| it.epoch).filter(|_| log.bounds.start < log.bounds.end)
+            && (0..log.bounds.end)
+                .contains(&self.ends_of_epochs(std::slice::from_ref(key), |_| epoch).await?[0])
+        {
+            return Ok(true);
+        }
         let ask = |keys: Vec<Key>| async move {
             let (bounds, end) = (self.locate(&keys).await.remove(0)?.bounds, log.bounds.end);
             let Some(last) = log.last.filter(|_| bounds.start < end && end <= bounds.end) else {

@@ -3,18 +3,20 @@
 //! The cut is taken last, when little is left to copy. Otherwise compaction would remove values before it for others
 //! beyond it. If that happens all the same, the copy runs past the cut, and another is taken.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use shoal_base::Offset;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use super::cut::Cut;
 use super::manifest::{Log, Manifest};
-use super::records::Writer;
-use crate::catalog::{Catalog, Selection, Topic};
+use super::records::Records;
+use super::sifting::sift;
+use crate::catalog::{Catalog, Outline, Selection, Topic};
 use crate::cluster::Cluster;
 use crate::ends::Key;
 use crate::flow::Flow;
@@ -24,50 +26,116 @@ use crate::mirror::News;
 const PATIENCE: Duration = Duration::from_secs(45);
 /// A cut that has failed is followed by a rest of so many times its length, in which commits go on.
 const REST: u32 = 4;
+const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+
+struct Making<'a, R> {
+    source: &'a Arc<Cluster>,
+    backup: &'a Arc<Records>,
+    selection: &'a Selection,
+    report: &'a mut R,
+    flow: Flow,
+    began: Instant,
+    first_cut: Option<Instant>,
+    /// The partitions that may have missed a tombstone.
+    doubted: BTreeSet<Key>,
+    /// When the last sifting of each began.
+    sifted: BTreeMap<Key, Instant>,
+}
 
 pub async fn copy_to_a_cut(
     source: &Arc<Cluster>,
-    writer: &Arc<Writer>,
+    backup: &Arc<Records>,
     selection: &Selection,
     report: &mut impl FnMut(News),
 ) -> Result<()> {
-    let flow = Flow::start(source.clone(), writer.clone());
-    let mut copy = async |keys: &[Key], ends: &[Offset]| {
-        flow.copy(keys.iter().cloned().zip(ends.iter().copied().map(Some)));
-        flow.finish(|progress| report(News::Progress(progress))).await
-    };
-    // Compacted topics come late, since each must be read to the cut within the life of a tombstone.
-    let plain = keys_of(&writer.manifest().catalog, |topic| !topic.is_compacted());
-    copy(&plain, &source.ends(&plain).await?).await?;
-    let mut first_cut = None;
+    let (flow, began) = (Flow::start(source.clone(), backup.clone()), Instant::now());
+    let (first_cut, doubted, sifted) = Default::default();
+    let mut making = Making { source, backup, selection, report, flow, began, first_cut, doubted, sifted };
     loop {
-        let (began, catalog) = (Instant::now(), source.catalog(selection, false).await?);
-        let keys = keys_of(&catalog, |_| true);
-        writer.manifest().follow(catalog);
-        copy(&keys, &source.ends(&keys).await?).await?;
-
-        let cutting = Instant::now();
-        let is_last = first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
-        let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
-        let rest = if is_whole { Duration::ZERO } else { REST * cutting.elapsed() };
-        let (catalog, ()) = tokio::try_join!(source.catalog(selection, false), copy(&keys, &ends))?;
-        let has_grown = keys_of(&catalog, |_| true).iter().any(|key| keys.binary_search(key).is_err());
-        {
-            let mut manifest = writer.manifest();
-            let overrun = keys.iter().zip(ends).filter(|(key, end)| manifest.log(key).bounds.end != *end);
-            let overrun = Vec::from_iter(overrun.map(|(key, _)| key));
-            (manifest.groups, manifest.may_be_torn) = (groups, !is_whole || has_grown || !overrun.is_empty());
-            if is_last || !manifest.may_be_torn {
+        let catalog = source.catalog(selection, false).await?;
+        tokio::select! {
+            () = await_deletion(source, selection, catalog.outline()) => {}
+            is_done = making.attempt(catalog) => if is_done? {
                 return Ok(());
             }
-            for key in overrun {
-                if manifest.catalog.topics[&key.topic.text].may_purge_within(began.elapsed()) {
-                    *manifest.log_mut(key) = Log::default();
-                    flow.copy([]);
-                }
+        }
+    }
+}
+
+async fn await_deletion(source: &Cluster, selection: &Selection, outline: Outline) {
+    loop {
+        sleep(BETWEEN_LOOKS).await;
+        if source.outline(selection).await.is_ok_and(|now| !now.has_all_of(&outline)) {
+            return;
+        }
+    }
+}
+
+impl<R: FnMut(News)> Making<'_, R> {
+    /// Gives whether it was the last. It may be dropped at any point.
+    async fn attempt(&mut self, catalog: Catalog) -> Result<bool> {
+        let (source, selection) = (self.source, self.selection);
+        let (plain, keys) = (keys_of(&catalog, |topic| !topic.is_compacted()), keys_of(&catalog, |_| true));
+        self.backup.manifest().follow(catalog.clone());
+        // Compacted topics come late, so that they are seldom read for longer than a tombstone lives.
+        let ends = BTreeMap::from_iter(plain.iter().zip(source.ends(&plain).await?));
+        self.copy(&keys, &Vec::from_iter(keys.iter().map(|key| ends.get(key).copied().unwrap_or(0)))).await?;
+        self.copy(&keys, &source.ends(&keys).await?).await?;
+        self.gather_doubts(&source.catalog(selection, false).await?);
+        if !self.doubted.is_empty() {
+            self.sift(&keys).await?;
+        }
+
+        let cutting = Instant::now();
+        let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
+        let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
+        let rest = if is_whole { Duration::ZERO } else { REST * cutting.elapsed() };
+        let (later, ()) = tokio::try_join!(source.catalog(selection, false), self.copy(&keys, &ends))?;
+        self.gather_doubts(&later);
+        {
+            let mut manifest = self.backup.manifest();
+            let has_overrun = keys.iter().zip(ends).any(|(key, end)| manifest.log(key).bounds.end != end);
+            let has_grown = !catalog.outline().has_all_of(&later.outline());
+            manifest.may_be_torn = !is_whole || has_grown || has_overrun || !self.doubted.is_empty();
+            manifest.groups = groups;
+            if is_last || !manifest.may_be_torn {
+                return Ok(true);
             }
         }
         sleep(rest.min(PATIENCE)).await;
+        Ok(false)
+    }
+
+    async fn copy(&mut self, keys: &[Key], ends: &[Offset]) -> Result<()> {
+        self.flow.copy(keys.iter().cloned().zip(ends.iter().copied().map(Some)));
+        self.flow.finish(|progress| (self.report)(News::Progress(progress))).await
+    }
+
+    /// A tombstone outlives its value by `delete.retention.ms`, so a gap that is met sooner has hidden none that matters.
+    fn gather_doubts(&mut self, later: &Catalog) {
+        let mut manifest = self.backup.manifest();
+        let may_have_missed = |key: &Key| {
+            let since = self.sifted.get(key).unwrap_or(&self.began);
+            let mut configs =
+                [&manifest.catalog, later].into_iter().filter_map(|it| it.topics.get(&key.topic.text));
+            configs.any(|it| !it.is_compacted() || it.may_purge_within(since.elapsed()))
+        };
+        self.doubted.extend(self.flow.take_doubts().into_iter().filter(may_have_missed));
+        self.doubted.retain(|key| manifest.log_if_listed(key).is_ok());
+    }
+
+    /// The copy keeps up meanwhile, or it would be overtaken again.
+    async fn sift(&mut self, keys: &[Key]) -> Result<()> {
+        self.flow.copy(keys.iter().map(|key| (key.clone(), None)));
+        while let Some(key) = self.doubted.first().cloned() {
+            let began = Instant::now();
+            sift(self.source, self.backup, &key)
+                .await
+                .map_err(|words| anyhow!("cannot read {key} again: {words}"))?;
+            self.doubted.remove(&key);
+            self.sifted.insert(key, began);
+        }
+        self.copy(keys, &self.source.ends(keys).await?).await
     }
 }
 

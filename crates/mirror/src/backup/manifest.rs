@@ -13,7 +13,7 @@ use shoal_base::{BatchHeader, Offset};
 
 use crate::catalog::{Catalog, Quota};
 use crate::commits::Groups;
-use crate::ends::{Bounds, Digest, Key};
+use crate::ends::{Bounds, Digest, Key, Outcome};
 
 /// It rises if an older binary could misread a manifest.
 const FORMAT: u32 = 1;
@@ -44,15 +44,20 @@ pub struct Log {
     /// The producers whose transactions have no marker yet, each with the end of its last batch.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub open: BTreeMap<i64, Offset>,
+    /// Of the same, the offset of its first batch and its epoch. Release 0.3.0 did not note those.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub began: BTreeMap<i64, (Offset, i16)>,
 }
 
 impl Log {
     pub fn note_transaction(&mut self, batch: BatchHeader<'_>) {
-        match batch.transactional_producer() {
-            Some(producer) if batch.is_control() => self.open.remove(&producer.id),
-            Some(producer) => self.open.insert(producer.id, batch.end_offset()),
-            None => None,
-        };
+        let Some(producer) = batch.transactional_producer() else { return };
+        if batch.is_control() {
+            self.open.remove(&producer.id);
+            self.began.remove(&producer.id);
+        } else if self.open.insert(producer.id, batch.end_offset()).is_none() {
+            self.began.insert(producer.id, (batch.base_offset(), producer.epoch));
+        }
     }
 }
 
@@ -95,6 +100,13 @@ impl Manifest {
 
     pub fn log_mut(&mut self, key: &Key) -> &mut Log {
         &mut self.logs.get_mut(&key.topic.text).expect("a key is of a listed topic")[key.index as usize]
+    }
+
+    /// A copy may still be under way when its topic is found to be gone.
+    pub fn log_if_listed(&mut self, key: &Key) -> Outcome<&mut Log> {
+        let is_listed =
+            self.catalog.topics.get(&key.topic.text).is_some_and(|it| it.id == key.topic.source_id);
+        if is_listed { Ok(self.log_mut(key)) } else { Err("the topic has been deleted".into()) }
     }
 
     pub fn extents(&self) -> impl Iterator<Item = &Extent> {

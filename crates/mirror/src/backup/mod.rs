@@ -6,6 +6,7 @@ mod making;
 mod manifest;
 mod records;
 mod restoring;
+mod sifting;
 mod store;
 
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use shoal_base::Offset;
 
 use self::making::copy_to_a_cut;
 use self::manifest::{Log, Manifest};
-use self::records::Writer;
+use self::records::Records;
 pub use self::store::Store;
 use self::store::number_of;
 use crate::catalog::Selection;
@@ -121,6 +122,13 @@ impl Store {
                 "the last backup in {self} has topic {topic}, which this one would leave out; give each choice of topics a folder of its own"
             );
         }
+        if catalog.access.is_none()
+            && last.iter().flat_map(|last| &last.catalog.access).any(|it| it.is_enforced)
+        {
+            bail!(
+                "the last backup in {self} has users and ACLs, which this one would leave out; give it a folder of its own"
+            );
+        }
         if catalog.access.iter().flat_map(|access| access.users.values()).any(Vec::is_empty) {
             bail!(
                 "only a super user of Shoal can read the users' credentials; log in as one, or add --without-access"
@@ -142,7 +150,7 @@ impl Store {
         source.check_topics(&earlier_topics, &manifest).await.context("no backup was made")?;
         self.begin_logs(&source, &mut manifest, last, &mut report).await.context("no backup was made")?;
 
-        let writer = Arc::new(Writer::new(self.clone(), manifest));
+        let writer = Arc::new(Records::new(self.clone(), manifest));
         copy_to_a_cut(&source, &writer, &options.selection, &mut report)
             .await
             .context("no backup was made")?;

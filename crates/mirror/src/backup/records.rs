@@ -9,17 +9,17 @@ use shoal_base::{Offset, ProducerEpoch, crc32c};
 use super::manifest::{Extent, Manifest};
 use super::store::{RECORDS, Store};
 use crate::ends::{
-    Batches, Cursor, Digest, Fetched, Key, Limits, Located, Outcome, Piece, Sink, Source, Tail,
+    Batches, Cursor, Digest, Fetched, Key, Limits, Located, Open, Outcome, Piece, Sink, Source, Tail,
 };
 
-/// One that is being made. Each write is one object, whatever the number of its partitions.
-pub struct Writer {
+/// Each write is one object, whatever the number of its partitions.
+pub struct Records {
     store: Store,
     manifest: Mutex<Manifest>,
     objects: AtomicU64,
 }
 
-impl Writer {
+impl Records {
     pub fn new(store: Store, manifest: Manifest) -> Self {
         Self { store, manifest: manifest.into(), objects: AtomicU64::new(0) }
     }
@@ -27,14 +27,41 @@ impl Writer {
     pub fn manifest(&self) -> MutexGuard<'_, Manifest> {
         self.manifest.lock().expect("nobody panics with the lock")
     }
+
+    /// Stores them in one new object.
+    pub async fn put(&self, parts: &[&Batches]) -> Outcome<Vec<Extent>> {
+        let object = format!("{RECORDS}/{}/{}", self.manifest().name, self.objects.fetch_add(1, Relaxed));
+        let (key, bytes) = (object.clone(), Vec::from_iter(parts.iter().map(|it| &it.bytes()[..])).concat());
+        self.store
+            .call(move |bucket| bucket.put(&key, bytes.into()))
+            .await
+            .map_err(|error| error.to_string())?;
+        let mut next = 0;
+        let extents = parts.iter().map(|batches| {
+            let (position, bytes, checksum) = (next, batches.bytes().len() as u64, crc32c(batches.bytes()));
+            next += bytes;
+            Extent {
+                object: object.clone(),
+                position,
+                bytes,
+                checksum,
+                end: batches.end().expect("each has a batch"),
+            }
+        });
+        Ok(extents.collect())
+    }
+
+    pub async fn get(&self, extent: &Extent) -> Outcome<Batches> {
+        let found = self.store.extent(extent).await.map_err(|error| error.to_string())?;
+        Batches::verify(found.ok_or_else(|| format!("the object {} is damaged", extent.object))?)
+    }
 }
 
-impl Sink for Writer {
+impl Sink for Records {
     async fn tails(&self, keys: &[Key]) -> Vec<Outcome<Tail>> {
-        let manifest = self.manifest();
+        let mut manifest = self.manifest();
         keys.iter()
-            .map(|key| manifest.log(key))
-            .map(|log| Ok(Tail { bounds: log.bounds, last: log.last }))
+            .map(|key| manifest.log_if_listed(key).map(|log| Tail { bounds: log.bounds, last: log.last }))
             .collect()
     }
 
@@ -42,22 +69,17 @@ impl Sink for Writer {
         if pieces.is_empty() {
             return Vec::new();
         }
-        let object = format!("{RECORDS}/{}/{}", self.manifest().name, self.objects.fetch_add(1, Relaxed));
-        let bytes = Vec::from_iter(pieces.iter().map(|piece| &piece.batches.bytes()[..])).concat();
-        let key = object.clone();
-        if let Err(error) = self.store.call(move |bucket| bucket.put(&key, bytes.into())).await {
-            return vec![Err(error.to_string()); pieces.len()];
-        }
-        let mut position = 0;
-        let outcomes = pieces.iter().map(|Piece { key, from, batches }| {
-            let last = batches.headers().last().map(Digest::of).expect("a piece has a batch");
-            let (bytes, checksum) = (batches.bytes().len() as u64, crc32c(batches.bytes()));
+        let extents = match self.put(&Vec::from_iter(pieces.iter().map(|piece| &piece.batches))).await {
+            Ok(extents) => extents,
+            Err(words) => return vec![Err(words); pieces.len()],
+        };
+        let outcomes = pieces.iter().zip(extents).map(|(Piece { key, from, batches, .. }, extent)| {
             let mut manifest = self.manifest();
-            let log = manifest.log_mut(key);
+            let log = manifest.log_if_listed(key)?;
             assert_eq!(log.bounds.end, *from, "a backup has one writer");
             batches.headers().for_each(|batch| log.note_transaction(batch));
-            log.extents.push(Extent { object: object.clone(), position, bytes, checksum, end: last.end });
-            (log.bounds.end, log.last, position) = (last.end, Some(last), position + bytes);
+            (log.bounds.end, log.last) = (extent.end, batches.headers().last().map(Digest::of));
+            log.extents.push(extent);
             Ok(())
         });
         outcomes.collect()
@@ -68,31 +90,35 @@ impl Sink for Writer {
     }
 
     /// A transaction goes with its records here.
-    async fn open_producers(&self, _: &Key) -> Outcome<Vec<ProducerEpoch>> {
-        Ok(Vec::new())
+    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
+        let mut manifest = self.manifest();
+        let log = manifest.log_if_listed(key)?;
+        let open = log.open.iter().map(|(&id, &end)| {
+            let (first, epoch) = log.began.get(&id).copied().unwrap_or_default();
+            Open { producer: ProducerEpoch { id, epoch }, offsets: first..end }
+        });
+        Ok(open.collect())
     }
 
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
         let mut manifest = self.manifest();
         for (key, start) in starts {
-            let log = manifest.log_mut(key);
+            let Ok(log) = manifest.log_if_listed(key) else { continue };
             log.bounds.start = log.bounds.start.max(*start);
             log.extents.retain(|extent| extent.end > *start);
             log.open.retain(|_, end| *end > *start);
+            log.began.retain(|id, _| log.open.contains_key(id));
         }
         vec![Ok(()); starts.len()]
     }
 }
 
-pub struct Reader {
-    pub store: Store,
-    pub manifest: Manifest,
-}
-
-impl Source for Reader {
+impl Source for Records {
     async fn locate(&self, keys: &[Key]) -> Vec<Outcome<Located>> {
-        keys.iter()
-            .map(|key| Ok(Located { server: 0, epoch: 0, bounds: self.manifest.log(key).bounds }))
+        self.tails(keys)
+            .await
+            .into_iter()
+            .map(|tail| Ok(Located { server: 0, epoch: 0, bounds: tail?.bounds }))
             .collect()
     }
 
@@ -100,18 +126,18 @@ impl Source for Reader {
     async fn read(&self, cursors: &[Cursor], limits: Limits) -> Vec<Outcome<Fetched>> {
         let mut bytes = 0;
         let chosen = Vec::from_iter(cursors.iter().map(|cursor| {
-            let log = self.manifest.log(&cursor.key);
+            let mut manifest = self.manifest();
+            let log = manifest.log_if_listed(&cursor.key)?;
             let extent = log.extents.get(log.extents.partition_point(|it| it.end <= cursor.offset));
             let extent = extent.filter(|_| bytes < limits.bytes as u64).inspect(|it| bytes += it.bytes);
-            (cursor.offset, log.bounds, extent.cloned())
+            Ok((cursor.offset, log.bounds, extent.cloned()))
         }));
-        let read = |(offset, bounds, extent): (_, _, Option<Extent>)| async move {
+        let read = |chosen: Outcome<(_, _, Option<Extent>)>| async move {
+            let (offset, bounds, extent) = chosen?;
             let Some(extent) = extent else {
                 return Ok(Fetched { bounds, ..Fetched::default() });
             };
-            let found = self.store.extent(&extent).await.map_err(|error| error.to_string())?;
-            let found = found.ok_or_else(|| format!("the object {} is damaged", extent.object))?;
-            let mut batches = Batches::verify(found)?;
+            let mut batches = self.get(&extent).await?;
             batches.take_while(|batch| batch.end_offset() <= offset);
             Ok(Fetched { batches, bounds, ..Fetched::default() })
         };

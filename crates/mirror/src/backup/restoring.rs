@@ -6,23 +6,24 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use kafka_protocol::ResponseError::InvalidConfig;
 use shoal_client::Scope;
+use shoal_metadata::Promotions;
 
 use super::manifest::Manifest;
-use super::records::Reader;
+use super::records::Records;
 use super::store::number_of;
 use super::{Store, Summary, TORN};
-use crate::catalog::{Selection, backup_of};
+use crate::catalog::{Selection, backup_of, promotions};
 use crate::cluster::Cluster;
-use crate::commits;
+use crate::commits::{self, ends_of};
 use crate::flow::Flow;
-use crate::mirror::{News, ends_of};
+use crate::mirror::News;
 use crate::plan::{Options, Plan, Planner};
 
 /// With it, a producer could make a topic before the restore does.
 const MAKES_TOPICS: &str = "auto.create.topics.enable";
 
 impl Store {
-    /// The newest backup, unless one is named. One that was interrupted goes on where it was, with the backup that it had.
+    /// The newest whole backup, unless one is named. One that was interrupted goes on where it was, with the backup that it had.
     pub async fn restore(
         &self,
         name: Option<&str>,
@@ -35,13 +36,17 @@ impl Store {
         let unfinished = mirrors.values().filter(|it| !it.mirror.is_promoted && selection.has(&it.name));
         let name =
             name.or(unfinished.filter_map(backup_of).find(|&begun| names.iter().any(|it| it == begun)));
-        let is_named =
-            |it: &&String| name.is_none_or(|name| *it == name || number_of(it) == name.parse().ok());
-        let found = names.iter().rfind(is_named).with_context(|| match name {
-            Some(name) => format!("{self} has no backup {name:?}; see `shoal backup list`"),
-            None => format!("{self} has no backup"),
-        });
-        let mut manifest = self.read(found?).await?;
+        let mut manifest = match name {
+            Some(name) => {
+                let found = names.iter().rfind(|it| *it == name || number_of(it) == name.parse().ok());
+                self.read(
+                    found
+                        .with_context(|| format!("{self} has no backup {name:?}; see `shoal backup list`"))?,
+                )
+                .await?
+            }
+            None => self.newest_whole(&names, &mut report).await?,
+        };
         manifest.catalog.backup = Some(manifest.name.clone());
         let catalog = &manifest.catalog;
         selection.check_names("the backup", catalog.topics.keys())?;
@@ -50,6 +55,7 @@ impl Store {
         // The settings and rights of a cluster that may be at work are its own.
         let is_whole = selection.included.is_empty();
         let is_new = is_whole && !mirrors.values().any(|it| it.mirror.is_promoted);
+        let promotions = promotions(&mirrors);
         options.with_access &= is_new;
         let mut planner = Planner::new(target.clone(), options);
         let plan = planner.plan(catalog).await?;
@@ -78,12 +84,16 @@ impl Store {
 
         let settings = manifest.settings.clone().into_iter().filter(|_| is_new);
         let (late, early) = settings.partition(|(name, _)| name == MAKES_TOPICS);
-        restore_settings(&target, early, &mut report).await?;
+        restore_settings(&target, early, promotions, &mut report).await?;
         let plan = planner.plan(catalog).await?;
+        ensure!(
+            !is_new || plan.promotions == promotions,
+            "a topic has been promoted meanwhile; run the restore again"
+        );
         let plan = planner.carry_out_whole(catalog, plan).await?;
         // Another restore may have made some of the topics meanwhile.
         check_earlier_restores(&target, &manifest, &plan).await?;
-        restore_settings(&target, late, &mut report).await?;
+        restore_settings(&target, late, promotions, &mut report).await?;
 
         // Commits come before records. So a consumer that is running finds its commit, or else an empty log.
         let keys = plan.mirrored();
@@ -95,19 +105,32 @@ impl Store {
             occupied.is_empty(),
             "the groups {occupied:?} have members; stop those, and run the restore again"
         );
-        let flow =
-            Flow::start(Arc::new(Reader { store: self.clone(), manifest: manifest.clone() }), target.clone());
+        let flow = Flow::start(Arc::new(Records::new(self.clone(), manifest.clone())), target.clone());
         flow.copy(keys.iter().cloned().zip(ends.into_iter().map(Some)));
         flow.finish(|progress| report(News::Progress(progress))).await?;
 
         // They come late, so that they do not slow the restore.
         for quota in manifest.quotas.iter().filter(|_| is_new) {
-            target.set_quota(quota.clone()).await?;
+            target.set_quota(quota.clone(), promotions).await?;
         }
         target
             .promote(plan.copies.values().map(|(topic, copy)| (copy, topic.epoch)), &plan.keys(|_, _| true))
             .await?;
         Ok(Summary::of(&manifest, &selection))
+    }
+
+    async fn newest_whole(&self, names: &[String], report: &mut impl FnMut(News)) -> Result<Manifest> {
+        ensure!(!names.is_empty(), "{self} has no backup");
+        for name in names.iter().rev() {
+            let manifest = self.read(name).await?;
+            if !manifest.may_be_torn {
+                return Ok(manifest);
+            }
+            report(News::Warning(format!(
+                "backup {name} is passed over, since it may hold a transaction in part; --backup takes it all the same"
+            )));
+        }
+        bail!("{self} has no whole backup; name one with --backup")
     }
 }
 
@@ -141,13 +164,13 @@ async fn check_earlier_restores(target: &Cluster, manifest: &Manifest, plan: &Pl
 async fn restore_settings(
     target: &Cluster,
     mut settings: BTreeMap<String, String>,
+    promotions: Promotions,
     report: &mut impl FnMut(News),
 ) -> Result<()> {
     loop {
         let mut refused = BTreeMap::new();
         for (name, value) in &settings {
-            match target.client.change_settings(Scope::Cluster, &[(name.clone(), Some(value.clone()))]).await
-            {
+            match target.configure(Scope::Cluster, &[(name.clone(), Some(value.clone()))], promotions).await {
                 Err(error) if error.code() == Some(InvalidConfig) => _ = refused.insert(name.clone(), error),
                 outcome => target.needed("restore the settings", outcome)?,
             }

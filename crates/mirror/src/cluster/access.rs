@@ -13,9 +13,10 @@ use kafka_protocol::messages::{
 };
 use shoal_auth::Credential;
 use shoal_client::{Error, Target, check};
+use shoal_metadata::Promotions;
 use shoal_status::Question;
 
-use super::Cluster;
+use super::{Cluster, fenced_by};
 use crate::catalog::{Access, Acl, Quota};
 
 const ANY: i8 = 1;
@@ -80,7 +81,7 @@ impl Cluster {
         }
     }
 
-    pub(crate) async fn add_acls(&self, acls: &[Acl]) -> Result<()> {
+    pub(crate) async fn add_acls(&self, acls: &[Acl], promotions: Promotions) -> Result<()> {
         for acls in acls.chunks(ACLS_A_REQUEST) {
             let creations = acls.iter().cloned().map(|acl| {
                 AclCreation::default()
@@ -92,7 +93,9 @@ impl Cluster {
                     .with_permission_type(acl.permission)
                     .with_host(acl.host.into())
             });
-            let request = CreateAclsRequest::default().with_creations(creations.collect());
+            let request = CreateAclsRequest::default()
+                .with_creations(creations.collect())
+                .with_unknown_tagged_fields(fenced_by(promotions));
             let adding = self.client.call(Target::Any, &request, |response| {
                 response.results.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
             });
@@ -101,7 +104,7 @@ impl Cluster {
         Ok(())
     }
 
-    pub(crate) async fn remove_acl(&self, acl: Acl) -> Result<()> {
+    pub(crate) async fn remove_acl(&self, acl: Acl, promotions: Promotions) -> Result<()> {
         let filter = DeleteAclsFilter::default()
             .with_principal_filter(Some(acl.principal.into()))
             .with_resource_type_filter(acl.kind)
@@ -110,7 +113,9 @@ impl Cluster {
             .with_operation(acl.operation)
             .with_permission_type(acl.permission)
             .with_host_filter(Some(acl.host.into()));
-        let request = DeleteAclsRequest::default().with_filters(vec![filter]);
+        let request = DeleteAclsRequest::default()
+            .with_filters(vec![filter])
+            .with_unknown_tagged_fields(fenced_by(promotions));
         let removing = self.client.call(Target::Any, &request, |response| {
             response
                 .filter_results
@@ -126,8 +131,10 @@ impl Cluster {
         user: &str,
         hash: shoal_auth::Hash,
         credential: Option<Credential>,
+        promotions: Promotions,
     ) -> Result<()> {
-        let question = Question::SetCredential { user: user.to_owned(), hash, credential };
+        let question =
+            Question::SetCredential { user: user.to_owned(), hash, credential, promotions: Some(promotions) };
         self.needed(&format!("copy the user {user:?}"), self.client.ask(&question).await)
     }
 
@@ -149,14 +156,20 @@ impl Cluster {
         listing.await
     }
 
-    pub(crate) async fn set_quota(&self, Quota { entity, values }: Quota) -> Result<()> {
+    pub(crate) async fn set_quota(
+        &self,
+        Quota { entity, values }: Quota,
+        promotions: Promotions,
+    ) -> Result<()> {
         let parts = entity.into_iter().map(|(kind, name)| {
             EntityData::default().with_entity_type(kind.into()).with_entity_name(name.map(Into::into))
         });
         let ops =
             values.into_iter().map(|(key, value)| OpData::default().with_key(key.into()).with_value(value));
         let entry = EntryData::default().with_entity(parts.collect()).with_ops(ops.collect());
-        let request = AlterClientQuotasRequest::default().with_entries(vec![entry]);
+        let request = AlterClientQuotasRequest::default()
+            .with_entries(vec![entry])
+            .with_unknown_tagged_fields(fenced_by(promotions));
         let altering = self.client.call(Target::Any, &request, |response| {
             response.entries.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
         });

@@ -1,6 +1,8 @@
 //! A cluster as either end of a copy. This file finds the partitions' leaders, and asks them all at once.
 
 mod access;
+mod groups;
+mod notes;
 mod ranges;
 mod reading;
 mod topics;
@@ -16,9 +18,12 @@ use futures_util::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{MetadataResponse, TopicName};
 use shoal_client::{BrokerId, Client, Config, Error, Target, check};
+use shoal_metadata::{MIRROR_TAG, Promotions};
 use uuid::Uuid;
 
 use crate::ends::{Key, Outcome};
+
+pub(crate) use self::notes::Notes;
 
 pub struct Cluster {
     pub(crate) client: Client,
@@ -177,6 +182,11 @@ impl Cluster {
         let unanswered = || Err(format!("{} has left the partition out of its answer", self.role));
         outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(unanswered)).collect()
     }
+}
+
+/// With these, the brokers refuse a change if a topic has been promoted since it was planned.
+fn fenced_by(Promotions(promoted): Promotions) -> BTreeMap<i32, bytes::Bytes> {
+    [(MIRROR_TAG, promoted.as_bytes().to_vec().into())].into()
 }
 
 /// The parts of a request, with those of one topic that are neighbours together.

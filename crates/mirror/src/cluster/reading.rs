@@ -5,7 +5,10 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
-use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest};
+use kafka_protocol::messages::offset_for_leader_epoch_request::{
+    OffsetForLeaderPartition, OffsetForLeaderTopic,
+};
+use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest};
 use shoal_base::Offset;
 use shoal_client::{BrokerId, Edge, check};
 use shoal_metadata::MIRROR_TAG;
@@ -144,11 +147,49 @@ impl Cluster {
     }
 
     async fn insist_on_ends(&self, keys: &[Key], only_committed: bool) -> Result<Vec<Offset>> {
-        let ask = |keys: Vec<Key>| async move {
-            _ = self.refresh(&keys).await;
-            self.offsets(&keys, Edge::End, only_committed).await
+        self.insist(keys, |keys| async move { self.ends_now(&keys, only_committed).await }).await
+    }
+
+    /// In one attempt.
+    pub(crate) async fn ends_now(&self, keys: &[Key], only_committed: bool) -> Vec<Outcome<Offset>> {
+        _ = self.refresh(keys).await;
+        self.offsets(keys, Edge::End, only_committed).await.into_iter().map(|it| Ok(it?.0)).collect()
+    }
+
+    /// No record of that leader epoch, or of an earlier one, lies at or after each of these. It is -1 for an unknown epoch.
+    pub(crate) async fn ends_of_epochs(
+        &self,
+        keys: &[Key],
+        epoch_of: impl Fn(&Key) -> i32,
+    ) -> Result<Vec<Offset>> {
+        let ask = async |leader, asked: Vec<Asked<'_, Key>>| {
+            let topics = by_topic(&asked).map(|asked| {
+                let partitions = asked.iter().map(|it| {
+                    let partition = OffsetForLeaderPartition::default().with_partition(it.index);
+                    partition.with_current_leader_epoch(it.epoch).with_leader_epoch(epoch_of(it.item))
+                });
+                OffsetForLeaderTopic::default()
+                    .with_topic(asked[0].name.clone())
+                    .with_partitions(partitions.collect())
+            });
+            let request = OffsetForLeaderEpochRequest::default()
+                .with_replica_id(BrokerId(-1))
+                .with_topics(topics.collect());
+            let response = self.client.call_once(leader, &request).await?;
+            let answers = response.topics.iter().flat_map(|topic| {
+                topic
+                    .partitions
+                    .iter()
+                    .map(|it| Answer::named(&topic.topic, it.partition, it.error_code, it.end_offset))
+            });
+            Ok(answers.collect())
         };
-        Ok(self.insist(keys, ask).await?.into_iter().map(|(offset, ..)| offset).collect())
+        let ask = &ask;
+        self.insist(keys, |keys| async move {
+            _ = self.refresh(&keys).await;
+            self.ask_leaders(&keys, |key| key, ask).await
+        })
+        .await
     }
 
     /// Asks again about those that have failed, for as long as the client's patience lasts.

@@ -8,11 +8,11 @@ use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableT
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::{CreateTopicsRequest, DescribeConfigsRequest};
 use shoal_client::{Error, Scope, Target, check, topic_name};
-use shoal_metadata::MirrorChange;
+use shoal_metadata::{MirrorChange, Promotions};
 use shoal_status::{MirroredTopic, Question};
 
-use super::Cluster;
-use crate::catalog::{Catalog, Selection, Topic};
+use super::{Cluster, fenced_by};
+use crate::catalog::{Catalog, Outline, Selection, Topic};
 
 const TOPIC: i8 = 2;
 const GIVEN_TO_THE_TOPIC: i8 = 1;
@@ -48,6 +48,15 @@ impl Cluster {
             topics,
             access: if with_access { Some(self.access().await?) } else { None },
         })
+    }
+
+    /// A cheaper look than [`Self::catalog`].
+    pub(crate) async fn outline(&self, selection: &Selection) -> Result<Outline> {
+        let topics = self.needed("list the topics", self.client.metadata(None).await)?.topics;
+        let chosen = topics
+            .iter()
+            .filter(|it| !it.is_internal && it.name.as_ref().is_some_and(|name| selection.has(name)));
+        Ok(Outline(chosen.map(|it| (it.topic_id, it.partitions.len() as i32)).collect()))
     }
 
     /// A sentence for each exclusion that fits no topic here.
@@ -113,6 +122,15 @@ impl Cluster {
 
     pub(crate) async fn change_mirror(&self, change: MirrorChange) -> shoal_client::Result<()> {
         self.client.ask(&Question::Mirror { change }).await
+    }
+
+    pub(crate) async fn configure(
+        &self,
+        scope: Scope<'_>,
+        changes: &[(String, Option<String>)],
+        promotions: Promotions,
+    ) -> shoal_client::Result<()> {
+        self.client.change_settings_tagged(scope, changes, fenced_by(promotions)).await
     }
 
     /// Those of a Shoal that somebody has given.

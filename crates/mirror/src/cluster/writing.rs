@@ -11,7 +11,7 @@ use shoal_client::{Edge, check};
 use shoal_metadata::{MIRROR_TAG, Mirror};
 
 use super::{Answer, Asked, Cluster, by_topic};
-use crate::ends::{Cursor, Digest, Key, Limits, Outcome, Piece, Sink, Source, Tail};
+use crate::ends::{Cursor, Digest, Key, Limits, Open, Outcome, Piece, Sink, Source, Tail};
 
 /// A broker stores one while the next is on its way, and serves its other clients between them.
 const REQUEST_BYTES: usize = 1 << 20;
@@ -75,7 +75,7 @@ impl Sink for Cluster {
         Ok(last_stable < end)
     }
 
-    async fn open_producers(&self, key: &Key) -> Outcome<Vec<ProducerEpoch>> {
+    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
         let describe = async |leader, asked: Vec<Asked<'_, Key>>| {
             let Asked { name, index, .. } = &asked[0];
             let topic = TopicRequest::default().with_name(name.clone()).with_partition_indexes(vec![*index]);
@@ -83,8 +83,10 @@ impl Sink for Cluster {
             let response = self.client.call_once(leader, &request).await?;
             let answers = response.topics.iter().flat_map(|topic| &topic.partitions).map(|it| {
                 let open = it.active_producers.iter().filter(|it| it.current_txn_start_offset >= 0);
-                let open =
-                    open.map(|it| ProducerEpoch { id: it.producer_id.0, epoch: it.producer_epoch as i16 });
+                let open = open.map(|it| Open {
+                    producer: ProducerEpoch { id: it.producer_id.0, epoch: it.producer_epoch as i16 },
+                    offsets: it.current_txn_start_offset..Offset::MAX,
+                });
                 Answer::named(name, it.partition_index, it.error_code, open.collect())
             });
             Ok(answers.collect())

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use shoal_base::Offset;
+use shoal_base::{Offset, Skip};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::Instant;
 
-use super::{Board, Partition, skips};
+use super::probe::Probe;
+use super::{Board, Partition, outcomes, skips};
 use crate::ends::{Cursor, Density, Digest, Fetched, Limits, Located, Outcome, Piece, Sink, Source, Tail};
 
 /// What all lanes read in a round. They hold about three times as much.
@@ -58,6 +59,36 @@ impl Track {
         state.is_unwanted || self.unchecked.is_none() && state.goal.is_some_and(|goal| self.end >= goal)
     }
 
+    /// Gives what to write next, if anything.
+    async fn advance(
+        &mut self,
+        source: &impl Source,
+        sink: &impl Sink,
+        fetched: Fetched,
+    ) -> Outcome<Option<Piece>> {
+        let (partition, epoch) = (self.partition.clone(), self.epoch);
+        let probe =
+            |start| Probe { end: source, key: &partition.key, epoch, start, bytes: &partition.probed };
+        let (start, copied) = {
+            let state = partition.state();
+            (state.source.start.max(fetched.bounds.start), state.copied.unwrap_or_default())
+        };
+        let lacks_our_last = fetched
+            .batches
+            .headers()
+            .next()
+            .is_some_and(|it| it.base_offset() >= self.end || it.record_count() == 0);
+        if self.unchecked.is_some()
+            && lacks_our_last
+            && probe(start.max(copied.start)).has_parted_from(sink, self.end).await?
+        {
+            return Err(PARTED.into());
+        }
+        let Some(piece) = self.take(fetched)? else { return Ok(None) };
+        let piece = skips::prepare(sink, piece, start).await?;
+        outcomes::mend(&probe(start), sink, piece).await.map(Some)
+    }
+
     /// Gives what is new to the sink, if anything is.
     fn take(&mut self, Fetched { mut batches, bounds, density, .. }: Fetched) -> Outcome<Option<Piece>> {
         let mut state = self.partition.state();
@@ -92,8 +123,15 @@ impl Track {
             }
             return Ok(None);
         };
+        let is_thinned =
+            self.end > 0 && batches.has_gaps(self.read_at) && !batches.headers().all(Skip::is_placeholder);
         self.read_at = end;
-        Ok(Some(Piece { key: self.partition.key.clone(), from: mem::replace(&mut self.end, end), batches }))
+        Ok(Some(Piece {
+            key: self.partition.key.clone(),
+            from: mem::replace(&mut self.end, end),
+            batches,
+            is_thinned,
+        }))
     }
 }
 
@@ -157,11 +195,7 @@ pub(super) async fn run(
             let Some(fetched) = is_read.then(|| read.next()).flatten().filter(|_| !has_failed) else {
                 continue;
             };
-            let mut taken = fetched.and_then(|fetched| track.take(fetched));
-            if let Ok(Some(piece)) = taken {
-                let start = track.partition.state().source.start;
-                taken = skips::prepare(&*sink, piece, start).await.map(Some);
-            }
+            let taken = async { track.advance(&*source, &*sink, fetched?).await }.await;
             match taken {
                 Ok(None) => tracks.push(track),
                 Ok(Some(piece)) => {

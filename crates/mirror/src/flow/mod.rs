@@ -5,6 +5,8 @@
 //! lost answer all take the one path that every start takes.
 
 mod lane;
+mod outcomes;
+mod probe;
 mod skips;
 #[cfg(test)]
 mod tests;
@@ -24,6 +26,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use self::lane::Track;
+pub use self::outcomes::is_stand_in;
 use crate::ends::{Bounds, Key, Located, Outcome, Piece, Sink, Source, Tail};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -70,6 +73,8 @@ struct Board {
 struct Partition {
     key: Key,
     state: Mutex<State>,
+    /// The bytes that have been [read again](probe).
+    probed: AtomicU64,
 }
 
 #[derive(Default)]
@@ -84,6 +89,8 @@ struct State {
     /// The source has been seen to hold what the sink ends with.
     is_joined: bool,
     missed: u64,
+    /// Where the source ended when the sink first got a [thinned](Piece::is_thinned) piece.
+    doubted_until: Option<Offset>,
     copying: Attempts,
     is_raising_start: bool,
     raising_start: Attempts,
@@ -142,7 +149,9 @@ impl Flow {
         let mut partitions = self.board.partitions.lock().expect("nobody panics with the lock");
         let mut before = std::mem::take(&mut *partitions);
         for (key, goal) in goals {
-            let new = || Arc::new(Partition { key: key.clone(), state: Mutex::default() });
+            let new = || {
+                Arc::new(Partition { key: key.clone(), state: Mutex::default(), probed: AtomicU64::new(0) })
+            };
             let partition = before.remove(&key).unwrap_or_else(new);
             partition.state().goal = goal;
             partitions.insert(key, partition);
@@ -167,14 +176,30 @@ impl Flow {
         progress
     }
 
+    /// The partitions that may have missed a tombstone since the last call. One that follows for ever first passes those gaps.
+    pub fn take_doubts(&self) -> Vec<Key> {
+        let is_doubted = |partition: &Arc<Partition>| {
+            let mut state = partition.state();
+            let reached =
+                if state.goal.is_some() { Offset::MAX } else { state.copied.unwrap_or_default().end };
+            state.doubted_until.take_if(|until| *until <= reached).is_some()
+        };
+        self.board.all().into_iter().filter(is_doubted).map(|it| it.key.clone()).collect()
+    }
+
     /// Waits until every partition has reached its goal, and starts where its source does.
     pub async fn finish(&self, mut report: impl FnMut(Progress)) -> Result<()> {
         let is_done = |state: &State| state.has_reached_goal() && state.due_start().is_none();
-        let (mut best, mut since) = ((0, u64::MAX, usize::MAX), Instant::now());
+        let (mut best, mut probed, mut since) = ((0, u64::MAX, usize::MAX), 0, Instant::now());
         loop {
             let mut left = self.board.all();
             left.retain(|partition| !is_done(&partition.state()));
             let progress = self.progress();
+            let untroubled = left.iter().filter(|it| it.state().trouble().is_none());
+            let probing: u64 = untroubled.map(|it| it.probed.load(Relaxed)).sum();
+            if std::mem::replace(&mut probed, probing) < probing {
+                since = Instant::now();
+            }
             let reached = (progress.bytes, progress.lag, left.len());
             report(progress);
             let Some(first) = left.iter().find(|it| it.state().trouble().is_some()).or(left.first()) else {
@@ -258,7 +283,12 @@ async fn attach(tracks: Vec<Track>, source: Arc<impl Source>, sink: Arc<impl Sin
             {
                 // The source has deleted all that it had, and only a batch can move a log's end.
                 let batches = NewBatch::empty().place(end - 1, LeaderEpoch(0)).into();
-                let piece = Piece { key: track.partition.key.clone(), from: tail.bounds.end, batches };
+                let piece = Piece {
+                    key: track.partition.key.clone(),
+                    from: tail.bounds.end,
+                    batches,
+                    is_thinned: false,
+                };
                 match skips::prepare(&*sink, piece, start).await {
                     Ok(piece) => emptied.push((piece, track)),
                     Err(words) => track.partition.state().copying.note(Err(words)),
@@ -289,6 +319,9 @@ fn join(partition: &Partition, tail: Tail, located: Located) -> Outcome<(Tail, L
 
 impl State {
     fn note_written(&mut self, piece: &Piece, outcome: Outcome<()>) {
+        if piece.is_thinned {
+            self.doubted_until.get_or_insert(self.source.end);
+        }
         if let (Ok(()), Some(copied), Some(end)) = (&outcome, &mut self.copied, piece.batches.end()) {
             let first = piece.batches.headers().next().filter(|it| it.record_count() > 0);
             let deleted_until = first.map_or(end, |it| it.base_offset()).min(self.source.start);

@@ -4,9 +4,9 @@
 //! For records that it has given up, the source serves a placeholder. Those come only at the front of a piece, so the sink
 //! can be asked about all before. For records that it has deleted it serves nothing.
 
-use shoal_base::{LeaderEpoch, Marker, Offset, Skip};
-use shoal_records::marker_batch;
+use shoal_base::{LeaderEpoch, Offset, Skip};
 
+use super::outcomes::stand_in;
 use crate::ends::{Batches, Outcome, Piece, Sink};
 
 /// Leaves out the first placeholder that follows another kind of batch, and all after it.
@@ -28,16 +28,16 @@ pub(super) async fn prepare(sink: &impl Sink, piece: Piece, start: Offset) -> Ou
     // All that the copy has must be gone before any later marker can end a transaction of it.
     sink.raise_starts(&[(piece.key.clone(), piece.from)]).await.remove(0)?;
     // Those transactions would hold readers up for good. Their markers have left room for ours.
-    let open = sink.open_producers(&piece.key).await?;
-    let markers = open.into_iter().zip(piece.from..base).map(|(producer, offset)| {
-        let marker = Marker { producer, number: 0, commits: false, coordinator_epoch: -1 };
-        marker_batch(marker, 0).place(offset, LeaderEpoch(0)).into()
-    });
+    let open = sink.open_transactions(&piece.key).await?;
+    let markers = open
+        .into_iter()
+        .zip(piece.from..base)
+        .map(|(open, offset)| stand_in(open.producer, offset, LeaderEpoch(0)).into());
     let batches = Batches::concat(&Vec::from_iter(markers.chain([piece.batches])));
     Ok(Piece { batches, ..piece })
 }
 
-async fn check(sink: &impl Sink, Piece { key, from, batches }: &Piece) -> Outcome<()> {
+async fn check(sink: &impl Sink, Piece { key, from, batches, .. }: &Piece) -> Outcome<()> {
     match batches.clone().take_while(Skip::is_placeholder).end() {
         Some(end) if sink.has_open_transaction(key, *from).await? => Err(format!(
             "the source has given up records among offsets {from} to {}, which may have held the marker of a transaction \

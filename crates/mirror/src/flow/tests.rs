@@ -1,5 +1,7 @@
 //! A flow between logs in memory, whose calls fail by turns.
 
+mod overtaken;
+
 use std::sync::atomic::AtomicU32;
 
 use shoal_base::{Batch, Marker, ProducerEpoch, Sequence};
@@ -7,7 +9,7 @@ use shoal_records::{BatchBuilder, Codec, marker_batch};
 use uuid::Uuid;
 
 use super::*;
-use crate::ends::{Batches, Cursor, Digest, Fetched, Limits, Name};
+use crate::ends::{Batches, Cursor, Digest, Fetched, Limits, Name, Open};
 
 /// One partition. A read gives two batches at most.
 #[derive(Default)]
@@ -16,6 +18,7 @@ struct Memory {
     /// Every call of so many does its work and then fails.
     fails_every: Option<u32>,
     calls: AtomicU32,
+    is_compacted: bool,
 }
 
 #[derive(Default)]
@@ -90,10 +93,12 @@ impl Sink for Memory {
         let write = |Piece { from, batches, .. }: &Piece| {
             let (mut log, mut batches) = (self.log(), batches.clone());
             assert_eq!(*from, log.bounds.end, "a flow that is alone never guesses wrong");
-            let is_open = log
-                .batches
-                .last()
-                .is_some_and(|it| it.header().is_transactional() && !it.header().is_control());
+            // Compaction's gaps are judged by what a reader gets.
+            let is_open = !self.is_compacted
+                && log
+                    .batches
+                    .last()
+                    .is_some_and(|it| it.header().is_transactional() && !it.header().is_control());
             assert!(
                 !(is_open && batches.has_gaps(*from) && log.bounds.start < *from),
                 "a later marker could end a transaction that the copy still has"
@@ -111,10 +116,20 @@ impl Sink for Memory {
         self.answer(last.is_some_and(|it| !it.is_control()))
     }
 
-    async fn open_producers(&self, key: &Key) -> Outcome<Vec<ProducerEpoch>> {
-        Ok(Vec::from_iter(
-            self.has_open_transaction(key, 0).await?.then_some(ProducerEpoch { id: 7, epoch: 0 }),
-        ))
+    async fn open_transactions(&self, _: &Key) -> Outcome<Vec<Open>> {
+        let mut open = BTreeMap::new();
+        for batch in self.log().batches.iter().map(Batch::header) {
+            match batch.transactional_producer() {
+                Some(producer) if batch.is_control() => _ = open.remove(&producer.id),
+                Some(producer) => {
+                    _ = open
+                        .entry(producer.id)
+                        .or_insert(Open { producer, offsets: batch.base_offset()..Offset::MAX })
+                }
+                None => {}
+            }
+        }
+        self.answer(open.into_values().collect())
     }
 
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {

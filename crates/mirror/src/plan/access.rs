@@ -9,6 +9,7 @@ use shoal_auth::{Credential, Hash};
 use shoal_metadata::{Operation, ResourceKind, Rule};
 
 use super::Plan;
+use super::seen::{Mark, Seen};
 use crate::catalog::{Access, Acl};
 
 /// The brokers' environment has its password.
@@ -29,12 +30,10 @@ impl InUse {
     }
 }
 
-/// `seen` is the source's when a plan was last carried out.
-pub fn plan(seen: Option<&Access>, source: &Access, target: &Access, in_use: &InUse, plan: &mut Plan) {
-    let nothing = Access::default();
-    let last = seen.unwrap_or(&nothing);
+pub fn plan(seen: &Seen, source: &Access, target: &Access, in_use: &InUse, plan: &mut Plan) {
     // What the source is seen to gain has not been revoked here, and a topic that has yet to move may need it.
-    let seen = seen.filter(|_| plan.preview.promoted_topics < plan.preview.topics);
+    let is_any_to_move = plan.preview.promoted_topics < plan.preview.topics;
+    let is_gained = |mark| is_any_to_move && seen.is_new(&mark);
     if !target.is_enforced {
         if !source.acls.is_empty() {
             let obstacle = "the source has ACLs, and this cluster lets everybody do everything: start its brokers with \
@@ -52,8 +51,7 @@ pub fn plan(seen: Option<&Access>, source: &Access, target: &Access, in_use: &In
     }
     let mut lacking_denials = Vec::new();
     for acl in source.acls.difference(&target.acls) {
-        let is_gained =
-            !acl.is_about_topics() && !acl.denies() && seen.is_some_and(|it| !it.acls.contains(acl));
+        let is_gained = !acl.is_about_topics() && !acl.denies() && is_gained(Mark::of_acl(acl));
         let why = if !is_possible(acl) {
             "left out, since Shoal knows no such principal, host or operation"
         } else if in_use.owns(acl) && !is_gained {
@@ -65,14 +63,28 @@ pub fn plan(seen: Option<&Access>, source: &Access, target: &Access, in_use: &In
         plan.note(format!("ACL {acl}"), why);
         lacking_denials.extend(acl.denies().then_some(acl));
     }
-    let is_too_wide = |acl: &mut Acl| !acl.denies() && lacking_denials.iter().any(|it| it.may_meet(acl));
-    for acl in Vec::from_iter(plan.added_acls.extract_if(.., is_too_wide)) {
-        plan.note(format!("ACL {acl}"), "left out, since a denial that limits it is not copied");
+    let mut marks = Mark::all_of(source);
+    for acl in
+        source.acls.iter().filter(|acl| !acl.denies() && lacking_denials.iter().any(|it| it.may_meet(acl)))
+    {
+        // If somebody adds it here all the same, it is theirs.
+        let mark = marks.take(&Mark::of_acl(acl)).expect("each ACL has its mark");
+        plan.added_acls.retain(|it| it != acl);
+        if target.acls.contains(acl) && (in_use.owns(acl) || !seen.has(&mark)) {
+            plan.note(
+                format!("ACL {acl}"),
+                "it allows more here, since a denial that limits it is not copied",
+            );
+        } else {
+            plan.removed_acls.extend(target.acls.get(acl).cloned());
+            plan.note(format!("ACL {acl}"), "left out, since a denial that limits it is not copied");
+        }
     }
+    plan.marks = Some(marks);
     // Nothing is allowed before what limits it is there.
     plan.added_acls.sort_by_key(|acl| !acl.denies());
     for acl in target.acls.difference(&source.acls) {
-        match last.acls.contains(acl) {
+        match seen.has(&Mark::of_acl(acl)) {
             true if in_use.owns(acl) => plan.note(format!("ACL {acl}"), LEFT_ALONE),
             true => plan.removed_acls.push(acl.clone()),
             false => plan.note(format!("ACL {acl}"), "only this cluster has it"),
@@ -83,9 +95,8 @@ pub fn plan(seen: Option<&Access>, source: &Access, target: &Access, in_use: &In
 
     let users =
         source.users.keys().chain(target.users.keys().filter(|user| !source.users.contains_key(*user)));
-    users.filter(|user| *user != FIRST_ADMIN).for_each(|user| plan_user(user, [last, source, target], plan));
-    let is_gained =
-        |user| !target.users.contains_key(user) && seen.is_some_and(|it| !it.users.contains_key(user));
+    users.filter(|user| *user != FIRST_ADMIN).for_each(|user| plan_user(user, seen, source, target, plan));
+    let is_gained = |user: &String| !target.users.contains_key(user) && is_gained(Mark::of_user(user));
     let changed = BTreeSet::from_iter(plan.credentials.iter().map(|(user, ..)| user.clone()));
     for user in changed.iter().filter(|&user| in_use.has_moved && !is_gained(user)) {
         plan.credentials.retain(|(other, ..)| other != user);
@@ -94,7 +105,7 @@ pub fn plan(seen: Option<&Access>, source: &Access, target: &Access, in_use: &In
     }
 }
 
-fn plan_user(user: &str, all @ [_, source, target]: [&Access; 3], plan: &mut Plan) {
+fn plan_user(user: &str, seen: &Seen, source: &Access, target: &Access, plan: &mut Plan) {
     let subject = format!("user {user:?}");
     match (source.users.get(user).map(Vec::len), target.users.get(user).map(Vec::len)) {
         (Some(0), None) => {
@@ -103,17 +114,16 @@ fn plan_user(user: &str, all @ [_, source, target]: [&Access; 3], plan: &mut Pla
         (Some(0), _) | (_, Some(0)) => return,
         (_, present) => plan.preview.new_users += usize::from(present.is_none()),
     }
-    let is_new = !target.users.contains_key(user);
+    let is_copied =
+        target.users.get(user).into_iter().flatten().all(|it| seen.has(&Mark::of_password(user, it)));
     let of_hash = |access: &Access, hash| -> Option<Credential> {
         access.users.get(user)?.iter().find(|credential| credential.hash == hash).cloned()
     };
     let mut differs = false;
     for hash in Hash::ALL {
-        match all.map(|access| of_hash(access, hash)) {
-            [_, theirs, ours] if theirs == ours => {}
-            [last, theirs, ours] if is_new || last == ours && all[0].users.contains_key(user) => {
-                plan.credentials.push((user.to_owned(), hash, theirs));
-            }
+        match [source, target].map(|access| of_hash(access, hash)) {
+            [theirs, ours] if theirs == ours => {}
+            [theirs, _] if is_copied => plan.credentials.push((user.to_owned(), hash, theirs)),
             _ => differs = true,
         }
     }

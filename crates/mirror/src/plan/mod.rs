@@ -2,8 +2,9 @@
 
 mod access;
 mod configs;
+mod seen;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -13,11 +14,12 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::LeaderEpoch;
 use shoal_client::Scope;
 use shoal_metadata::words::count;
-use shoal_metadata::{MirrorChange, Settings};
+use shoal_metadata::{MirrorChange, Promotions, Settings};
 use shoal_status::MirroredTopic;
 
 use self::configs::Configs;
-use crate::catalog::{Access, Acl, Catalog, Selection, Topic};
+use self::seen::{Mark, Seen};
+use crate::catalog::{Acl, Catalog, Outline, Selection, Topic, promotions};
 use crate::cluster::Cluster;
 use crate::ends::Key;
 
@@ -58,6 +60,14 @@ pub(crate) struct Plan {
     pub copies: BTreeMap<String, (Topic, MirroredTopic)>,
     /// The target has been given some topic of this source before.
     pub is_resumed: bool,
+    /// Of the source.
+    pub outline: Outline,
+    /// Its steps are refused once these have changed.
+    pub promotions: Promotions,
+    /// The target has cluster version 11.
+    pub remembers: bool,
+    /// Of the source's rights, if those are copied.
+    marks: Option<BTreeSet<Mark>>,
     /// The source's records would be open to those whom it keeps out.
     exposes: bool,
     topic_steps: Vec<(String, TopicStep)>,
@@ -78,14 +88,17 @@ pub(crate) struct Planner {
     target: Arc<Cluster>,
     pub options: Options,
     configs: Configs,
-    /// The source's, when a plan was last carried out.
-    last_access: Option<Access>,
+    seen: Seen,
 }
 
 impl Plan {
     /// The partitions that still take the source's records.
     pub fn mirrored(&self) -> Vec<Key> {
         self.keys(|_, copy| !copy.mirror.is_promoted)
+    }
+
+    pub fn compacted(&self) -> Vec<Key> {
+        self.keys(|topic, copy| topic.is_compacted() && !copy.mirror.is_promoted)
     }
 
     pub fn keys(&self, is_wanted: impl Fn(&Topic, &MirroredTopic) -> bool) -> Vec<Key> {
@@ -102,7 +115,8 @@ impl Plan {
         });
         let added = self.added_acls.iter().map(|acl| format!("an ACL has not been copied: {acl}"));
         let users = self.credentials.iter().map(|(user, ..)| format!("user {user:?} has not been copied"));
-        topics.chain(added).chain(users).collect()
+        let removed = self.removed_acls.iter().map(|acl| format!("an ACL has not been removed: {acl}"));
+        topics.chain(added).chain(removed).chain(users).collect()
     }
 
     fn note(&mut self, subject: String, difference: impl Into<String>) {
@@ -112,7 +126,7 @@ impl Plan {
 
 impl Planner {
     pub fn new(target: Arc<Cluster>, options: Options) -> Self {
-        Self { target, options, configs: Configs::default(), last_access: None }
+        Self { target, options, configs: Configs::default(), seen: Seen::default() }
     }
 
     /// Changes nothing.
@@ -121,6 +135,8 @@ impl Planner {
         // In this order a topic that is listed, and is no mirror's, has not just been made by one.
         let target = self.target.catalog(selection, *with_access && source.access.is_some()).await?;
         let mut mirrors = self.target.mirrors().await?;
+        let notes = self.target.notes().await?;
+        self.seen.read(&notes, &source.cluster);
         let mut settings = self.target.settings().await?;
         settings.retain(|name, _| Settings::KEYS.iter().any(|key| key.name == name));
         let settings = Settings::parse(settings)?;
@@ -131,7 +147,13 @@ impl Planner {
             topics: promoted.clone().map(|it| it.name.clone()).collect(),
             has_moved: promoted.clone().any(is_of_source),
         };
-        let mut plan = Plan { is_resumed: mirrors.values().any(is_of_source), ..Plan::default() };
+        let mut plan = Plan {
+            is_resumed: mirrors.values().any(is_of_source),
+            outline: source.outline(),
+            promotions: promotions(&mirrors),
+            remembers: notes.are_kept,
+            ..Plan::default()
+        };
         for (name, topic) in source.topics.iter().filter(|(name, _)| selection.has(name)) {
             let (copy, present) = (mirrors.remove(name), target.topics.get(name));
             let source_epoch = LeaderEpoch(topic.epoch);
@@ -200,7 +222,7 @@ impl Planner {
             );
         }
         if let Some((theirs, ours)) = source.access.as_ref().zip(target.access.as_ref()) {
-            access::plan(self.last_access.as_ref(), theirs, ours, &in_use, &mut plan);
+            access::plan(&self.seen, theirs, ours, &in_use, &mut plan);
         }
         let differences = plan.differences.iter();
         plan.preview.differences =
@@ -220,20 +242,23 @@ impl Planner {
         if plan.exposes {
             plan.preview.refuse_obstacles()?;
         }
-        let target = &*self.target;
-        target.add_acls(&plan.added_acls).await?;
-        for acl in &plan.removed_acls {
-            target.remove_acl(acl.clone()).await?;
+        let (target, promotions) = (&*self.target, plan.promotions);
+        if let Some(marks) = &plan.marks {
+            self.seen.expect(target, marks).await?;
+            target.add_acls(&plan.added_acls, promotions).await?;
+            for acl in &plan.removed_acls {
+                target.remove_acl(acl.clone(), promotions).await?;
+            }
+            for (user, hash, credential) in &plan.credentials {
+                target.set_credential(user, *hash, credential.clone(), promotions).await?;
+            }
+            self.seen.settle(target, marks).await?;
         }
-        for (user, hash, credential) in &plan.credentials {
-            target.set_credential(user, *hash, credential.clone()).await?;
-        }
-        self.last_access = source.access.clone();
         let take = async |(name, step): (String, TopicStep)| {
             let outcome = match step {
                 TopicStep::Mirror(change) => target.change_mirror(change).await,
                 TopicStep::Configure(changes) => {
-                    target.client.change_settings(Scope::Topic(&name), &changes).await
+                    target.configure(Scope::Topic(&name), &changes, promotions).await
                 }
             };
             // An earlier attempt has made it, or somebody else has. The next plan tells which.

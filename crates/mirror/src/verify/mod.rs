@@ -6,12 +6,17 @@ mod reader;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
+use self::partition::{Compared, Rules};
+pub(crate) use self::reader::{Reader, Side};
+use crate::cluster::Cluster;
 use crate::commits::Groups;
 use crate::ends::Key;
 use crate::mirror::Mirror;
@@ -44,54 +49,76 @@ impl Mirror {
             |key: &&Key| ours.topics.get(&key.topic.text).is_some_and(|it| key.index < it.partitions);
         let keys = Vec::from_iter(keys.iter().filter(has_copy).cloned());
 
-        let (wanted, mut best, mut since) = (self.source.ends(&keys).await?, 0, Instant::now());
-        let behind = loop {
-            let ends = self.target.ends(&keys).await?;
-            let behind = Vec::from_iter((0..keys.len()).filter(|&at| ends[at] < wanted[at]).map(|at| {
-                format!("the copy of {} ends at {}, and the source at {}", keys[at], ends[at], wanted[at])
-            }));
-            let reached = ends.iter().zip(&wanted).map(|(&end, &wanted)| i128::from(end.min(wanted))).sum();
-            if reached > best {
-                (best, since) = (reached, Instant::now());
-            }
-            if behind.is_empty() || since.elapsed() > PATIENCE {
-                break behind;
-            }
-            sleep(BETWEEN_LOOKS).await;
+        let is_promoted = |key: &Key| plan.copies[&key.topic.text].1.mirror.is_promoted;
+        let (promoted, mirrored): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(is_promoted);
+        let of_bounds = [self.await_bounds(&mirrored).await?, self.left_behind(&promoted).await?].concat();
+        let rules = |key: &Key| Rules {
+            is_compacted: plan.copies[&key.topic.text].0.is_compacted(),
+            is_promoted: is_promoted(key),
         };
-        let Verdict { records, differences, .. } = self.compare(&plan, &keys).await?;
+        let (records, of_records) = compare(&self.source, &self.target, &keys, rules).await?;
         let (commits, of_commits) = self.compare_commits(&plan, &groups).await?;
+        let pending = self.await_steps(plan.pending()).await?;
         (verdict.records, verdict.commits) = (records, commits);
-        verdict.differences =
-            [plan.preview.obstacles.clone(), plan.pending(), differences, behind, of_commits].concat();
+        verdict.differences = [
+            plan.preview.obstacles.clone(),
+            pending,
+            of_records.into_values().collect(),
+            of_bounds,
+            of_commits,
+        ]
+        .concat();
         verdict.expected = plan.preview.differences;
         Ok(verdict)
     }
 
-    /// As far as both sides reach.
-    pub(crate) async fn compare(&self, plan: &Plan, keys: &[Key]) -> Result<Verdict> {
-        let sides = [self.source.clone(), self.target.clone()];
-        // The copy is asked first, since it follows the source.
-        let ours = partition::extents(&self.target, keys).await?;
-        let extents = partition::extents(&self.source, keys).await?.into_iter().zip(ours).map(<[_; 2]>::from);
-        let compare = |(key, extents): (&Key, _)| {
-            let (topic, copy) = &plan.copies[&key.topic.text];
-            let rules =
-                partition::Rules { is_compacted: topic.is_compacted(), is_promoted: copy.mirror.is_promoted };
-            let (sides, key) = (sides.clone(), key.clone());
-            async move {
-                tokio::spawn(partition::compare(sides, key, extents, rules)).await.expect("no task panics")
+    /// Tells of the copies that do not come to start and end where their sources do now.
+    async fn await_bounds(&self, keys: &[Key]) -> Result<Vec<String>> {
+        let (wanted, mut least, mut since) = (self.source.locate_all(keys).await?, i128::MAX, Instant::now());
+        loop {
+            let (mut behind, mut lag) = (Vec::new(), 0);
+            for ((key, theirs), ours) in keys.iter().zip(&wanted).zip(self.target.locate_all(keys).await?) {
+                let (theirs, ours) = (theirs.bounds, ours.bounds);
+                for (verb, theirs, ours) in
+                    [("starts", theirs.start, ours.start), ("ends", theirs.end, ours.end)]
+                {
+                    if ours < theirs {
+                        behind
+                            .push(format!("the copy of {key} {verb} at {ours}, and the source at {theirs}"));
+                        lag += i128::from(theirs - ours);
+                    }
+                }
             }
-        };
-        let mut verdict = Verdict::default();
-        for (key, compared) in keys.iter().zip(crate::at_once(keys.iter().zip(extents), compare).await) {
-            let compared = compared.map_err(|words| anyhow::anyhow!("cannot compare {key}: {words}"))?;
-            verdict.records += compared.records;
-            verdict
-                .differences
-                .extend(compared.difference.map(|difference| format!("in {key}, {difference}")));
+            if lag < least {
+                (least, since) = (lag, Instant::now());
+            }
+            if behind.is_empty() || since.elapsed() > PATIENCE {
+                return Ok(behind);
+            }
+            sleep(BETWEEN_LOOKS).await;
         }
-        Ok(verdict)
+    }
+
+    /// Tells of the records that the source has beyond the promotion of these partitions.
+    async fn left_behind(&self, keys: &[Key]) -> Result<Vec<String>> {
+        let ends = self.target.ends_at_promotion(keys).await?.into_iter().zip(self.source.ends(keys).await?);
+        let longer = keys.iter().zip(ends).filter(|(_, (ours, theirs))| ours < theirs);
+        Ok(longer
+            .map(|(key, (ours, theirs))| {
+                format!("{key} was promoted at offset {ours}, and the source ends at {theirs}")
+            })
+            .collect())
+    }
+
+    /// Gives those that no running mirror takes.
+    async fn await_steps(&mut self, mut pending: Vec<String>) -> Result<Vec<String>> {
+        let give_up = Instant::now() + PATIENCE;
+        while !pending.is_empty() && Instant::now() < give_up {
+            sleep(BETWEEN_LOOKS).await;
+            let still = std::collections::BTreeSet::from_iter(self.look().await?.1.pending());
+            pending.retain(|step| still.contains(step));
+        }
+        Ok(pending)
     }
 
     /// A group may be at work, so a copied commit is right if it lies between the source's of `before` and of now.
@@ -118,10 +145,57 @@ impl Mirror {
                     }));
                 }
             }
+            for (name, group) in self.source.deleted_commits(&after, &ours, &plan.mirrored()).await {
+                differences.extend(group.all().map(|(topic, index, _)| {
+                    format!("in {topic}-{index}, group {name:?} has a commit only here")
+                }));
+            }
             if differences.is_empty() || give_up <= Instant::now() {
                 return Ok((count, differences));
             }
             sleep(BETWEEN_LOOKS).await;
         }
     }
+}
+
+/// As far as both sides reach. Gives the number of records, and the first difference of each partition that has any.
+async fn compare(
+    source: &Arc<Cluster>,
+    target: &Arc<Cluster>,
+    keys: &[Key],
+    rules: impl Fn(&Key) -> Rules,
+) -> Result<(u64, BTreeMap<Key, String>)> {
+    // The copy is asked first, since it follows the source.
+    let ours = partition::extents(target, keys).await?;
+    let extents = partition::extents(source, keys).await?.into_iter().zip(ours).map(<[_; 2]>::from);
+    let compare = |(key, extents): (&Key, _)| {
+        let comparing =
+            partition::compare([source.clone(), target.clone()], key.clone(), extents, rules(key));
+        async move { tokio::spawn(comparing).await.expect("no task panics") }
+    };
+    let (mut count, mut differences) = (0, BTreeMap::new());
+    for (key, compared) in keys.iter().zip(crate::at_once(keys.iter().zip(extents), compare).await) {
+        let Compared { records, difference } =
+            compared.map_err(|words| anyhow::anyhow!("cannot compare {key}: {words}"))?;
+        count += records;
+        differences.extend(difference.map(|difference| (key.clone(), format!("in {key}, {difference}"))));
+    }
+    Ok((count, differences))
+}
+
+/// Compares mirrored partitions that compaction may have overtaken, since nothing else shows a tombstone that was missed.
+/// The target remembers each flaw, for the day when the source is gone.
+pub(crate) async fn audit(
+    source: &Arc<Cluster>,
+    target: &Arc<Cluster>,
+    keys: &[Key],
+) -> Result<BTreeMap<Key, String>> {
+    if keys.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let (_, mut flaws) =
+        compare(source, target, keys, |_| Rules { is_compacted: true, is_promoted: false }).await?;
+    target.note_flaws(keys, &flaws).await?;
+    flaws.values_mut().for_each(|flaw| *flaw += ": delete the copy, and mirror the topic again");
+    Ok(flaws)
 }

@@ -14,6 +14,7 @@ use shoal_records::Records;
 use super::reader::{Reader, Side};
 use crate::cluster::Cluster;
 use crate::ends::{Key, Outcome};
+use crate::flow::is_stand_in;
 
 const SIDES: [&str; 2] = ["the source", "the copy"];
 /// What comes before this in a batch is its place, and the epoch of whoever stored it.
@@ -203,7 +204,7 @@ pub async fn extents(cluster: &Cluster, keys: &[Key]) -> anyhow::Result<Vec<Exte
 }
 
 fn prints(batch: Option<&Batch>, wanted: &Range<Offset>) -> Outcome<Vec<Print>> {
-    let Some(batch) = batch else { return Ok(Vec::new()) };
+    let Some(batch) = batch.filter(|it| !is_stand_in(it.header())) else { return Ok(Vec::new()) };
     let unreadable =
         |error| format!("the batch at {} cannot be opened: {error}", batch.header().base_offset());
     let (mut records, mut prints) = (Records::of(batch).map_err(unreadable)?, Vec::new());

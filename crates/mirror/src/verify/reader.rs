@@ -98,6 +98,11 @@ impl<S: Side> Reader<S> {
         Ok(self.unread.headers().next().map(|it| it.base_offset()).filter(|&base| base < self.end))
     }
 
+    /// Whether the batch that was peeked at stands for records that were given up.
+    pub fn is_at_placeholder(&self) -> bool {
+        self.unread.headers().next().is_some_and(shoal_base::Skip::is_placeholder)
+    }
+
     /// Only after [`Self::peek`] has found one. With `only_committed` it gives no marker and no aborted batch, which Kafka
     /// leaves for its consumers to drop.
     pub fn take(&mut self) -> Option<Batch> {

@@ -149,7 +149,9 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
             }
             Some(Action::Status) => {
                 let source = if from.from.is_empty() { None } else { Some(from.open().await?) };
-                format.show(&status(source.as_deref(), &target, &options.selection).await?, |topics| table(topics))
+                let topics = status(source.as_deref(), &target, &options.selection).await?;
+                format.show(&topics, |topics| table(topics))?;
+                if topics.iter().all(|it| it.troubles.is_empty()) { Ok(()) } else { Err(Exit(1).into()) }
             }
             Some(Action::Verify) => {
                 let verdict = mirror().await?.verify().await?;
@@ -175,11 +177,18 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
 
 fn table(topics: &[TopicStatus]) -> String {
     let mut table = Table::new(&["topic", "state", ">partitions", ">lag"]);
-    for TopicStatus { name, is_promoted, partitions, lag, .. } in topics {
+    for TopicStatus { name, has_copy, is_promoted, partitions, lag, .. } in topics {
         let lag = lag.map_or("-".to_owned(), |lag| number(lag as usize));
-        table.row(&[name, &if *is_promoted { "promoted" } else { "mirrored" }, partitions, &lag]);
+        let state = match (has_copy, is_promoted) {
+            (false, _) => "no copy",
+            (true, false) => "mirrored",
+            (true, true) => "promoted",
+        };
+        table.row(&[name, &state, partitions, &lag]);
     }
+    let troubles = topics.iter().flat_map(|it| &it.troubles).map(|trouble| format!("\nTROUBLE: {trouble}"));
     table.or("No topic is mirrored here. Begin with `shoal mirror check --from HOST:PORT`.")
+        + &String::from_iter(troubles)
 }
 
 fn in_words(Verdict { topics, partitions, records, commits, expected, differences }: &Verdict) -> String {

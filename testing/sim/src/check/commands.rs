@@ -71,6 +71,7 @@ pub fn note_command(admin: &Admin) {
             MirrorChange::Create { .. } => mark!("operator: mirrors a topic"),
             MirrorChange::Follow { .. } => mark!("operator: has a mirrored topic follow its source"),
             MirrorChange::Promote { .. } => mark!("operator: promotes a mirrored topic"),
+            MirrorChange::Note(_) => {}
         },
         Admin::DeleteAcls(_) => mark!("operator: takes rights away"),
     }

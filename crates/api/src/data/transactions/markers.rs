@@ -96,6 +96,7 @@ pub(super) fn append_lacking(
     replicas: &mut Replicas,
 ) -> Result<(), Refusal> {
     for &marker in markers {
+        abort_if_copied(now, id, marker.producer.id, replicas)?;
         let transactions = replicas.leading(id)?.log.transactions();
         if transactions.lacks(marker) {
             replicas.append_marker(now, id, marker, UNHEARD)?;
@@ -105,6 +106,25 @@ pub(super) fn append_lacking(
         }
     }
     Ok(())
+}
+
+/// A transaction that was open at its topic's promotion is not its producer's present one, and must not share that one's fate.
+pub(super) fn abort_if_copied(
+    now: Now,
+    id: PartitionId,
+    producer: i64,
+    replicas: &mut Replicas,
+) -> Result<(), Refusal> {
+    let mirror = replicas.image().topic(id.topic).and_then(|topic| topic.mirror.as_deref());
+    let Some(promoted) = mirror.filter(|it| it.is_promoted).map(|it| it.first_epoch) else { return Ok(()) };
+    let log = replicas.leading(id)?.log;
+    match (log.transactions().open().get(&producer), log.end_of_epoch(LeaderEpoch(promoted.0 - 1))) {
+        (Some(open), Some((_, copied))) if open.first < copied => {
+            let number = log.transactions().last_number(producer);
+            abort(now, id, ProducerEpoch { id: producer, epoch: open.epoch }, number, replicas)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Ends whatever the producer has open, on no coordinator's word. Markers up to `number` are then taken for repeats.

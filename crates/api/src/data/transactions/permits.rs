@@ -66,6 +66,7 @@ impl Permits {
         (waiter, batch): (Waiter, NewBatch),
         replicas: &mut Replicas,
     ) -> Result<Option<NewBatch>, Failure> {
+        markers::abort_if_copied(now, id, producer.id, replicas)?;
         let leading = replicas.leading(id)?;
         if leading.log.transactions().fences(producer) {
             return Err(Refusal::StaleProducerEpoch.into());

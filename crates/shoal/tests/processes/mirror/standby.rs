@@ -130,7 +130,8 @@ fn a_copy_that_has_missed_a_tombstone_is_found_out_and_not_promoted() {
     eventually("the purge", || {
         !main.run("echo pears:5 | shoal produce stock -s :\nshoal consume stock -s :").contains("plums")
     });
-    standby.run("shoal mirror --once");
+    standby.refuses("shoal mirror --once", "last value only in the copy");
+    standby.refuses("unset SHOAL_FROM\nshoal mirror status", "last value only in the copy");
     has(
         &standby.start("shoal mirror verify").fails(),
         "the record at offset 1 is its key's last value only in the copy",

@@ -1,0 +1,119 @@
+//! What a target remembers of its copies. Before cluster version 11 it remembers nothing.
+//!
+//! ```text
+//! rights/SOURCE/MARK   a right that was seen at that source
+//! ends/N               of a topic: where its Nth thousand of partitions ended at the promotion
+//! flaw/N               of a topic: how its partition N was found to differ from the source's
+//! ```
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use kafka_protocol::ResponseError::InvalidRequest;
+use shoal_base::Offset;
+use shoal_metadata::{CopyNote, MirrorChange};
+use shoal_status::Question;
+use uuid::Uuid;
+
+use super::Cluster;
+use crate::ends::Key;
+
+const ENDS_A_NOTE: i32 = 1000;
+const BYTES_A_REQUEST: usize = 256 << 10;
+
+#[derive(Default)]
+pub(crate) struct Notes {
+    pub are_kept: bool,
+    texts: BTreeMap<(Option<Uuid>, String), String>,
+}
+
+impl Notes {
+    /// Those whose names begin so, each with the rest of its name.
+    pub fn under<'a>(
+        &'a self,
+        topic: Option<Uuid>,
+        prefix: &'a str,
+    ) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let later = self.texts.range((topic, prefix.to_owned())..).take_while(move |(key, _)| key.0 == topic);
+        later.map_while(move |((_, name), text)| Some((name.strip_prefix(prefix)?, text.as_str())))
+    }
+
+    pub fn flaws(&self, topic: Uuid) -> impl Iterator<Item = &str> {
+        self.under(Some(topic), "flaw/").map(|(_, text)| text)
+    }
+
+    fn end_at_promotion(&self, key: &Key) -> Option<Offset> {
+        let text = self.texts.get(&(Some(key.topic.copy_id), name_of_ends(key)))?;
+        text.split(' ').nth((key.index % ENDS_A_NOTE) as usize)?.parse().ok()
+    }
+}
+
+fn name_of_ends(key: &Key) -> String {
+    format!("ends/{}", key.index / ENDS_A_NOTE)
+}
+
+impl Cluster {
+    pub(crate) async fn notes(&self) -> Result<Notes> {
+        let notes: Vec<CopyNote> = match self.client.ask(&Question::CopyNotes).await {
+            Err(error) if error.code() == Some(InvalidRequest) => return Ok(Notes::default()),
+            outcome => self.needed("read what was noted of the copies", outcome)?,
+        };
+        let texts = notes.into_iter().filter_map(|it| Some(((it.topic, it.name), it.text?)));
+        Ok(Notes { are_kept: true, texts: texts.collect() })
+    }
+
+    /// Only where notes [are kept](Notes::are_kept).
+    pub(crate) async fn note(&self, notes: impl Iterator<Item = CopyNote>) -> Result<()> {
+        let mut notes = notes.peekable();
+        while notes.peek().is_some() {
+            let (mut some, mut bytes) = (Vec::new(), 0);
+            while let Some(note) = notes.next_if(|_| bytes < BYTES_A_REQUEST) {
+                bytes += size_of::<CopyNote>() + note.name.len() + note.text.as_ref().map_or(0, String::len);
+                some.push(note);
+            }
+            self.needed("note what has been copied", self.change_mirror(MirrorChange::Note(some)).await)?;
+        }
+        Ok(())
+    }
+
+    /// Each of these partitions has been compared with its source.
+    pub(crate) async fn note_flaws(&self, keys: &[Key], flaws: &BTreeMap<Key, String>) -> Result<()> {
+        let notes = self.notes().await?;
+        let found = keys.iter().map(|key| CopyNote {
+            topic: Some(key.topic.copy_id),
+            name: format!("flaw/{}", key.index),
+            text: flaws.get(key).cloned(),
+        });
+        self.note(
+            found.filter(|it| {
+                notes.are_kept && notes.texts.get(&(it.topic, it.name.clone())) != it.text.as_ref()
+            }),
+        )
+        .await
+    }
+
+    /// For all partitions of some promoted topics. Their logs tell it too, but only until retention has passed those offsets.
+    pub(crate) async fn note_ends_at_promotion(&self, keys: &[Key]) -> Result<()> {
+        let notes = self.notes().await?;
+        let keys = Vec::from_iter(
+            keys.iter().filter(|key| notes.are_kept && notes.end_at_promotion(key).is_none()).cloned(),
+        );
+        let ends = Vec::from_iter(keys.iter().zip(self.ends_at_promotion(&keys).await?));
+        let together = ends.chunk_by(|(a, _), (b, _)| a.topic == b.topic && b.index % ENDS_A_NOTE != 0);
+        self.note(together.map(|ends| CopyNote {
+            topic: Some(ends[0].0.topic.copy_id),
+            name: name_of_ends(ends[0].0),
+            text: Some(Vec::from_iter(ends.iter().map(|(_, end)| end.to_string())).join(" ")),
+        }))
+        .await
+    }
+
+    pub(crate) async fn ends_at_promotion(&self, keys: &[Key]) -> Result<Vec<Offset>> {
+        let (notes, mirrors) = (self.notes().await?, self.mirrors().await?);
+        for key in keys {
+            mirrors.get(&key.topic.text).with_context(|| format!("{key} has just been deleted"))?;
+        }
+        let told = self.ends_of_epochs(keys, |key| mirrors[&key.topic.text].mirror.first_epoch.0 - 1).await?;
+        Ok(keys.iter().zip(told).map(|(key, told)| notes.end_at_promotion(key).unwrap_or(told)).collect())
+    }
+}

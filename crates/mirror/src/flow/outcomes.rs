@@ -1,0 +1,139 @@
+//! Gives each transaction its outcome though compaction may have purged its marker. In a log, one without a marker gets the
+//! outcome of its producer's next.
+//!
+//! Both Kafka and Shoal purge a marker only after every record of its transaction. So where one is open across a gap, the source
+//! is asked for its records. If any is left, the marker was not in the gap. If none is, they were aborted or have all been
+//! replaced, and an abort is right either way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shoal_base::{Batch, BatchHeader, LeaderEpoch, Marker, NewBatch, Offset, ProducerEpoch};
+use shoal_records::marker_batch;
+
+use super::probe::{Probe, has_data};
+use crate::ends::{Open, Outcome, Piece, Sink, Source};
+
+const OVERTAKEN: &str = "compaction has removed records of a transaction while they were being copied";
+const NO_ROOM: &str = "compaction has removed transactions that are open in the copy: delete the copy, and mirror the topic again";
+
+/// An abort, at an offset where the source has nothing.
+pub(super) fn stand_in(producer: ProducerEpoch, offset: Offset, epoch: LeaderEpoch) -> Batch {
+    marker_batch(Marker { producer, number: 0, commits: false, coordinator_epoch: -1 }, 0)
+        .place(offset, epoch)
+}
+
+pub fn is_stand_in(batch: BatchHeader<'_>) -> bool {
+    batch.is_control() && batch.max_timestamp() == 0
+}
+
+/// The sink must have stored all that comes before the piece.
+pub(super) async fn mend(source: &Probe<'_, impl Source>, sink: &impl Sink, piece: Piece) -> Outcome<Piece> {
+    if !piece.batches.has_gaps(piece.from) {
+        return Ok(piece);
+    }
+    let held = if piece.from > 0 { sink.open_transactions(&piece.key).await? } else { Vec::new() };
+    if held.is_empty() && !piece.batches.headers().any(BatchHeader::is_transactional) {
+        return Ok(piece);
+    }
+    let mut batches = mend_emptied(piece.batches.split(), &held);
+    let gaps = gaps(piece.from, &batches);
+    if !vanished(source, open_across_gaps(&batches)).await?.is_empty() {
+        return Err(OVERTAKEN.into());
+    }
+
+    // Each needs its outcome before its producer's next batch.
+    let next_of = |open: &Open| {
+        batches
+            .iter()
+            .find(|it| it.header().transactional_producer().is_some_and(|it| it.id == open.producer.id))
+    };
+    let deadline = |open: &Open| next_of(open).map_or(Offset::MAX, |it| it.header().base_offset());
+    let is_aborted =
+        |open: &Open| next_of(open).and_then(|it| shoal_records::marker_of(it)).is_some_and(|it| !it.commits);
+    let doubted = held
+        .into_iter()
+        .filter(|it| gaps.first().is_some_and(|gap| gap.start < deadline(it)) && !is_aborted(it));
+    let doubted = doubted.map(|it| Open { offsets: it.offsets.start..it.offsets.end.min(piece.from), ..it });
+    let mut ended = vanished(source, doubted.collect()).await?;
+    ended.sort_by_key(deadline);
+    let mut room = gaps.iter().cloned().flatten();
+    let aborts = ended.iter().map(|open| {
+        let offset = room.next().filter(|&it| it < deadline(open)).ok_or(NO_ROOM)?;
+        Ok(stand_in(open.producer, offset, LeaderEpoch(0)))
+    });
+    let aborts: Vec<Batch> = aborts.collect::<Outcome<_>>()?;
+    batches.extend(aborts);
+    batches.sort_by_key(|it| it.header().base_offset());
+    Ok(Piece { batches: batches.into_iter().collect(), ..piece })
+}
+
+/// A batch that compaction has emptied may outlast its marker, and must open no transaction. An emptied marker has no outcome.
+fn mend_emptied(batches: impl Iterator<Item = Batch>, held: &[Open]) -> Vec<Batch> {
+    let mut open = BTreeSet::from_iter(held.iter().map(|it| it.producer.id));
+    let mend = |batch: Batch| {
+        let header = batch.header();
+        let Some(producer) = header.transactional_producer() else { return batch };
+        if has_data(header) {
+            open.insert(producer.id);
+        } else if !header.is_control() {
+            let mut plain = NewBatch::copy_from(&batch).expect("it has been verified");
+            plain.clear_transactional();
+            return plain.place(header.base_offset(), header.leader_epoch());
+        } else if open.remove(&producer.id) && header.record_count() == 0 {
+            return stand_in(producer, header.base_offset(), header.leader_epoch());
+        }
+        batch
+    };
+    batches.map(mend).collect()
+}
+
+fn gaps(mut from: Offset, batches: &[Batch]) -> Vec<std::ops::Range<Offset>> {
+    let before_each = batches
+        .iter()
+        .map(Batch::header)
+        .map(|it| std::mem::replace(&mut from, it.end_offset())..it.base_offset());
+    before_each.filter(|gap| !gap.is_empty()).collect()
+}
+
+/// Each with its offsets up to its first gap.
+fn open_across_gaps(batches: &[Batch]) -> Vec<Open> {
+    let (mut open, mut fresh, mut found, mut end) = (BTreeSet::new(), BTreeMap::new(), Vec::new(), 0);
+    for batch in batches.iter().map(Batch::header) {
+        if end < batch.base_offset() {
+            found.extend(
+                std::mem::take(&mut fresh)
+                    .into_values()
+                    .map(|(producer, first)| Open { producer, offsets: first..end }),
+            );
+        }
+        match batch.transactional_producer() {
+            Some(producer) if batch.is_control() => {
+                _ = (open.remove(&producer.id), fresh.remove(&producer.id))
+            }
+            Some(producer) if open.insert(producer.id) => {
+                _ = fresh.insert(producer.id, (producer, batch.base_offset()))
+            }
+            _ => {}
+        }
+        end = batch.end_offset();
+    }
+    found
+}
+
+/// Those of which the source has no record left.
+async fn vanished(source: &Probe<'_, impl Source>, mut doubted: Vec<Open>) -> Outcome<Vec<Open>> {
+    let mut at = source.start;
+    while let Some(from) =
+        doubted.iter().filter(|it| at < it.offsets.end).map(|it| it.offsets.start.max(at)).min()
+    {
+        let batches = source.read(from).await?;
+        for batch in batches.headers().filter(|&it| has_data(it)) {
+            if let Some(producer) = batch.transactional_producer() {
+                doubted
+                    .retain(|it| it.producer.id != producer.id || !it.offsets.contains(&batch.base_offset()));
+            }
+        }
+        at = batches.end().expect("a probe gives a batch");
+    }
+    Ok(doubted)
+}

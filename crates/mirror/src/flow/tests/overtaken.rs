@@ -1,0 +1,134 @@
+//! A seeded source has transactions, and compacts as eagerly as it may. Its copy is slow, loses answers and is killed.
+
+use std::collections::BTreeSet;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use shoal_records::{Records, marker_of, retain};
+
+use super::*;
+
+fn record(key: u8, value: &[u8], producer: Option<i64>) -> NewBatch {
+    let mut builder = BatchBuilder::default();
+    builder.push(1, Some(&[key]), Some(value));
+    let mut batch = builder
+        .finish(Codec::None, producer.map(|producer| Sequence { producer, epoch: 0, first: 0, last: 0 }));
+    producer.inspect(|_| batch.set_transactional());
+    batch
+}
+
+fn marker(id: i64, commits: bool) -> NewBatch {
+    marker_batch(
+        Marker { producer: ProducerEpoch { id, epoch: 0 }, number: 1, commits, coordinator_epoch: 0 },
+        1,
+    )
+}
+
+impl Log {
+    fn append(&mut self, batch: NewBatch) {
+        self.batches.push(batch.place(self.bounds.end, LeaderEpoch(0)));
+        self.bounds.end += 1;
+    }
+
+    /// As a replica derives them: the keys of committed records by their offsets, and the last stable offset.
+    fn committed(&self) -> (BTreeMap<Offset, u8>, Offset) {
+        let (mut open, mut ended) = (BTreeMap::<_, Vec<&Batch>>::new(), Vec::new());
+        for batch in &self.batches {
+            match batch.header().transactional_producer() {
+                None => ended.push(batch),
+                Some(producer) if batch.header().is_control() => {
+                    let commits = marker_of(batch).is_none_or(|it| it.commits);
+                    ended.extend(open.remove(&producer.id).filter(|_| commits).into_iter().flatten());
+                }
+                Some(producer) => open.entry(producer.id).or_default().push(batch),
+            }
+        }
+        let keys = ended.iter().filter_map(|batch| {
+            Records::of(batch).unwrap().next_record().unwrap().map(|it| (it.offset, it.key.unwrap()[0]))
+        });
+        (
+            keys.collect(),
+            open.values().map(|it| it[0].header().base_offset()).fold(self.bounds.end, Offset::min),
+        )
+    }
+
+    fn values(&self) -> BTreeMap<u8, Offset> {
+        let (keys, stable) = self.committed();
+        keys.range(..stable).map(|(&offset, &key)| (key, offset)).collect()
+    }
+
+    /// A marker goes only after its records. Any batch that is emptied may stay as a header, and the last does.
+    fn compact(&mut self, rng: &mut SmallRng) {
+        let (values, stable, mut awaited) = (self.values(), self.committed().1, BTreeSet::new());
+        self.batches.retain_mut(|batch| {
+            let (header, offset) = (batch.header(), batch.header().base_offset());
+            let producer = header.transactional_producer().map(|it| it.id);
+            if values.values().any(|&it| it == offset) {
+                awaited.insert(producer);
+                return true;
+            }
+            if offset >= stable || header.is_control() && (awaited.remove(&producer) || rng.random_bool(0.3))
+            {
+                return true;
+            }
+            *batch = retain(batch, |_| false).unwrap();
+            offset + 1 == self.bounds.end || rng.random_bool(0.3)
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_has_the_outcomes_of_its_source_or_stops_and_says_so() {
+    let mut stopped = 0;
+    for seed in 0..500 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let side =
+            |every| Arc::new(Memory { fails_every: Some(every), is_compacted: true, ..Memory::default() });
+        let (source, sink, mut running) = (side(29), side(23), None);
+        for _ in 0..80 {
+            let producer = rng.random_range(1..=3);
+            match rng.random_range(0..20) {
+                0..7 => source.log().append(record(rng.random_range(0..6), b"", Some(producer))),
+                7..9 => source.log().append(record(rng.random_range(0..6), b"", None)),
+                9..14 => source.log().append(marker(producer, rng.random())),
+                14..16 => source.log().compact(rng),
+                16 => running = None,
+                _ => {
+                    running.get_or_insert_with(|| flow(&source, &sink, None));
+                    sleep(rng.random_range(1..8) * TICK).await;
+                }
+            }
+        }
+        drop(running);
+        (1..=3).for_each(|producer| source.log().append(marker(producer, true)));
+        let end = source.log().bounds.end;
+        match flow(&source, &sink, Some(end)).finish(drop).await {
+            Ok(()) => {
+                assert_eq!(sink.log().values(), source.log().values(), "in seed {seed}");
+                assert_eq!(sink.log().committed().1, end, "in seed {seed}");
+            }
+            Err(error) => {
+                assert!(error.to_string().contains("mirror the topic again"), "in seed {seed}: {error}");
+                stopped += 1;
+            }
+        }
+    }
+    assert_eq!(stopped, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_emptied_batch_that_has_outlasted_its_marker_opens_no_transaction() {
+    let (source, sink) = (transactions("r"), Arc::<Memory>::default());
+    source.log().batches.iter_mut().for_each(|batch| *batch = retain(batch, |_| false).unwrap());
+    source.push(2, "plain");
+    flow(&source, &sink, Some(3)).finish(drop).await.unwrap();
+    assert!(!sink.log().batches[0].header().is_transactional());
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_history_is_noticed_though_compaction_has_removed_the_batch_at_the_copys_end() {
+    for history in ["first", "second"] {
+        let (source, sink) = (Memory::of([1, 2, 30], history), Memory::of(0..20, "first"));
+        assert_eq!(flow(&source, &sink, Some(31)).finish(drop).await.is_ok(), history == "first");
+    }
+}

@@ -1,0 +1,84 @@
+//! How far each copy is, whether or not a mirror runs.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use serde::Serialize;
+use uuid::Uuid;
+
+use crate::catalog::Selection;
+use crate::cluster::Cluster;
+use crate::ends::Bounds;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct TopicStatus {
+    pub name: String,
+    pub source: String,
+    pub has_copy: bool,
+    pub is_promoted: bool,
+    pub partitions: i32,
+    /// In offsets. It is known only if the source was asked, and still has the topic.
+    pub lag: Option<i64>,
+    /// What no mirror will mend by itself.
+    pub troubles: Vec<String>,
+}
+
+/// The topics that mirrors have made, and those of the source that they have not.
+pub async fn status(
+    source: Option<&Cluster>,
+    target: &Cluster,
+    selection: &Selection,
+) -> Result<Vec<TopicStatus>> {
+    let (ours, mirrors, notes) =
+        (target.catalog(selection, false).await?, target.mirrors().await?, target.notes().await?);
+    let mut topics = BTreeMap::new();
+    for (name, copy) in &mirrors {
+        let Some(topic) = ours.topics.get(name) else { continue };
+        let status = TopicStatus {
+            name: name.clone(),
+            source: copy.mirror.source.clone(),
+            has_copy: true,
+            is_promoted: copy.mirror.is_promoted,
+            partitions: topic.partitions,
+            lag: None,
+            troubles: notes.flaws(copy.id).filter(|_| !copy.mirror.is_promoted).map(str::to_owned).collect(),
+        };
+        topics.insert(name.clone(), status);
+    }
+    let Some(source) = source else { return Ok(topics.into_values().collect()) };
+
+    let (theirs, mut keys, mut copied) = (source.catalog(selection, false).await?, Vec::new(), Vec::new());
+    for (name, topic) in &theirs.topics {
+        let copy = mirrors.get(name).filter(|copy| theirs.is_copied_as(topic, copy));
+        let status = topics.entry(name.clone()).or_insert_with(|| TopicStatus {
+            name: name.clone(),
+            source: theirs.source_of(topic),
+            ..TopicStatus::default()
+        });
+        if copy.is_none() && ours.topics.contains_key(name) {
+            status
+                .troubles
+                .push(format!("topic {name} is not copied, since another topic has its name here"));
+        }
+        if copy.is_none() || !status.is_promoted {
+            for key in topic.keys(name, copy.map_or(Uuid::max(), |it| it.id)) {
+                copied.extend((copy.is_some() && key.index < status.partitions).then(|| key.clone()));
+                keys.push(key);
+            }
+        }
+    }
+    // The copy is asked first, since it follows the source.
+    let reached = BTreeMap::from_iter(copied.iter().zip(target.ends(&copied).await?));
+    for (key, located) in keys.iter().zip(source.locate_all(&keys).await?) {
+        let (Bounds { start, end }, mut reached) = (located.bounds, reached.get(key).copied().unwrap_or(0));
+        let status = topics.get_mut(&key.topic.text).expect("each topic of the source is listed");
+        if reached > end {
+            status
+                .troubles
+                .push(format!("{key} is not copied, since the source has lost records that the copy has"));
+            reached = start;
+        }
+        *status.lag.get_or_insert(0) += end - reached.max(start);
+    }
+    Ok(topics.into_values().collect())
+}
