@@ -50,7 +50,7 @@ use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
 use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing};
 use crate::fence::{Point, Probe};
-use crate::groups::Groups;
+use crate::groups::{Arrivals, Groups};
 use crate::handler::{Call, Handler};
 use crate::lists::Lists;
 use crate::security::Logins;
@@ -138,6 +138,7 @@ pub struct Api {
     repeated_deletions: RepeatedDeletions,
     lists: Lists,
     groups: Groups,
+    arrivals: Arrivals,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -169,6 +170,7 @@ impl Api {
             repeated_deletions: RepeatedDeletions::default(),
             lists: Lists::default(),
             groups: Groups::new(seed),
+            arrivals: Arrivals::default(),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }
@@ -188,6 +190,7 @@ impl Api {
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.forget(connection);
+        self.arrivals.forget(connection);
         self.transactions.hang_ups.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
@@ -201,6 +204,7 @@ impl Api {
     pub fn handle_given_up(&mut self, connection: ConnectionId) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.give_up(connection);
+        self.arrivals.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
@@ -345,6 +349,7 @@ impl Api {
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         (self.registered, self.index) = (true, replicas.image().index);
         self.metadata.invalidate(delta);
+        self.arrivals.handle_image(replicas.image());
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
         self.forwarded_requests.handle_image(replicas.image());
@@ -406,6 +411,7 @@ impl Api {
             self.resume(now, connection, present, replicas);
         }
         self.poll_participant(now, replicas);
+        self.poll_arrivals(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -451,6 +457,7 @@ impl Api {
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.groups.deadline(),
+            self.arrivals.deadline(),
             self.transactions.deadline(),
             self.offset_permits.deadline(),
         ])
