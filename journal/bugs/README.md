@@ -3,56 +3,60 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (370)
+## Fixed (381)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-from-when-alone](backup-from-when-alone.md), [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md),
-  [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
-  [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
+  [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
   [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [comma-shortens-retention](comma-shortens-retention.md),
-  [commit-to-old-topic](commit-to-old-topic.md), [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md),
-  [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md), [crossed-list-changes](crossed-list-changes.md),
-  [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
-  [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
-  [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
-  [drill-joins-production](drill-joins-production.md), [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md),
-  [election-while-widening](election-while-widening.md), [file-system-reports-corruption](file-system-reports-corruption.md),
-  [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md), [force-takes-the-shorter](force-takes-the-shorter.md),
-  [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
+  [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md), [commit-to-old-topic](commit-to-old-topic.md),
+  [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md), [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md),
+  [crossed-list-changes](crossed-list-changes.md), [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md),
+  [damage-destroys-the-rest](damage-destroys-the-rest.md), [damage-outlives-its-record](damage-outlives-its-record.md),
+  [damaged-single-copy](damaged-single-copy.md), [deposed-controller-says-yes](deposed-controller-says-yes.md),
+  [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md), [drill-joins-production](drill-joins-production.md),
+  [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md), [election-while-widening](election-while-widening.md),
+  [file-system-reports-corruption](file-system-reports-corruption.md), [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md),
+  [force-takes-the-shorter](force-takes-the-shorter.md), [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
+  [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md), [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [healthy-from-the-past](healthy-from-the-past.md), [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md),
   [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
-  [late-mount-hides-records](late-mount-hides-records.md), [lingering-candidate](lingering-candidate.md), [live-copy-is-not-asked](live-copy-is-not-asked.md),
-  [lone-take-over](lone-take-over.md), [lone-voter-passes-damage](lone-voter-passes-damage.md), [lost-segments-unreadable](lost-segments-unreadable.md),
+  [late-mount-hides-records](late-mount-hides-records.md), [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md),
+  [lingering-candidate](lingering-candidate.md), [live-copy-is-not-asked](live-copy-is-not-asked.md), [lone-take-over](lone-take-over.md),
+  [lone-voter-passes-damage](lone-voter-passes-damage.md), [lost-segments-unreadable](lost-segments-unreadable.md),
   [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md), [metadata-goes-back](metadata-goes-back.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
   [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
-  [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md), [old-replica-after-take-over](old-replica-after-take-over.md),
-  [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
-  [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md), [one-delete-takes-two-topics](one-delete-takes-two-topics.md),
-  [one-logs-folder-for-two](one-logs-folder-for-two.md), [one-machines-clock](one-machines-clock.md),
-  [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md), [override-trusts-another-history](override-trusts-another-history.md),
-  [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
-  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
-  [recreated-topic](recreated-topic.md), [refused-bytes-expire-records](refused-bytes-expire-records.md),
-  [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md), [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
+  [old-replica-after-take-over](old-replica-after-take-over.md), [old-start-after-force](old-start-after-force.md),
+  [old-voters-come-back](old-voters-come-back.md), [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md),
+  [one-delete-takes-two-topics](one-delete-takes-two-topics.md), [one-logs-folder-for-two](one-logs-folder-for-two.md),
+  [one-machines-clock](one-machines-clock.md), [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
+  [override-trusts-another-history](override-trusts-another-history.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
+  [producer-id-after-take-over](producer-id-after-take-over.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
+  [read-errors-for-a-moment](read-errors-for-a-moment.md), [recreated-topic](recreated-topic.md),
+  [refused-bytes-expire-records](refused-bytes-expire-records.md),
+  [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
+  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
   [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [set-aside-stops-at-damage](set-aside-stops-at-damage.md),
   [short-disk-forgets-it](short-disk-forgets-it.md), [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md),
   [stale-compaction-lag](stale-compaction-lag.md), [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md),
   [stand-in-expires-early](stand-in-expires-early.md), [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
   [successor-forgets-the-blackout](successor-forgets-the-blackout.md), [survivor-is-not-asked](survivor-is-not-asked.md),
-  [three-seeds-lose-records](three-seeds-lose-records.md), [tiers-after-disasters](tiers-after-disasters.md),
+  [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md), [three-seeds-lose-records](three-seeds-lose-records.md),
+  [tiers-after-disasters](tiers-after-disasters.md),
+  [timed-out-retention-of-librdkafka-undoes-a-later-one](timed-out-retention-of-librdkafka-undoes-a-later-one.md),
   [timestamps-stand-still](timestamps-stand-still.md), [tombstone-goes-within-the-lag](tombstone-goes-within-the-lag.md),
-  [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md), [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md),
-  [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md),
-  [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md),
-  [zeroed-journal](zeroed-journal.md).
+  [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md), [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md),
+  [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md),
+  [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](cancel-keeps-a-copy.md),
+  [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
   [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),
   [consume-stale-end](consume-stale-end.md), [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
@@ -68,21 +72,24 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [force-acts-on-old-risk](force-acts-on-old-risk.md), [force-understates-loss](force-understates-loss.md),
   [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md), [given-up-record-returns](given-up-record-returns.md),
   [greatest-time-gone](greatest-time-gone.md), [group-hides-refusal](group-hides-refusal.md), [groups-vanish-while-moving](groups-vanish-while-moving.md),
-  [hidden-topic-expels](hidden-topic-expels.md), [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
+  [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
+  [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
   [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
-  [long-key-refused](long-key-refused.md), [lost-assignment](lost-assignment.md), [moves-keep-old-records](moves-keep-old-records.md),
-  [new-disk-false-alarm](new-disk-false-alarm.md), [no-such-group](no-such-group.md), [offset-of-old-topic](offset-of-old-topic.md),
-  [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md), [old-folder-restamped](old-folder-restamped.md),
-  [overdue-write-blames-replicas](overdue-write-blames-replicas.md), [own-epoch-ends-too-late](own-epoch-ends-too-late.md),
-  [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md), [quota-refuses-writes](quota-refuses-writes.md),
-  [recreated-for-producer](recreated-for-producer.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
-  [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
-  [restore-strands-consumers](restore-strands-consumers.md), [right-password-called-wrong](right-password-called-wrong.md),
-  [seed-is-replaced](seed-is-replaced.md), [shut-out-yet-healthy](shut-out-yet-healthy.md), [slow-answers-stamp-early](slow-answers-stamp-early.md),
-  [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md), [stale-leader-resets-consumer](stale-leader-resets-consumer.md),
-  [stale-losses](stale-losses.md), [static-member-stays](static-member-stays.md), [status-misjudges-damage](status-misjudges-damage.md),
+  [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md), [long-key-refused](long-key-refused.md),
+  [lost-assignment](lost-assignment.md), [moves-keep-old-records](moves-keep-old-records.md), [new-disk-false-alarm](new-disk-false-alarm.md),
+  [no-such-group](no-such-group.md), [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
+  [old-folder-restamped](old-folder-restamped.md), [overdue-write-blames-replicas](overdue-write-blames-replicas.md),
+  [own-epoch-ends-too-late](own-epoch-ends-too-late.md), [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
+  [quota-refuses-writes](quota-refuses-writes.md), [recreated-for-producer](recreated-for-producer.md),
+  [removed-file-raises-alarm](removed-file-raises-alarm.md), [restart-forgets-damage](restart-forgets-damage.md),
+  [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
+  [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
+  [right-password-called-wrong](right-password-called-wrong.md), [seed-is-replaced](seed-is-replaced.md), [shut-out-yet-healthy](shut-out-yet-healthy.md),
+  [slow-answers-stamp-early](slow-answers-stamp-early.md), [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md),
+  [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md), [static-member-stays](static-member-stays.md),
+  [status-misjudges-damage](status-misjudges-damage.md), [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
   [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
   [unset-unknown-name](unset-unknown-name.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
@@ -107,11 +114,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
   [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
   [move-to-full-disk](move-to-full-disk.md), [moving-leader-stays](moving-leader-stays.md),
-  [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
-  [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
-  [odd-session-hangs-broker](odd-session-hangs-broker.md), [own-name-is-loopback](own-name-is-loopback.md), [pair-swaps-addresses](pair-swaps-addresses.md),
-  [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
-  [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
+  [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
+  [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
+  [new-voter-is-not-answered](new-voter-is-not-answered.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
+  [nobody-freezes](nobody-freezes.md), [odd-session-hangs-broker](odd-session-hangs-broker.md),
+  [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md), [own-name-is-loopback](own-name-is-loopback.md),
+  [pair-swaps-addresses](pair-swaps-addresses.md), [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md),
+  [promise-displaces-follow](promise-displaces-follow.md), [rebuild-fills-all](rebuild-fills-all.md),
+  [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
   [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
@@ -125,13 +135,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-onlooker](deleted-onlooker.md),
   [deleted-user-stays-in](deleted-user-stays-in.md),
   [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md), [free-answers](free-answers.md),
-  [hook-sees-secrets](hook-sees-secrets.md), [login-outlasts-password](login-outlasts-password.md),
-  [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md), [nobody-demotes](nobody-demotes.md),
+  [hook-sees-secrets](hook-sees-secrets.md), [login-outlasts-password](login-outlasts-password.md), [nobody-demotes](nobody-demotes.md),
   [old-password-stays](old-password-stays.md), [one-open-broker](one-open-broker.md),
   [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
-  [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md),
-  [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md), [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md),
-  [revoked-admin](revoked-admin.md), [stranger-demotes](stranger-demotes.md), [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
+  [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
+  [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md),
+  [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md), [stranger-demotes](stranger-demotes.md),
+  [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [anchors-window](anchors-window.md), [blind-witness](blind-witness.md),
   [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
   [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
@@ -140,7 +150,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
   [deleted-value-never-compacted](deleted-value-never-compacted.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
   [demoted-leader-comes-back](demoted-leader-comes-back.md), [drained-broker-rejoins](drained-broker-rejoins.md),
-  [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md), [far-zone](far-zone.md),
+  [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
+  [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md), [far-zone](far-zone.md),
   [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
   [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
   [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
@@ -171,26 +182,33 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-network-drops-followers](slow-network-drops-followers.md), [slower-disk-carousel](slower-disk-carousel.md),
   [slower-disk-then-blackout](slower-disk-then-blackout.md), [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
   [start-blames-the-write](start-blames-the-write.md), [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md),
-  [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md), [tickles-starve](tickles-starve.md), [two-clean-stops](two-clean-stops.md),
+  [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md), [tickles-starve](tickles-starve.md),
+  [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md), [two-clean-stops](two-clean-stops.md),
   [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-never-run](upgrade-never-run.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (17)
+## Partly fixed (23)
 
-- **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md).
+- **Lost data:** [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
+  [drill-deletes-production-objects](drill-deletes-production-objects.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
+  [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md),
+  [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
+  [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md).
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
 - **Security holes:** [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
-  [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md),
-  [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
+  [many-users-stop-writes](many-users-stop-writes.md), [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
+  [nobody-locks-out](nobody-locks-out.md), [peer-flood-replaces-controller](peer-flood-replaces-controller.md),
+  [shared-limits-used-up](shared-limits-used-up.md).
 - **Other broken promises:** [flood-refuses-writes](flood-refuses-writes.md), [other-clients-wait](other-clients-wait.md),
   [proposed-without-controller](proposed-without-controller.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (3)
+## Tried without success (4)
 
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md),
+  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
 - **Crashes and hangs:** [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md).
 
@@ -200,42 +218,32 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (108)
+## There was no time for these (89)
 
-- **Lost data:** [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
-  [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
+- **Lost data:** [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
   [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
   [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md),
   [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
   [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md),
-  [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
   [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
-  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
-  [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md), [lost-object-is-called-healthy](lost-object-is-called-healthy.md),
-  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
+  [lost-object-is-called-healthy](lost-object-is-called-healthy.md), [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
-  [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md),
   [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [start-deletes-an-operators-file](start-deletes-an-operators-file.md),
   [static-member-that-moves-during-the-first-copy-misses-records](static-member-that-moves-during-the-first-copy-misses-records.md),
-  [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md),
-  [timed-out-retention-of-librdkafka-undoes-a-later-one](timed-out-retention-of-librdkafka-undoes-a-later-one.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md).
 - **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
-  [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md),
   [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
   [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
-  [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md),
   [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
-  [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md),
   [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
   [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
   [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
@@ -244,29 +252,23 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
   [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md), [replay-revives-aborted-records](replay-revives-aborted-records.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
-  [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
-  [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md),
-  [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
-  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
-  [two-survivors-take-over](two-survivors-take-over.md), [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md).
+  [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md), [two-survivors-take-over](two-survivors-take-over.md),
+  [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
-  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
-  [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
+  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
   [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
-  [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [no-controller-unexplained](no-controller-unexplained.md),
   [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
-  [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
   [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
-  [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
-  [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md).
+  [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md),
+  [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md).
 - **Other broken promises:** [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md),
   [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
@@ -274,20 +276,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
   [concurrent-changes-are-refused](concurrent-changes-are-refused.md), [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md),
   [demoted-leader-keeps-it](demoted-leader-keeps-it.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
-  [erasure-skips-objects](erasure-skips-objects.md),
-  [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
-  [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [fatal-error-is-no-json](fatal-error-is-no-json.md),
-  [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md), [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md),
-  [large-groups-stop-every-backup](large-groups-stop-every-backup.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [erasure-skips-objects](erasure-skips-objects.md), [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md),
+  [fatal-error-is-no-json](fatal-error-is-no-json.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
+  [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-groups-stop-every-backup](large-groups-stop-every-backup.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
+  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
-  [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
-  [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md),
-  [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md).
+  [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md).
 
-## No test shows these yet (30)
+## No test shows these yet (31)
 
-- **Lost data:** [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md).
+- **Lost data:** [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
+  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [given-up-transaction-state](given-up-transaction-state.md), [other-false-alarms](other-false-alarms.md),
   [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md), [ready-though-out-of-sync](ready-though-out-of-sync.md),
