@@ -16,4 +16,4 @@
 
 **The cost.** A fetch that finds nothing asks the other replicas one small question, which all fetches of that turn share. One that may not wait takes a round trip. It was not measured.
 
-**Not done.** No type forces a handler through the barrier: `Replicas::log` and `leading` still give offsets without it. An incremental fetch comes to the barrier only for the partitions that it looks at, and says nothing of the others.
+**Not done.** No type forces a handler through the barrier: `Replicas::log` and `leading` still give offsets without it. An incremental fetch comes to the barrier only for the partitions that it looks at, and [leaves the others out](deposed-leader-answers-a-session-with-no-news.md) for some seconds.

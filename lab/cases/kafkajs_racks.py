@@ -3,7 +3,7 @@
 import os
 import subprocess
 import time
-from exactly_once import servers
+from exactly_once import coordinator, servers
 from folders import TARGET
 from quorums import place, put
 from rig import FAULT, ask, case
@@ -12,7 +12,7 @@ from shoal_rig.shell import until
 
 HEAD = """const { Kafka, logLevel } = require('kafkajs')
 const kafka = () => new Kafka({ brokers: process.argv[1].split(','), logLevel: logLevel.NOTHING });"""
-READER = """const consumer = kafka().consumer({ groupId: 'g', rackId: process.argv[2] })
+READER = """const consumer = kafka().consumer({ groupId: process.argv[2][0], rackId: process.argv[2].slice(1) })
 consumer.connect().then(() => consumer.subscribe({ topic: 't', fromBeginning: true }))
   .then(() => consumer.run({ eachMessage: async ({ message }) => console.log(message.value.toString()) }))"""
 
@@ -27,15 +27,56 @@ def node(cluster, script, word, out):
     )
 
 
-def reader(cluster, rack):
-    node(cluster, READER, rack, (out := cluster.folder / "out").open("w"))
+def readers(cluster):
+    outs = [cluster.folder / group for group in "abcdef"]
+    for out in outs:
+        node(cluster, READER, out.name + "r2" * FAULT, out.open("w"))
 
-    def reads(word, seconds=60):
+    def without(word):
         assert put(cluster, "t", batch(b"k", word.encode()))
-        return until(seconds, lambda: word in out.read_text().split())
 
-    assert reads("first") and reads("second")
-    return reads
+        def missing():
+            return [out.name for out in outs if word not in out.read_text().split()]
+
+        return until(60, lambda: not missing()) is None and f"groups {missing()} got no record for 60 s"
+
+    def stuck(stage):
+        return next(filter(None, (without(f"{stage}{n}") or time.sleep(0.5) for n in range(30))), None)
+
+    assert not stuck("first")
+    return stuck
+
+
+@case
+def killed_follower_strands_kafkajs(cluster):
+    """P109. Six KafkaJS groups read from the follower in their rack, which is killed. The controls name no rack."""
+    cluster.grow(3), place(cluster, "t", [1, 2, 3])
+    stuck = readers(cluster)
+    cluster.end(2), time.sleep(2)
+    return stuck("killed")
+
+
+@case
+def returning_follower_strands_kafkajs(cluster):
+    """P109. They start while that follower is stopped, and read from the leader. Then it is started again."""
+    cluster.grow(3), place(cluster, "t", [1, 2, 3]), coordinator(cluster, "a", 0), cluster.stop(2), time.sleep(2)
+    stuck = readers(cluster)
+    cluster.start(2)
+    assert cluster.healthy()
+    return stuck("back")
+
+
+@case
+def mended_cut_strands_kafkajs(cluster):
+    """P109. That follower is cut off, and they go on at the leader. Then the cut ends."""
+    cluster.segment(3), cluster.grow(3), place(cluster, "t", [1, 2, 3])
+    stuck = readers(cluster)
+    cluster.cut([2]), time.sleep(8)
+    if verdict := stuck("cut"):
+        return f"during the cut, {verdict}"
+    cluster.mend()
+    assert cluster.healthy()
+    return stuck("mended")
 
 
 def lead(cluster, replicas):
@@ -56,17 +97,8 @@ def way_back_pins_kafkajs_to_a_dead_leader(cluster):
     """P109, N68. Follower reads are OFF. The leader moves, and the new leader is later killed. The control names no rack."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3])
     assert cluster.cli("settings set follower.fetching.enable=false").returncode == 0
-    reads = reader(cluster, "r2" * FAULT)
+    stuck = readers(cluster)
     lead(cluster, [3, 1, 2])
-    assert reads("moved")
+    assert not stuck("moved")
     cluster.end(3), time.sleep(2)
-    return not reads("killed") and "KafkaJS got no record for 60 s after the leader was killed"
-
-
-@case
-def killed_follower_strands_kafkajs(cluster):
-    """P109. The follower in its rack is killed. The control names no rack."""
-    cluster.grow(3), place(cluster, "t", [1, 2, 3])
-    reads = reader(cluster, "r2" * FAULT)
-    cluster.end(2), time.sleep(2)
-    return not reads("killed") and "KafkaJS got no record for 60 s after its follower was killed"
+    return stuck("killed")

@@ -511,6 +511,10 @@ impl Api {
                     self.handle_written(now, waiter, outcome, replicas);
                 }
                 Notice::Readable(id) => self.wake(id),
+                Notice::AtBarrier(id) => {
+                    self.fetches.wake_at_barrier(id);
+                    self.lookups.wake(id);
+                }
                 Notice::Elected(id) => {
                     groups.handle_elected(now, replicas.image(), id);
                     transactions.handle_elected(now, replicas.image(), id, groups.tick());

@@ -15,6 +15,8 @@ pub struct Contact {
     /// Every peer has fallen silent, which may be the start of being cut off.
     pub peers_just_fell_silent: bool,
     pinged_at: Moment,
+    /// How many peers have been silent for seconds, while there is no controller.
+    lost_peers: usize,
 }
 
 impl Contact {
@@ -42,5 +44,10 @@ impl Contact {
             }
         }
         self.is_cut_off = cut_off;
+        // An idle session comes to the read barrier only when it is woken, and would else be left with an old end.
+        let lost = cx.links.peers().filter(|peer| adrift && peer.silence(&cx.clock) > GIVE_UP).count();
+        if std::mem::replace(&mut self.lost_peers, lost) < lost {
+            cx.notices.extend(roles.iter_mut().map(|(&id, _)| Notice::Readable(id)));
+        }
     }
 }

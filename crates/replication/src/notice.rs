@@ -74,6 +74,8 @@ pub enum Notice {
     Confirmed(Waiter, Result<(), Refusal>),
     /// A read of this partition may now give a different answer.
     Readable(PartitionId),
+    /// Reads that wait at the barrier may have passed, or failed. Others have no news.
+    AtBarrier(PartitionId),
     Elected(PartitionId),
     Deposed(PartitionId),
 }

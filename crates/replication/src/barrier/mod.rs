@@ -45,7 +45,7 @@ pub enum Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Passage {
     Passed,
-    /// A [`Notice::Readable`] follows when it passes, or soon after this moment, when it has failed.
+    /// A [`Notice::AtBarrier`] follows when it passes, or soon after this moment, when it has failed.
     Pending {
         until: Moment,
     },

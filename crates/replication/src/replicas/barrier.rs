@@ -147,7 +147,7 @@ impl Replicas {
         let mut readers = mem::take(&mut self.cx.barrier.readers);
         readers.retain(|&(id, claim), &mut (round, since)| {
             let goes = !self.has_part_in(id) || self.is_current(id, round, claim);
-            self.cx.notices.extend((goes || now - since >= GIVE_UP).then_some(Notice::Readable(id)));
+            self.cx.notices.extend((goes || now - since >= GIVE_UP).then_some(Notice::AtBarrier(id)));
             !goes
         });
         let mut waiters = mem::take(&mut self.cx.barrier.waiters);

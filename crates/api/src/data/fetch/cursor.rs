@@ -35,6 +35,8 @@ pub(super) struct Cursor {
     pub part: Option<usize>,
     /// The disk has been asked for its next records.
     is_read_ahead: bool,
+    /// The read barrier has held it up, and has not woken it since.
+    pub is_at_barrier: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -170,6 +172,7 @@ impl Cursor {
             marked: false,
             part: None,
             is_read_ahead: false,
+            is_at_barrier: false,
         }
     }
 
@@ -206,7 +209,19 @@ impl Cursor {
         if Offsets::of(log).end_for(terms.isolation) <= self.offset {
             return None;
         }
-        pass_barrier(cx.now, cx.replicas, id, terms.arrival, Claim::Presence).ok()?
+        self.pass(cx, id, terms.arrival, Claim::Presence).ok()?
+    }
+
+    fn pass(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: PartitionId,
+        arrival: Arrival,
+        claim: Claim,
+    ) -> Result<Option<Moment>, ErrorCode> {
+        let passage = pass_barrier(cx.now, cx.replicas, id, arrival, claim);
+        self.is_at_barrier |= passage != Ok(None);
+        passage
     }
 
     pub fn ask_if_following(&mut self, cx: &mut Context<'_>, terms: &Terms) {
@@ -214,7 +229,7 @@ impl Cursor {
             && let Some(id) = self.id.or_else(|| self.locate(cx.replicas, cx.watch).ok())
             && cx.replicas.read_as_follower(cx.now, id, self.offset).is_some()
         {
-            cx.replicas.pass_barrier(cx.now, id, terms.arrival, Claim::Presence);
+            _ = self.pass(cx, id, terms.arrival, Claim::Presence);
         }
     }
 
@@ -299,7 +314,7 @@ impl Cursor {
             return Ok(Progress::Answered);
         }
         if self.offset < offsets.end_for(terms.isolation)
-            && let Some(until) = pass_barrier(cx.now, cx.replicas, id, terms.arrival, Claim::Presence)?
+            && let Some(until) = self.pass(cx, id, terms.arrival, Claim::Presence)?
         {
             return Ok(Progress::Unconfirmed { until });
         }
@@ -308,7 +323,7 @@ impl Cursor {
 
     /// Judges the consumer's offset, and sets the bounds that it is told.
     fn examine_as_leader(
-        &self,
+        &mut self,
         cx: &mut Context<'_>,
         id: PartitionId,
         part: &mut Part,
@@ -329,26 +344,36 @@ impl Cursor {
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
         let mut misleading = !leading.is_settled();
         // Nor must a deposed leader's. An answer with records waits at the barrier for their sake.
-        if !misleading
-            && self.offset >= offsets.end_for(isolation)
-            && pass_barrier(now, replicas, id, arrival, Claim::Absence)?.is_some()
-        {
+        if !misleading && self.offset >= offsets.end_for(isolation) && !self.may_tell_end(cx, id, arrival)? {
             (misleading, part.expecting) = (true, Some(Expecting::End));
         }
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
         part.bounds = if misleading { bounds.without_end() } else { bounds };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.
         // In a mirrored topic it has come from the source, and its record is on the way.
-        if self.offset > end && !replicas.image().topic(id.topic).is_some_and(Topic::is_mirrored) {
-            pass_barrier(now, replicas, id, arrival, Claim::Absence)?.ok_or(ErrorCode::OffsetOutOfRange)?;
+        if self.offset > end && !cx.replicas.image().topic(id.topic).is_some_and(Topic::is_mirrored) {
+            self.pass(cx, id, arrival, Claim::Absence)?.ok_or(ErrorCode::OffsetOutOfRange)?;
             part.expecting = Some(Expecting::Confirmation);
         }
         Ok(offsets)
     }
 
+    /// While the controller says that we lead, an error would only bring the consumer back here.
+    fn may_tell_end(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: PartitionId,
+        arrival: Arrival,
+    ) -> Result<bool, ErrorCode> {
+        match self.pass(cx, id, arrival, Claim::Absence) {
+            Ok(wait) => Ok(wait.is_none()),
+            Err(_) => self.pass(cx, id, arrival, Claim::Presence).map(|_| false),
+        }
+    }
+
     /// Only a leader knows that a start is settled, or that an offset is out of range.
     fn examine_as_follower(
-        &self,
+        &mut self,
         cx: &mut Context<'_>,
         id: PartitionId,
         part: &mut Part,
@@ -360,7 +385,7 @@ impl Cursor {
         let Offsets { start, last_stable, high_watermark, .. } = offsets;
         part.bounds = Bounds { start: if start == 0 { 0 } else { -1 }, last_stable, high_watermark };
         if self.offset >= offsets.end_for(isolation) {
-            let wait = pass_barrier(cx.now, cx.replicas, id, arrival, Claim::Absence)?;
+            let wait = self.pass(cx, id, arrival, Claim::Absence)?;
             part.expecting = wait.map(|_| Expecting::Confirmation);
             // Past the barrier it holds every acknowledged record, but may not have heard that of the last.
             if wait.is_some() || high_watermark < end {

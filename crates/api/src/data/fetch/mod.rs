@@ -31,8 +31,8 @@ use self::budget::{Budget, LargeResponses};
 use self::cursor::Terms;
 use self::kafkajs::Rejoins;
 use self::nudge::Nudges;
-use self::racks::Racks;
-use self::session::{Poll, Session, cursor_bytes};
+use self::racks::{Racks, Whereabouts};
+use self::session::{GRACE_FOR_AN_END, Poll, Session, cursor_bytes};
 use self::short_polls::ShortPolls;
 use super::isolation_of;
 use crate::alarms::Alarms;
@@ -52,6 +52,9 @@ const BYTES_A_POLL: Threshold<usize> = threshold!("api: bytes of fetches in one 
 /// At most. Each run begins at another id, so that a session of the last is not taken for one of its own.
 const SESSIONS_BEFORE_A_WRAP: Threshold<u64> =
     threshold!("api: fetch sessions before their ids wrap", 1 << 31, 2);
+
+/// For so long a busy partition's records may overtake the end of a quiet one.
+const ENDS_MAY_LAG: Duration = Duration::from_secs(2);
 
 const NO_SESSION: i32 = 0;
 const OPENING_EPOCH: i32 = 0;
@@ -91,21 +94,33 @@ pub(crate) struct Fetches {
     rejoins: Option<Rejoins>,
     racks: Racks,
     short_polls: ShortPolls,
+    /// Since when every response to the connection has lacked some end.
+    endless_since: FxHashMap<ConnectionId, Moment>,
 }
 
 impl Handler for FetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         let (fetches, connection) = (&mut api.fetches, to.connection);
         fetches.large_responses.forget(connection);
+        let is_kafkajs = kafkajs::may_have_sent(&self, to.header.version)
+            && !api.connections.has_asked_for_versions(connection);
         if let Some(rejoins) = &mut fetches.rejoins
             && !rejoins.are_over(now.at)
-            && kafkajs::may_have_sent(&self, to.header.version)
-            && !api.connections.has_asked_for_versions(connection)
+            && is_kafkajs
             && rejoins.take(now.at, connection)
         {
             return self.turn_away(api, Call { now, replicas, to });
         }
-        let whereabouts = fetches.racks.locate(now.at, replicas, &self.rack_id);
+        let whereabouts = match fetches.racks.locate(now.at, replicas, &self.rack_id) {
+            // For five minutes it asks nobody at all if its preferred replica is down, or has only just come up.
+            Whereabouts::Rack(_) if is_kafkajs => Whereabouts::Ignored,
+            whereabouts => whereabouts,
+        };
+        let are_ends_due =
+            fetches.endless_since.get(&connection).is_some_and(|&it| it + ENDS_MAY_LAG <= now.at);
+        if are_ends_due {
+            fetches.endless_since.remove(&connection);
+        }
         // Small requests can grow a session until each fetch is a long one, and the room for sessions is shared.
         let may_open = self.session_epoch == OPENING_EPOCH && !to.rights.are_none(replicas.image());
         match fetches.session_for(&self, connection, to.rights.account(), to.header.version >= 13, may_open) {
@@ -124,6 +139,9 @@ impl Handler for FetchRequest {
                 };
                 let mut poll = Poll::new(to, self.session_epoch > 0, due, terms);
                 poll.wants_only_records = is_kafka_go;
+                if are_ends_due {
+                    poll.awaits_ends_until = now.at + GRACE_FOR_AN_END;
+                }
                 if let Some(throttle) = api.connections.throttle(connection, QuotaKey::ConsumerByteRate) {
                     let debt = api.connections.throttles.debt(now.at, &throttle);
                     poll.throttle(now.at, debt, throttle.bytes_a_second());
@@ -170,6 +188,7 @@ impl Fetches {
             rejoins: None,
             racks: Racks::default(),
             short_polls: ShortPolls::default(),
+            endless_since: FxHashMap::default(),
         }
     }
 
@@ -186,10 +205,18 @@ impl Fetches {
     }
 
     pub fn wake(&mut self, id: PartitionId) {
+        self.wake_if(id, |_, _| true);
+    }
+
+    pub fn wake_at_barrier(&mut self, id: PartitionId) {
+        self.wake_if(id, Session::leave_barrier);
+    }
+
+    fn wake_if(&mut self, id: PartitionId, is_concerned: impl Fn(&mut Session, usize) -> bool) {
         let watchers = self.watch.range((id, (ConnectionId(0), 0))..);
         for &(_, (connection, key)) in watchers.take_while(|&&(watched, _)| watched == id) {
             let session = self.sessions.get_mut(&connection).expect("cursors stop watching when they go");
-            if session.mark(key) {
+            if is_concerned(session, key) && session.mark(key) {
                 self.woken.push_back(connection);
             }
         }
@@ -198,6 +225,7 @@ impl Fetches {
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.forget(connection);
         self.large_responses.forget(connection);
+        self.endless_since.remove(&connection);
         self.gone.push(connection);
     }
 
@@ -315,6 +343,10 @@ impl Fetches {
             self.gathered_bytes += session.gathered_bytes();
             return marked_bytes + session.gathered_bytes().saturating_sub(gathered_before);
         };
+        match session.lacks_an_end {
+            true => _ = self.endless_since.entry(connection).or_insert(now.at),
+            false => _ = self.endless_since.remove(&connection),
+        }
         let response_bytes = frame.len();
         self.large_responses.note(now.at, connection, response_bytes);
         self.rejoins.iter_mut().for_each(|rejoins| rejoins.note_answer(now.at, connection));

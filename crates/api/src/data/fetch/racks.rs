@@ -21,7 +21,7 @@ const BETWEEN_WARNINGS: Duration = Duration::from_mins(10);
 /// Where a fetch says that its consumer is.
 pub(super) enum Whereabouts {
     Unknown,
-    /// It names a rack, but reads from followers are off. It may have been sent to one before.
+    /// It names a rack, but is to read from leaders. It may have been sent to a follower before.
     Ignored,
     Here,
     Rack(String),

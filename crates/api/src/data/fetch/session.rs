@@ -21,7 +21,7 @@ use crate::topics::TopicKey;
 /// How long past its time an empty response waits at the read barrier.
 const GRACE: Duration = Duration::from_secs(1);
 /// The same if all that it lacks is a leader's end, which it can go without.
-const GRACE_FOR_AN_END: Duration = Duration::from_millis(500);
+pub(super) const GRACE_FOR_AN_END: Duration = Duration::from_millis(500);
 /// The same for a disk. A consumer that pauses after an empty answer may never find what a slow disk brought meanwhile.
 /// This is less than any stock client's time-out.
 const GRACE_FOR_A_DISK: Duration = Duration::from_secs(8);
@@ -71,6 +71,8 @@ pub(super) struct Session {
     poll: Option<Poll>,
     /// When it was last answered, if that was with a trickle of records.
     trickled_at: Option<Moment>,
+    /// Its last response left before some partition's end was confirmed.
+    pub lacks_an_end: bool,
     /// What the waiting fetch has gathered. It is kept here so that its memory is used again.
     parts: Vec<Part>,
 }
@@ -95,6 +97,8 @@ pub(super) struct Poll {
     is_held_up: bool,
     /// Its client must not get a batch without records and nothing else, nor an answer that names no partition.
     pub wants_only_records: bool,
+    /// Until then even records wait for the ends of its other partitions.
+    pub awaits_ends_until: Moment,
 }
 
 impl Poll {
@@ -111,6 +115,7 @@ impl Poll {
             loading_since: None,
             is_held_up: false,
             wants_only_records: false,
+            awaits_ends_until: Moment::START,
         }
     }
 
@@ -161,6 +166,7 @@ impl Session {
             passed_over: Vec::new(),
             poll: None,
             trickled_at: None,
+            lacks_an_end: false,
             parts,
         }
     }
@@ -229,6 +235,11 @@ impl Session {
         self.unchecked = self.marked.len();
     }
 
+    /// Whether the cursor was waiting there.
+    pub fn leave_barrier(&mut self, key: usize) -> bool {
+        mem::take(&mut self.cursors[key].is_at_barrier)
+    }
+
     /// Whether this is the first news for a waiting fetch since it last looked.
     pub fn mark(&mut self, key: usize) -> bool {
         let was_held_up = self.poll.as_mut().is_some_and(|poll| mem::take(&mut poll.is_held_up));
@@ -289,7 +300,11 @@ impl Session {
         }
         let alarm = (!poll.urgent && poll.terms.budget.bytes < poll.terms.budget.min_bytes && now.at < until)
             .then_some(until);
-        poll.set_alarm(alarm, alarms);
+        let for_ends = Some(poll.awaits_ends_until)
+            .filter(|&until| now.at < until && poll.terms.budget.bytes <= may_hold);
+        self.lacks_an_end =
+            alarm.is_none() && self.parts.iter().any(|part| part.expecting == Some(Expecting::End));
+        poll.set_alarm(alarm.or(for_ends.filter(|_| self.lacks_an_end)), alarms);
         let mut poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
         for part in self.parts.iter_mut().filter(|part| !part.batches.is_empty()) {
             self.cursors[part.cursor].withhold_unless_allowed(
