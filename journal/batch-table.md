@@ -35,3 +35,4 @@ The second needs a client that winds its sequence back or takes a new epoch afte
 ## Measured
 
 Twelve producers of stock librdkafka abort whenever a flush takes 0.5 s, and redo the work, while a broker is killed twelve times. On 0.3.0 two runs lost 7 of 99,736 confirmed commits. Now one run loses and doubles none of 46,001, with one refusal.
+Another, with up to six batches in a transaction, loses and doubles none of 441,760 records and commits no aborted one, with 169 aborts and 8 refusals.

@@ -1,17 +1,17 @@
 # failed-unawaited-write-drops-those-behind-it
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** If a write with `acks=0` fails, those behind it on its connection are dropped.
-
-**Met:** in one fault.
-
-**Test:** `failed-unawaited-write-drops-those-behind-it`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `failed-unawaited-write-drops-those-behind-it`: P4. A client sends 101 writes with acks=0 at once. The first is for a topic that was deleted, and the others are sound. On 0.3.0 it says: "0 of the 100 sound writes are stored"
+**How it showed.** A client sent 101 writes with `acks=0` at once. The first was for a deleted topic, and none of the others was stored.
 
-**Cause, and a fix to try:** `answer` in `api/src/data/produce.rs`. Read on, and close afterwards.
+**The cause.** A hang-up is the only way to make such a producer ask for metadata, and it came at once.
 
-No fix has been tried.
+**The fix.** The scheduler first takes the writes with `acks=0` that have arrived, and hangs up when the socket is empty. If it never is, it hangs up after 32 MiB, which is more than a kernel had held.
+
+To close only our half would lose nothing that is still on its way. But a client that never reads would not notice, and would go on writing to the wrong broker.
+
+**The tests.** The case of this name, and `a_dismissed_connection_is_closed_once_the_writes_that_have_arrived_are_in`.
+
+**The cost.** A producer that never pauses hears of a new leader that much later.

@@ -1,12 +1,12 @@
 # kafkajs-skips-records
 
-**Status:** open, no time. **Kind:** A.
+**Status:** open, tried. **Kind:** A.
 
-**What is left:** KafkaJS 2.2.4 can confirm a `send()` to several partitions although no broker accepted some of its records. Write to one partition in each call.
+**What is left:** When a leader crashes, KafkaJS 2.2.4 can confirm a `send()` to several partitions although no broker accepted some of its records. Write to one partition in each call.
 
 **Met:** in one fault.
 
-**Test:** `kafkajs-loses-records-in-a-rolling-restart`.
+**Test:** `kafkajs-skips-records`.
 
 **Found by:** an independent check of `cfeff3c`.
 
@@ -16,4 +16,5 @@ refuses. The retry finds that all its partitions are at a broker that has answer
 **The client is at fault.** The only answer that any broker gave about those records was an error, and the new leader never saw them. Three rolling restarts lost 4, 6 and 6 confirmed records on Shoal, and 2, 4 and 4 on Kafka 4.4.
 One partition for each call lost nothing in eleven soaks.
 
-This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.
+[A hand-over is now guarded](kafkajs-loses-records-in-a-rolling-restart.md), since the old leader can fail the `send()`. A dead one cannot, and its successor has answered its own part before anybody knows of the crash.
+With that guard in place, six kills lost 2 of 125,028 confirmed records.

@@ -86,15 +86,31 @@ def backup_inherits_a_damaged_object(cluster):
 @case
 def kafkajs_loses_records_in_a_rolling_restart(cluster):
     """Stock KafkaJS sends to six partitions in each call, while each broker is stopped cleanly and started, twice."""
+    return kafkajs_loses_records(cluster, cluster.stop)
+
+
+@case
+def kafkajs_skips_records(cluster):
+    """The same, but the brokers are killed."""
+    return kafkajs_loses_records(cluster, lambda broker: (cluster.end(broker), time.sleep(3)))
+
+
+@case
+def idempotent_kafkajs_skips_records(cluster):
+    """They are stopped cleanly, and the producer is idempotent."""
+    return kafkajs_loses_records(cluster, cluster.stop, "idempotent")
+
+
+def kafkajs_loses_records(cluster, stop, *words):
     cluster.grow(3), cluster.create("t", "--partitions 6")
     environment = os.environ | {"NODE_PATH": f"{TARGET}/node-client/node_modules"}
     with open(told := cluster.folder / "confirmed", "w") as out:
-        line = ["node", f"{PROGRAMS}/recorded/sender.js", addresses(cluster)]
+        line = ["node", f"{PROGRAMS}/recorded/sender.js", addresses(cluster), *words]
         sender = subprocess.Popen(line, stdin=subprocess.PIPE, stdout=out, env=environment)
     for broker in (1, 2, 3) * 2:
         time.sleep(6)
         if FAULT:
-            cluster.stop(broker), cluster.start(broker)
+            stop(broker), cluster.start(broker)
             assert cluster.healthy()
     sender.stdin.close(), sender.wait(60)
     assert len(confirmed := set(told.read_text().split())) > 600

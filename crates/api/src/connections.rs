@@ -12,7 +12,7 @@ use shoal_metadata::{Issued, QuotaKey};
 
 use crate::admin::unconfirmed;
 use crate::alarms::Alarms;
-use crate::data::{Gaps, GivenUp};
+use crate::data::{Gaps, GivenUp, Reminders};
 use crate::failure::Failure;
 use crate::fence::{Fence, Point, Probe};
 use crate::quotas::{Limits, Throttle, Throttles};
@@ -88,6 +88,7 @@ struct Connection {
     limits: Option<Box<Limits>>,
     gaps: Gaps,
     given_up: GivenUp,
+    reminders: Reminders,
     fence: Box<Fence>,
     /// Of the next answer, as a probe.
     has_sent_first_byte: bool,
@@ -140,6 +141,7 @@ impl Connections {
             limits: None,
             gaps: Gaps::default(),
             given_up: GivenUp::default(),
+            reminders: Reminders::default(),
             fence: Box::new(Fence::new(now)),
             has_sent_first_byte: false,
             asked: 0,
@@ -290,6 +292,10 @@ impl Connections {
         self.open.get_mut(&id).map(|connection| &mut connection.given_up)
     }
 
+    pub fn reminders(&mut self, id: ConnectionId) -> Option<&mut Reminders> {
+        self.open.get_mut(&id).map(|connection| &mut connection.reminders)
+    }
+
     pub fn producer_owner(&self, id: ConnectionId) -> ProducerOwner {
         let Some(it) = self.open.get(&id) else { return ProducerOwner::NOBODY };
         // Where ACLs hold for it, a client without a login is a user like any other.
@@ -368,6 +374,12 @@ impl Connections {
             self.outputs.push(Output::ResetOnClose(to.connection));
         }
         self.close(to, why);
+    }
+
+    /// For a write that wants no answer, and has failed.
+    pub fn dismiss(&mut self, to: Responder) {
+        self.outputs.extend(self.open.contains_key(&to.connection).then_some(Output::Dismiss(to.connection)));
+        self.reply(to, Frame::default());
     }
 
     pub fn respond_and_hang_up(&mut self, to: Responder, response: &impl Encodable) {

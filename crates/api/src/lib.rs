@@ -81,6 +81,8 @@ pub enum Output {
     Probe(ConnectionId, Option<Frame>),
     /// The `Close` that follows is to reach the client as a failure of the connection.
     ResetOnClose(ConnectionId),
+    /// Hang up, once the writes that have arrived and want no answer have gone in.
+    Dismiss(ConnectionId),
     /// Nothing more is said about this connection.
     Close(ConnectionId),
     /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.
@@ -327,6 +329,7 @@ impl Api {
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut Replicas) {
         self.participant.permits.handle_image(now, replicas);
+        self.produces.handle_image(now.at, replicas);
         self.logins
             .handle_image(replicas.image(), &mut self.connections, |it| self.forwarded_requests.has(it));
         self.propose_decoy_key();
@@ -392,6 +395,7 @@ impl Api {
             self.resume(now, connection, present, replicas);
         }
         self.poll_participant(now, replicas);
+        self.release_refusals(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -432,6 +436,7 @@ impl Api {
             self.connections.deadline(),
             self.fetches.deadline(),
             self.participant.deadline(),
+            self.produces.deadline(),
             self.lookups.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),

@@ -130,7 +130,7 @@ impl Request {
         self.decoded_memory
     }
 
-    pub(crate) fn frame_bytes(&self) -> usize {
+    pub fn frame_bytes(&self) -> usize {
         self.memory - self.decoded_memory - self.growth - OVERHEAD_BYTES
     }
 

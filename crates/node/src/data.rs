@@ -68,6 +68,8 @@ pub enum DataOutput {
     /// See [`api::Output::Probe`].
     Probe(ConnectionId, Option<Frame>),
     ResetOnClose(ConnectionId),
+    /// See [`api::Output::Dismiss`].
+    Dismiss(ConnectionId),
     Close(ConnectionId),
     /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
     Dial(SocketAddr),
@@ -283,6 +285,7 @@ impl DataPlane {
             api::Output::Mute(connection, until) => DataOutput::Mute(connection, until),
             api::Output::Probe(connection, frame) => DataOutput::Probe(connection, frame),
             api::Output::ResetOnClose(connection) => DataOutput::ResetOnClose(connection),
+            api::Output::Dismiss(connection) => DataOutput::Dismiss(connection),
             api::Output::Close(connection) => DataOutput::Close(connection),
             api::Output::Admin { token, admin, fencing_token } => {
                 DataOutput::Control(FromData::Admin(token, admin, fencing_token))

@@ -285,6 +285,7 @@ impl<'a> Cluster<'a> {
                 | DataOutput::Mute(..)
                 | DataOutput::CheckPassword(_)
                 | DataOutput::ResetOnClose(_)
+                | DataOutput::Dismiss(_)
                 | DataOutput::Close(_) => {}
                 DataOutput::Dial(address) => self.dial(broker, address),
                 DataOutput::DialBulk(address) => self.tell_data(broker, DataInput::BulkDialed(address, None)),

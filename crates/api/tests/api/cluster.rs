@@ -212,7 +212,7 @@ impl Cluster {
                     self.replies.get_mut(&connection).unwrap().push_back(frame)
                 }
                 Output::ResetOnClose(_) => {}
-                Output::Close(connection) => self.closed.push(connection),
+                Output::Close(connection) | Output::Dismiss(connection) => self.closed.push(connection),
                 Output::Probe(connection, frame) => {
                     self.first_bytes += usize::from(frame.is_some());
                     if frame.is_none() || !self.gone.contains(&connection) {

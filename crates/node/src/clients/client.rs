@@ -28,6 +28,8 @@ pub struct Client<T> {
     is_streaming: bool,
     /// It is on the list of those that this turn will write to.
     is_listed: bool,
+    /// It goes to no I/O thread any more.
+    stays: bool,
 }
 
 enum Place<T> {
@@ -63,6 +65,7 @@ impl<T: Transport> Client<T> {
             was_costly: false,
             is_streaming: false,
             is_listed: false,
+            stays: false,
         }
     }
 
@@ -80,11 +83,12 @@ impl<T: Transport> Client<T> {
         &mut self,
         now: Moment,
         scratch: &mut T::Scratch,
+        most: usize,
         threads: &mut impl Threads<T>,
     ) -> io::Result<()> {
         self.moved_at = now;
         match &mut self.place {
-            Place::Here(connection) => connection.read(scratch),
+            Place::Here(connection) => connection.read(scratch, most),
             Place::Away(Away { thread, status, .. }) => {
                 status.reading = Reading::On;
                 threads.orders(*thread).list.push(Order::Resume(self.id));
@@ -125,7 +129,7 @@ impl<T: Transport> Client<T> {
 
     /// Whether it is here, and an I/O thread would probably keep it.
     pub(super) fn may_leave(&self) -> bool {
-        self.is_streaming && !self.was_costly && self.here().is_some_and(T::is_sound)
+        self.is_streaming && !self.was_costly && !self.stays && self.here().is_some_and(T::is_sound)
     }
 
     pub(super) fn leave(
@@ -171,6 +175,11 @@ impl<T: Transport> Client<T> {
             *unsent = Some(Vec::new());
             threads.orders(*thread).list.push(Order::Recall(self.id));
         }
+    }
+
+    pub(super) fn stay(&mut self, threads: &mut impl Threads<T>) {
+        self.stays = true;
+        self.recall(threads);
     }
 
     pub(super) fn take_back(&mut self, mut connection: T) {

@@ -7,6 +7,7 @@ use shoal_base::{Moment, Threshold, mark, threshold};
 
 use super::messages::{Reading, Reports, Status};
 use super::{Ahead, Transport};
+use crate::scheduler::WHOLE_READ;
 use crate::{ConnectionId, Request, TenantId};
 
 /// After so much [`Request::memory`], nothing more is read until the scheduler has let all of it in.
@@ -79,7 +80,7 @@ impl<T: Transport> Guest<T> {
         reports: &mut Reports<T>,
     ) {
         if !self.connection.has_frame()
-            && let Err(error) = self.connection.read(scratch)
+            && let Err(error) = self.connection.read(scratch, WHOLE_READ)
         {
             self.connection.fail(error);
             self.reading = Reading::Stopped;

@@ -33,6 +33,8 @@ pub struct Clients<T> {
     unflushed: VecDeque<ConnectionId>,
     /// Those that have come back in this turn. Only the next has this thread's events for them, which may tell of a hang-up.
     returning: Vec<(ConnectionId, Box<T>)>,
+    /// No connection has left since all were recalled.
+    has_recalled_all: bool,
 }
 
 impl<T: Transport> Clients<T> {
@@ -43,6 +45,7 @@ impl<T: Transport> Clients<T> {
             moves: Moves { leaving, closed, to_recall },
             unflushed,
             returning,
+            has_recalled_all: false,
         }
     }
 
@@ -92,7 +95,12 @@ impl<T: Transport> Clients<T> {
 
     /// To be called once a turn, before the orders are sent.
     pub fn move_connections(&mut self, now: Moment, registry: &T::Registry, threads: &mut impl Threads<T>) {
-        for id in self.moves.leaving.drain(..) {
+        // An I/O thread would read a whole request without asking.
+        let is_rationed = self.scheduler.rations_reads();
+        if !std::mem::replace(&mut self.has_recalled_all, is_rationed) && is_rationed {
+            self.recall_all(now, threads);
+        }
+        for id in self.moves.leaving.drain(..).filter(|_| !is_rationed) {
             if let Some(tenant) = self.scheduler.tenant(id)
                 && let Some(client) = self.scheduler.socket(id).filter(|client| client.may_leave())
                 && let is_long = client.bytes_to_write() >= Some(LONG_WRITE_BYTES)
@@ -162,6 +170,11 @@ impl<T: Transport> Clients<T> {
         (!self.unflushed.is_empty() || !self.returning.is_empty()).then_some(Moment::START)
     }
 
+    pub fn dismiss(&mut self, now: Moment, id: ConnectionId, threads: &mut impl Threads<T>) {
+        self.scheduler.update(now, id, |client| client.stay(threads));
+        self.scheduler.dismiss(now, id);
+    }
+
     pub fn close(&mut self, now: Moment, id: ConnectionId) {
         if let Some(client) = self.scheduler.close(id) {
             self.moves.see_off(now, client);
@@ -190,12 +203,13 @@ impl<T: Transport> Moves<T> {
         now: Moment,
         client: &mut Client<T>,
         scratch: &mut T::Scratch,
+        most: usize,
         threads: &mut impl Threads<T>,
     ) -> io::Result<()> {
         if !client.is_away() && threads.place_of(client.id).is_some() {
             self.leaving.push(client.id);
         }
-        client.read(now, scratch, threads)
+        client.read(now, scratch, most, threads)
     }
 
     /// For [`crate::Driver::disconnect`].

@@ -23,7 +23,7 @@ pub trait Transport {
     fn register(&mut self, registry: &Self::Registry, id: ConnectionId);
     fn deregister(&mut self, registry: &Self::Registry);
 
-    fn read(&mut self, scratch: &mut Self::Scratch) -> io::Result<()>;
+    fn read(&mut self, scratch: &mut Self::Scratch, most: usize) -> io::Result<()>;
     /// The next read gives this error.
     fn fail(&mut self, error: io::Error);
     /// The oldest request that has been read whole. Its batches are tried for `allowance`.

@@ -32,12 +32,14 @@ pub enum Resource {
     Room,
     /// A thread of the parse pool.
     Parser,
+    /// A place in the [intake](super::intake).
+    Memory,
 }
 
 impl Resource {
-    /// The quantum of each one's queue, which is about what an ordinary client takes at once. Room is counted in bytes,
+    /// The quantum of each one's queue, which is about what an ordinary client takes at once. Room and memory are counted in bytes,
     /// and the other two in microseconds.
-    pub const QUANTA: [u64; 3] = [200, super::SMALL_REQUEST as u64, 100_000];
+    pub const QUANTA: [u64; 4] = [200, super::SMALL_REQUEST as u64, 100_000, super::WHOLE_READ as u64];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +94,12 @@ pub struct Connection<S> {
     pub muted_until: Moment,
     /// What it adds to the scheduler's sum of [`Self::held_bytes`].
     pub counted_bytes: usize,
+    /// The same for [`Self::input_bytes`].
+    pub counted_input: usize,
+    /// It had a place in the intake, and did not send its request in time.
+    pub is_slow: bool,
+    /// Present once it is dismissed: how much more may be read before it is closed.
+    pub last_bytes: Option<usize>,
     /// The cost of each unanswered produce request and when it went in, oldest first.
     producing: VecDeque<(usize, Moment)>,
     producing_bytes: usize,
@@ -119,6 +127,9 @@ impl<S: Socket> Connection<S> {
             awaits_writes: false,
             muted_until: now,
             counted_bytes: 0,
+            counted_input: 0,
+            is_slow: false,
+            last_bytes: None,
             producing: VecDeque::new(),
             producing_bytes: 0,
             alone: None,
@@ -169,8 +180,14 @@ impl<S: Socket> Connection<S> {
             || self.socket.unwritten_bytes() > MAX_UNWRITTEN_BYTES && !self.is_abandoned
     }
 
+    /// Whether it is dismissed, and all that had arrived has gone in.
+    pub fn is_drained(&self) -> bool {
+        self.last_bytes.is_some_and(|left| left == 0 || !self.socket.is_away() && !self.socket.has_input())
+            && self.next.is_none()
+    }
+
     pub fn wants_visit(&self) -> bool {
-        (self.next.is_some() || self.socket.has_input()) && !self.is_blocked()
+        (self.next.is_some() || self.socket.has_input() || self.is_drained()) && !self.is_blocked()
     }
 
     /// Takes over what was next in the socket.
@@ -178,6 +195,13 @@ impl<S: Socket> Connection<S> {
         if let Incoming::Request(request) = &incoming {
             (self.last_cost, self.awaits_writes) =
                 (request.memory(), request.is_awaited_write() || request.awaits_read_index());
+        }
+        if let Some(left) = &mut self.last_bytes {
+            *left = left.saturating_sub(match &incoming {
+                Incoming::Request(request) if !request.was_costly => request.frame_bytes(),
+                Incoming::Costly(frame) => frame.len(),
+                _ => 0,
+            });
         }
         assert!(self.next.replace(Ok(incoming)).is_none(), "requests leave the socket one at a time");
     }
@@ -222,7 +246,15 @@ impl<S: Socket> Connection<S> {
         self.producing_bytes
     }
 
-    /// The memory that only the client can set free, by sending, reading or ceasing to wait.
+    /// What has been read and is yet to go in, unless it waits for a slow client.
+    pub fn input_bytes(&self) -> usize {
+        let other = self.alone.unwrap_or(0) + self.socket.unwritten_bytes();
+        let is_counted =
+            self.next.is_some() || !self.is_slow && self.socket.unwritten_bytes() <= MAX_UNWRITTEN_BYTES;
+        if is_counted { self.held_bytes().saturating_sub(other) } else { 0 }
+    }
+
+    /// The memory that closing it would set free.
     pub fn held_bytes(&self) -> usize {
         let next = match (&self.next, self.state) {
             (Some(Ok(incoming)), _) => incoming.memory(),

@@ -70,8 +70,8 @@ pub struct Lap {
 pub trait Driver<S> {
     /// A hint that its requests will soon be handled.
     fn expect(&self, _: ConnectionId) {}
-    /// Reads once, or lets the thread that has the socket go on reading.
-    fn read(&mut self, id: ConnectionId, socket: &mut S, is_stranger: bool) -> io::Result<()>;
+    /// Reads once, up to so many bytes, or lets the thread that has the socket go on reading.
+    fn read(&mut self, id: ConnectionId, socket: &mut S, most: usize) -> io::Result<()>;
     /// The oldest request that has been read whole.
     fn take(&mut self, socket: &mut S, is_stranger: bool) -> io::Result<Option<Incoming>>;
     /// See [`DataPlane::recompression`](crate::DataPlane::recompression).

@@ -1,13 +1,14 @@
 //! Whose request is next, and how much is allowed. The server and the simulator both drive this.
 //!
-//! A broker is shared among [`Tenant`]s. Three things can be short, and each has a [`FairQueue`] in which a connection
-//! waits for it: the data thread's time, a thread that parses costly requests, and room among the unanswered writes.
+//! A broker is shared among [`Tenant`]s. Four things can be short, and each has a [`FairQueue`] in which a connection
+//! waits for it: the data thread's time, a thread that parses costly requests, room among the unanswered writes, and memory for what is read.
 //! The queues only decide who is next. How much there is to give is decided apart from them:
 //!
 //! - `visit`: the time that a turn has for clients, and what a tenant pays for a long request.
 //! - `parsing`: the threads that parse.
 //! - `room` and `window`: the writes that may be unanswered.
-//! - `eviction`: connections and memory, which cannot be waited for.
+//! - `intake`: the requests that may be half read.
+//! - `eviction`: connections, and memory that only clients can free. Those cannot be waited for.
 //!
 //! A connection is in one [`State`] at a time, and so in one queue at most. One that is `light` goes first in each.
 //! Outside the data thread's queue, a request costs its [memory](crate::Request::memory): its bytes, and about a
@@ -17,6 +18,7 @@ mod connection;
 mod driver;
 mod eviction;
 mod fair_queue;
+mod intake;
 mod light;
 mod parsing;
 mod probes;
@@ -41,6 +43,8 @@ use slab::Slab;
 use self::connection::{Connection, Resource, State};
 pub use self::driver::{Driver, Incoming, Lap, Socket};
 pub use self::fair_queue::{FairQueue, Key, Priority};
+use self::intake::Intake;
+pub use self::intake::WHOLE_READ;
 use self::light::LightRate;
 pub use self::parsing::{ParseJob, Parsed};
 pub use self::room::Pressure;
@@ -50,6 +54,8 @@ pub use self::tenants::{Tenant, TenantId, line_of};
 
 /// The cost of a request with one small record.
 const SMALL_REQUEST: usize = 1536;
+/// More than a kernel holds for a socket, so all that had arrived of a client that never pauses.
+const READ_AFTER_DISMISSAL: usize = 32 << 20;
 const PRODUCING_BYTES: Threshold<usize> = threshold!("node: bytes of unanswered writes", 64 << 20, 8192);
 
 #[derive(Clone, Copy)]
@@ -81,7 +87,7 @@ enum Timer {
     Tenant(TenantId),
 }
 
-struct Queues([FairQueue; 3]);
+struct Queues([FairQueue; 4]);
 
 impl Index<Resource> for Queues {
     type Output = FairQueue;
@@ -132,6 +138,7 @@ pub struct Scheduler<S> {
     rest_until: Moment,
     busy_parsers: usize,
     held_bytes: usize,
+    intake: Intake,
     counts: Shedding,
 }
 
@@ -163,6 +170,7 @@ impl<S: Socket> Scheduler<S> {
             rest_until: Moment::START,
             busy_parsers: 0,
             held_bytes: 0,
+            intake: Intake::default(),
             counts: Shedding::default(),
         }
     }
@@ -193,6 +201,14 @@ impl<S: Socket> Scheduler<S> {
             let muted_until = &mut self.connections[slot].muted_until;
             *muted_until = until.max(*muted_until);
         }
+    }
+
+    /// It is closed once nothing more has arrived. Until then only its writes that want no answer go in.
+    pub fn dismiss(&mut self, now: Moment, id: ConnectionId) {
+        let Some(&slot) = self.slots.get(&id) else { return };
+        self.connections[slot].last_bytes.get_or_insert(READ_AFTER_DISMISSAL);
+        self.abandon(slot);
+        self.settle(now, slot);
     }
 
     pub fn close(&mut self, id: ConnectionId) -> Option<S> {
@@ -294,6 +310,7 @@ impl<S: Socket> Scheduler<S> {
             self.is_behind().then_some(self.rest_until),
             self.timers.first().map(|&(until, _)| until),
             self.probes.first().map(|&(at, _)| at),
+            self.intake_deadline(),
             self.room.window.deadline(self.room.in_flight),
         ])
     }
@@ -334,6 +351,7 @@ impl<S: Socket> Scheduler<S> {
         if connection.has_given_up() {
             self.abandon(slot);
         }
+        self.count_input(slot, self.connections[slot].input_bytes());
         let connection = &self.connections[slot];
         match connection.state {
             State::Idle if connection.wants_visit() => {
@@ -417,6 +435,8 @@ impl<S: Socket> Scheduler<S> {
 
     fn leave_tenant(&mut self, slot: usize) {
         self.withdraw(slot);
+        self.count_input(slot, 0);
+        self.leave_intake(slot);
         self.queues.0.iter_mut().for_each(|queue| queue.forget_connection(slot));
         let Connection { id, tenant, .. } = *self.connections[slot];
         self.tenants[tenant].connections.remove(&id);

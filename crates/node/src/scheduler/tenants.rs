@@ -61,6 +61,8 @@ pub struct Usage {
     pub pass_at: Option<Moment>,
     /// The threads of the parse pool that work for it.
     pub parsers: usize,
+    /// Its part of the [intake](super::intake).
+    pub input_bytes: usize,
 }
 
 #[derive(Default)]
@@ -93,10 +95,15 @@ impl Tenants {
                 throttled_until: Moment::START,
                 pass_at: None,
                 parsers: 0,
+                input_bytes: 0,
             }))
         });
         self[id].connections.insert(connection);
         id
+    }
+
+    pub fn len(&self) -> usize {
+        self.usage.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (TenantId, &Usage)> {

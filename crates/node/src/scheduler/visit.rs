@@ -82,6 +82,7 @@ impl<S: Socket> Scheduler<S> {
         }
         self.abandoned.drain(..).for_each(|id| driver.give_up(id));
         self.look_for_acknowledgements(now, driver);
+        self.give_places(now);
         while self.is_behind() && !self.turn_left.is_zero() {
             // The two queues alternate, so that neither can keep the thread from the other.
             self.room_is_next = !self.room_is_next;
@@ -135,6 +136,9 @@ impl<S: Socket> Scheduler<S> {
             if bytes_left == 0 || connection.state == State::Closing || connection.is_blocked() {
                 return Ok(());
             }
+            if connection.is_drained() {
+                return Err(io::Error::other("a write with acks=0 has failed"));
+            }
             if now < connection.muted_until {
                 let until = connection.muted_until;
                 connection.state = State::Throttled { until };
@@ -186,7 +190,12 @@ impl<S: Socket> Scheduler<S> {
                     None if has_read || !connection.socket.has_input() => return Ok(()),
                     None => {
                         has_read = true;
-                        driver.read(connection.id, &mut connection.socket, is_stranger)?;
+                        let Some(most) = self.most_to_read(key) else {
+                            self.enqueue(now, key.slot, Resource::Memory, Priority::Normal);
+                            return Ok(());
+                        };
+                        let connection = &mut self.connections[key.slot];
+                        driver.read(connection.id, &mut connection.socket, most)?;
                     }
                 },
             }
@@ -228,6 +237,7 @@ impl<S: Socket> Scheduler<S> {
         }
         self.light.spend(now, &mut connection.allowance, cost, request.pipelines());
         connection.begin(now, request);
+        self.leave_intake(key.slot);
         true
     }
 

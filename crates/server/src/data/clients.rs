@@ -166,8 +166,8 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
         self.plane.expect(id);
     }
 
-    fn read(&mut self, _: ConnectionId, client: &mut Client, _: bool) -> io::Result<()> {
-        self.moves.read(self.now.at, client, self.scratch, self.threads)
+    fn read(&mut self, _: ConnectionId, client: &mut Client, most: usize) -> io::Result<()> {
+        self.moves.read(self.now.at, client, self.scratch, most, self.threads)
     }
 
     fn take(&mut self, client: &mut Client, is_stranger: bool) -> io::Result<Option<Incoming>> {

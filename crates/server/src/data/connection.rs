@@ -69,8 +69,8 @@ impl Transport for Connection {
         self.framed.stream.is_readable() || self.framed.has_frame() || self.failure.is_some()
     }
 
-    fn read(&mut self, scratch: &mut Scratch) -> io::Result<()> {
-        self.failure.take().map_or_else(|| self.framed.fill(scratch).map(drop), Err)
+    fn read(&mut self, scratch: &mut Scratch, most: usize) -> io::Result<()> {
+        self.failure.take().map_or_else(|| self.framed.fill(scratch, most).map(drop), Err)
     }
 
     fn take(&mut self, is_stranger: bool, allowance: Duration) -> io::Result<Option<Incoming>> {

@@ -372,6 +372,7 @@ impl DataLoop {
             DataOutput::Mute(client, until) => self.clients.scheduler.mute(client, until),
             DataOutput::Probe(client, frame) => self.clients.probe(now, client, frame, &mut self.io_threads),
             DataOutput::ResetOnClose(client) => self.clients.note(now, client, |it| it.reset_on_close()),
+            DataOutput::Dismiss(client) => self.clients.dismiss(now, client, &mut self.io_threads),
             DataOutput::Close(client) => self.clients.close(now, client),
             DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
             DataOutput::DialBulk(to) => self.control.send(ControlMail::DialBulk(to)),

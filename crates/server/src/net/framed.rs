@@ -31,8 +31,9 @@ impl Framed {
     }
 
     /// Reads once, and says how much that brought.
-    pub fn fill(&mut self, Scratch(scratch): &mut Scratch) -> io::Result<usize> {
-        let count = self.stream.read(scratch)?;
+    pub fn fill(&mut self, Scratch(scratch): &mut Scratch, most: usize) -> io::Result<usize> {
+        let most = most.min(scratch.len());
+        let count = self.stream.read(&mut scratch[..most])?;
         self.inbox.extend(&scratch[..count]);
         Ok(count)
     }

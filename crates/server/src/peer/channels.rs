@@ -65,7 +65,7 @@ impl Channel {
 
     fn receive(&mut self, scratch: &mut Scratch) -> io::Result<()> {
         for _ in 0..READS_A_TURN {
-            let count = self.framed.fill(scratch)?;
+            let count = self.framed.fill(scratch, usize::MAX)?;
             if count == 0 {
                 break;
             }

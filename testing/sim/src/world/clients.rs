@@ -113,9 +113,9 @@ impl Visitor<'_> {
 }
 
 impl Driver<Client<Queues>> for Visitor<'_> {
-    fn read(&mut self, _: ConnectionId, client: &mut Client<Queues>, _: bool) -> io::Result<()> {
+    fn read(&mut self, _: ConnectionId, client: &mut Client<Queues>, most: usize) -> io::Result<()> {
         self.lap += CALL;
-        self.moves.read(self.now.at, client, &mut (), self.threads)
+        self.moves.read(self.now.at, client, &mut (), most, self.threads)
     }
 
     fn take(&mut self, client: &mut Client<Queues>, is_stranger: bool) -> io::Result<Option<Incoming>> {

@@ -61,7 +61,7 @@ impl Transport for Queues {
 
     fn deregister(&mut self, (): &()) {}
 
-    fn read(&mut self, (): &mut ()) -> io::Result<()> {
+    fn read(&mut self, (): &mut (), _: usize) -> io::Result<()> {
         let mut kernel = self.kernel.borrow_mut();
         if kernel.unread.is_empty() {
             return Err(ErrorKind::UnexpectedEof.into());

@@ -216,7 +216,9 @@ impl World {
                     self.tell_data(broker, DataInput::CheckedPassword(check.run()))
                 }
                 DataOutput::ResetOnClose(_) => {}
-                DataOutput::Close(connection) => self.dismiss(broker, connection),
+                DataOutput::Close(connection) | DataOutput::Dismiss(connection) => {
+                    self.dismiss(broker, connection)
+                }
                 DataOutput::Dial(to) => self.dial(broker, broker_at(to), false),
                 DataOutput::DialBulk(to) => self.dial(broker, broker_at(to), true),
                 DataOutput::LinkSend(link, frame) if frame.len() > self.setup.largest_frame => {

@@ -121,3 +121,17 @@ fn a_probe_succeeds_only_once_it_is_acknowledged_by_a_client_that_still_awaits_i
         assert_eq!(acknowledged.len(), usize::from(!has_hung_up && !is_answered));
     }
 }
+
+#[test]
+fn a_dismissed_connection_is_closed_once_the_writes_that_have_arrived_are_in() {
+    let (mut scheduler, id, now) = (Scheduler::new(ClientLimits::default()), ConnectionId(1), Moment::START);
+    scheduler.open(
+        now,
+        id,
+        user("ann"),
+        Pipe { frames: vec![unawaited_write(); 100].into(), ..Pipe::default() },
+    );
+    scheduler.dismiss(now, id);
+    let Turn { handled, closed, .. } = Turn::of(&mut scheduler, now);
+    assert_eq!((handled.len(), closed), (100, vec![id]));
+}

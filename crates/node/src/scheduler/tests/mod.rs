@@ -33,6 +33,8 @@ struct Pipe {
     /// The last part of its address.
     host: u16,
     frames: VecDeque<Bytes>,
+    /// Those that take no memory until they are read, piece by piece.
+    unread: VecDeque<Bytes>,
     /// What each of its requests takes on the data thread.
     takes: Duration,
     /// What each takes besides, once it goes in.
@@ -53,7 +55,7 @@ impl Socket for Pipe {
     }
 
     fn has_input(&self) -> bool {
-        !self.frames.is_empty() || self.has_hung_up
+        !self.frames.is_empty() || !self.unread.is_empty() || self.has_hung_up
     }
 
     fn is_lent(&self) -> bool {
@@ -107,7 +109,15 @@ impl Turn {
 }
 
 impl Driver<Pipe> for Turn {
-    fn read(&mut self, _: ConnectionId, pipe: &mut Pipe, _: bool) -> io::Result<()> {
+    fn read(&mut self, _: ConnectionId, pipe: &mut Pipe, most: usize) -> io::Result<()> {
+        if let Some(next) = pipe.unread.front() {
+            pipe.held_bytes += most;
+            if pipe.held_bytes >= next.len() {
+                pipe.held_bytes = 0;
+                pipe.frames.extend(pipe.unread.pop_front());
+            }
+            return Ok(());
+        }
         assert!(pipe.has_hung_up, "any other pipe that has input has a frame");
         Err(io::ErrorKind::UnexpectedEof.into())
     }
@@ -144,7 +154,10 @@ impl Driver<Pipe> for Turn {
     }
 
     fn disconnect(&mut self, id: ConnectionId, pipe: Pipe, why: io::Error) {
-        assert!(pipe.has_hung_up && pipe.frames.is_empty(), "{why}, with requests unread");
+        assert!(
+            (pipe.has_hung_up || why.kind() == io::ErrorKind::Other) && pipe.frames.is_empty(),
+            "{why}, with requests unread"
+        );
         self.closed.push(id);
     }
 

@@ -51,3 +51,46 @@ fn nor_does_a_flood_from_more_addresses_than_there_are_places() {
 fn no_number_of_addresses_pushes_out_a_login_from_where_somebody_has_logged_in_before() {
     assert!(outlasts_a_flood(true, |id| id as u16));
 }
+
+/// Each of 900 connections has a write of 1 MiB to be read, and there is no room for any.
+fn crowd() -> Scheduler<Pipe> {
+    let (mut scheduler, write) = (Scheduler::new(ClientLimits::default()), write_of(1 << 20));
+    scheduler.set_pressure(Pressure { is_congested: true, ..Pressure::default() });
+    for id in (0..900).map(ConnectionId) {
+        scheduler.open(
+            Moment::START,
+            id,
+            user("crowd"),
+            Pipe { unread: [write.clone()].into(), ..Pipe::default() },
+        );
+    }
+    (0..100).for_each(|_| _ = Turn::of(&mut scheduler, Moment::START));
+    scheduler
+}
+
+/// Those whose writes go in within 200 turns that are so far apart, once there is room.
+fn served(mut scheduler: Scheduler<Pipe>, pause: Duration) -> Vec<u64> {
+    scheduler.set_pressure(Pressure::default());
+    let mut served = Vec::new();
+    for now in (0..200).map(|turn| Moment::START + pause * turn) {
+        for (id, _) in Turn::of(&mut scheduler, now).handled {
+            scheduler.handle_reply(now, id, |_| {});
+            served.push(id.0);
+        }
+    }
+    served
+}
+
+#[test]
+fn a_crowd_of_large_writes_is_held_back_and_none_is_dropped() {
+    let scheduler = crowd();
+    assert!(scheduler.deadline() > Some(Moment::START), "it waits for room");
+    assert_eq!(served(scheduler, Duration::ZERO).len(), 900);
+}
+
+#[test]
+fn a_client_that_stalls_loses_its_place_to_the_next() {
+    let mut scheduler = crowd();
+    (0..850).for_each(|id| _ = scheduler.update(Moment::START, ConnectionId(id), |pipe| pipe.unread.clear()));
+    assert_eq!(served(scheduler, ms(1000)).into_iter().filter(|&id| id >= 850).count(), 50);
+}

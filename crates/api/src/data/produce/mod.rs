@@ -3,6 +3,10 @@
 //!
 //! Every `acks` waits for the same thing, a write synced on every in-sync replica.
 
+mod kafkajs;
+mod moved_leaders;
+
+use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
@@ -18,6 +22,8 @@ use shoal_storage::Log;
 use slab::Slab;
 use smallvec::SmallVec;
 
+pub(crate) use self::moved_leaders::Reminders;
+use self::moved_leaders::{MovedLeaders, is_of_kafkajs};
 use super::copies::{Copied, admit_copy};
 use super::leadership::Hints;
 use super::recompression::Target;
@@ -50,6 +56,7 @@ const PREFETCHED_BYTES: usize = 512;
 pub(crate) struct Produce {
     transactional_id: Option<Box<str>>,
     acks: i16,
+    is_of_kafkajs: bool,
     timeout: Duration,
     /// Of the whole request, which is what a quota counts.
     bytes: usize,
@@ -93,6 +100,7 @@ impl Produce {
         let mut request = Box::new(Self {
             transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
+            is_of_kafkajs: false,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
             bytes: frame.len(),
             quota: None,
@@ -121,8 +129,10 @@ impl Produce {
                     None => check(records, acks, header.version, &mut allowance).map(Stage::Checked),
                 };
                 let stage = stage.unwrap_or_else(Stage::Failed);
-                let sequence =
-                    if let Stage::Checked(it) = &stage { it.batch.header().sequence() } else { None };
+                let batch = if let Stage::Checked(it) = &stage { Some(it.batch.header()) } else { None };
+                let sequence = batch.and_then(BatchHeader::sequence);
+                request.is_of_kafkajs |=
+                    acks != 0 && batch.is_some_and(|it| is_of_kafkajs(header.version, it));
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -178,6 +188,9 @@ fn check(
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         api.pace.note_request(now.at, to.connection, replicas);
+        if let Some(at) = self.remind_at(now.at, &to, replicas, api) {
+            return api.produces.refuse_at(at, to, self, ErrorCode::NotLeaderOrFollower);
+        }
         let quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout());
         let vacancy = api.produces.waiting.vacant_entry();
         let mut unwritten = 0;
@@ -210,8 +223,16 @@ impl Handler for Produce {
             self.quota = Some(Box::new(quota));
         }
         match unwritten {
-            0 => self.answer(to, now, replicas, api),
-            _ => _ = vacancy.insert(Waiting { to, request: self, unwritten, since: now.at }),
+            0 => self.conclude(to, now, false, replicas, api),
+            _ => {
+                _ = vacancy.insert(Waiting {
+                    to,
+                    request: self,
+                    unwritten,
+                    since: now.at,
+                    was_deposed: false,
+                })
+            }
         }
     }
 
@@ -226,8 +247,9 @@ impl Handler for Produce {
         for entry in &self.entries {
             let Stage::Checked(Validated { batch, .. }) = &entry.stage else { continue };
             prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
-            let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
-            appends.extend(id.ok().and_then(|id| replicas.expect(id)).map(|log| (log, batch.header())));
+            appends.extend(
+                entry.find(replicas).and_then(|id| replicas.expect(id)).map(|log| (log, batch.header())),
+            );
         }
     }
 
@@ -241,6 +263,10 @@ impl Handler for Produce {
 }
 
 impl Entry {
+    fn find(&self, replicas: &Replicas) -> Option<PartitionId> {
+        self.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, self.index)).ok()
+    }
+
     fn checked(&self) -> Option<&Validated> {
         if let Stage::Checked(checked) = &self.stage
             && !self.has_outgrown
@@ -394,6 +420,9 @@ impl Entry {
 pub(crate) struct Produces {
     /// A waiter is a key of this and a position in that request's entries.
     waiting: Slab<Waiting>,
+    moved_leaders: MovedLeaders,
+    /// Refusals that wait for their time, soonest first.
+    held: VecDeque<(Moment, Responder, Box<Produce>)>,
     pub refused_after_eviction: u64,
 }
 
@@ -402,6 +431,8 @@ struct Waiting {
     request: Box<Produce>,
     unwritten: usize,
     since: Moment,
+    /// We ceased to lead one of its partitions meanwhile.
+    was_deposed: bool,
 }
 
 fn place_of(Waiter(waiter): Waiter) -> (usize, usize) {
@@ -431,6 +462,7 @@ impl Api {
         let (key, position) = place_of(waiter);
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
+        waiting.was_deposed |= outcome == Err(Refusal::NotLeader);
         let Produce { entries, quota, .. } = &mut *waiting.request;
         let Entry { id, sequence, stage, bytes, .. } = &mut entries[position];
         let Stage::Appended { broker_time, records, first_record } = *stage else {
@@ -509,13 +541,13 @@ impl Api {
         let waiting = &mut self.produces.waiting[key];
         waiting.unwritten -= 1;
         if waiting.unwritten == 0 {
-            let Waiting { to, request, since, .. } = self.produces.waiting.remove(key);
+            let Waiting { to, request, since, was_deposed, .. } = self.produces.waiting.remove(key);
             self.meter.note_wait(now.unix_ms, now.at - since);
             // A refusal or a recognised retry takes no time, and says nothing about how quick a write can be.
             if is_written && since < now.at {
                 self.pace.note_wait(now.at - since);
             }
-            request.answer(to, now, replicas, self);
+            request.conclude(to, now, was_deposed, replicas, self);
         }
     }
 }
@@ -540,7 +572,7 @@ impl Produce {
             connections.reply(to, frame);
         } else if refused > 0 {
             // The only way to make a producer that reads no replies ask for metadata.
-            connections.close(to, "a write with acks=0 failed");
+            connections.dismiss(to);
         } else {
             connections.reply(to, Frame::default());
         }
