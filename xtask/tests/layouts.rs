@@ -92,7 +92,7 @@ fn text(tokens: &impl ToTokens) -> String {
 /// Types and names that have replaced others since the last release. Each has a test that shows its bytes to be the same.
 const SAME_BYTES: [(&str, &str); 2] = [
     ("Arc<BTreeMap<i64,Producer>>", "CopyOnWrite<ProducerTable<Producer>>"),
-    ("namesake_deleted_at: u64", "grave_index: u64"),
+    ("namesake_deleted_at: u64", r#"grave_index: u64 serde(rename="namesake_deleted_at")"#),
 ];
 
 /// The test above only makes a change visible. This one forbids it, for what a release stores or sends.

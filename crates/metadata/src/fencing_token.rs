@@ -33,6 +33,7 @@ pub struct Fenced {
     pub index: u64,
     /// If it would destroy data or grant a right, the latest that is at stake. For a deletion, or a change of configs, that may also be
     /// where another connection has deleted a topic of that name. Otherwise zero.
+    #[serde(rename = "namesake_deleted_at")]
     pub grave_index: u64,
 }
 
