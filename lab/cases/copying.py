@@ -404,8 +404,7 @@ def deleted_commits_stay_in_the_copy(cluster):
     do(cluster, "group delete g") if FAULT else commit(servers(cluster), 0)
     time.sleep(10)
     verified = second.cli(f"mirror verify --from {addresses(cluster)}")
-    if verified.returncode or second.cli(f"mirror promote --from {addresses(cluster)}").returncode:
-        return None
+    do(second, f"mirror promote --from {addresses(cluster)}")
     theirs, ours = (take(member(servers(it)), 100) for it in (cluster, second))
     if theirs != ours:
         return f"the group gets {len(theirs)} records at the source and {len(ours)} here, and verify said: {said(verified)}"
@@ -476,8 +475,7 @@ def slow_backup_commits_an_aborted_transaction(cluster):
     for n in range(15):
         begin(writer, f"kept-{n}", "t"), writer.commit_transaction(20), time.sleep(1)
     output = running.communicate(timeout=200)[0]
-    if running.returncode or "warning" in output:
-        return None
+    assert running.returncode == 0, output
     do(second := second_cluster(cluster), f"restore --from {store} --topics t")
     return (
         b"aborted" in last_values(second, "t")
@@ -500,8 +498,7 @@ def slow_backup_tears_a_transaction_without_a_warning(cluster):
         put(cluster, "open", [n]), time.sleep(1)
     assert running.poll() is None, "the backup was too quick"
     output = running.communicate(timeout=150)[0]
-    if running.returncode or "warning" in output:
-        return None
+    assert running.returncode == 0, output
     do(second := second_cluster(cluster), f"restore --from {store} --topics open,closed")
     places = [topic for topic in ("open", "closed") if b"order" in last_values(second, topic)]
     return len(places) != 1 and f"the backup gave no warning, and the restored order is in {places}"

@@ -64,11 +64,10 @@ def standby_commits_an_aborted_record(cluster):
     assert until(120, is_purged), "the marker stays"
     do(cluster, "topic set t delete.retention.ms=1d")
     begin(writer, "kept", "t"), writer.commit_transaction(20), time.sleep(1)
-    if second.cli(copy).returncode == 0:
-        assert "aborted" not in committed_values(cluster, "t"), "the source serves it"
-        return (
-            "aborted" in committed_values(second, "t") and "a committed reader of the standby gets the aborted record"
-        )
+    do(second, copy)
+    assert "aborted" not in committed_values(cluster, "t"), "the source serves it"
+    assert "kept" in (values := committed_values(second, "t")), "the standby's readers are held up"
+    return "aborted" in values and "a committed reader of the standby gets the aborted record"
 
 
 @case

@@ -238,9 +238,11 @@ def standby_keeps_a_deleted_key(cluster):
     assert until(
         120, lambda: put(cluster, "t", batch(b"z", b"filler")) and not time.sleep(1) and not values_of_a(cluster)
     )
-    if second.cli(copy).returncode == 0:
-        cluster.end(1, 2, 3), do(second, "mirror promote --force --yes")
-        return values_of_a(second)[-1:] == [b"erased"] and "the mirror ended with 0, and the deleted key has its value"
+    if (done := second.cli(copy)).returncode:
+        assert "delete the copy" in done.stderr and second.cli("mirror status").returncode == 1, done.stderr
+        do(second, "topic delete t --yes"), do(second, copy)
+    cluster.end(1, 2, 3), do(second, "mirror promote --force --yes")
+    return values_of_a(second)[-1:] == [b"erased"] and "the mirror ended with 0, and the deleted key has its value"
 
 
 @case

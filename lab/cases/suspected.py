@@ -160,26 +160,23 @@ def healthy_while_no_write_is_taken(cluster):
 
 @case
 def torn_backup_takes_the_place_of_the_whole_one(cluster):
-    """M8, X1, N4. A broker is down, so a commit's marker waits in a topic that needs three copies. The regular backup runs."""
-    cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "u", [1, 2, 3])
-    do(cluster, "topic set u min.insync.replicas=3")
+    """M8, X1, N4. A commit's marker waits for a topic whose only broker is down, and which the regular backup leaves out."""
+    cluster.grow(4), place(cluster, "t", [1, 2, 3]), place(cluster, "u", [4])
     writer, store = producer(cluster, "a"), cluster.folder / "backups"
     begin(writer, "first", "t", "u"), writer.commit_transaction(20)
-    do(cluster, f"backup --to {store} --keep 1")
+    do(cluster, backup := f"backup --to {store} --keep 1 --exclude u")
     begin(writer, "second", "t", "u")
-    FAULT and (cluster.stop(3), time.sleep(2))
+    FAULT and (cluster.end(4), time.sleep(2))
     with suppress(KafkaException):
         writer.commit_transaction(20)
-    done = cluster.cli(f"backup --to {store} --keep 1", seconds=150)
-    cluster.end(*cluster.running)
-    do(second := second_cluster(cluster), f"restore --from {store}"), time.sleep(8)
-    t, u = committed_values(second, "t"), committed_values(second, "u")
-    count = len(json.loads(do(second, f"backup list --to {store} --json")))
-    return (
-        t != u
-        and count == 1
-        and f"the backup ended with {done.returncode}, and is the only one left; it has {t} in t and {u} in u"
-    )
+    assert until(20, lambda: "second" in committed_values(cluster, "t")), "the commit was not decided"
+    done = cluster.cli(backup, seconds=150)
+    torn = [it["may_be_torn"] for it in json.loads(do(cluster, f"backup list --to {store} --json"))]
+    assert torn[-1] == FAULT, "the marker was not held back"
+    cluster.end(*cluster.running), do(second := second_cluster(cluster), f"restore --from {store}")
+    found = done.returncode, torn, committed_values(second, "t")
+    due = (1, [False, True], ["first"]) if FAULT else (0, [False], ["first", "second"])
+    return found != due and f"the exit code, which backups are torn, and what is restored are {found}"
 
 
 @case
@@ -373,6 +370,7 @@ def late_marker_makes_a_standby_skip_work(cluster):
     with suppress(KafkaException):
         writer.commit_transaction(20)
     until(20, lambda: member.poll(0) and None or committed(servers(second))[0] == 1)
+    assert committed(servers(cluster))[0] == 1 and bool(committed_values(cluster, "out")) != FAULT, "no marker is late"
     running.kill(), cluster.end(*cluster.running), do(second, "mirror promote --force --yes"), time.sleep(6)
     offset, invoices = committed(servers(second))[0], committed_values(second, "out")
     return offset > len(invoices) and "the standby's group is past the trip, and its invoice is aborted there"

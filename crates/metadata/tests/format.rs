@@ -201,6 +201,7 @@ fn records_and_images_keep_their_bytes() {
         kind 46: e940e9c2
         kind 47: a5779a52
         kind 48: c4093ca2
+        kind 49: ddf4585a
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);

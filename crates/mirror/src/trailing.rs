@@ -80,16 +80,22 @@ impl<'a> Trailing<'a> {
 
         // The source's are read last, so that they are the newer.
         let (present, listed) = (target.groups().await?, source.groups().await?);
-        let newest = commits::wanted(&listed, &present, &without_ends(keys));
-        if self.waiting.is_none() && !commits::lacking(&newest, &self.safe, &without_ends(keys)).is_empty() {
-            self.waiting = self.ends_of_source(followed).await.map(|ends| Waiting {
-                groups: newest.clone(),
-                since: Instant::now(),
-                ends,
-            });
+        // Commits name their topics, and those names may be other topics' by now, or another cluster's.
+        let outline = source.outline(self.selection).await?;
+        let sound =
+            Vec::from_iter(keys.iter().filter(|key| outline.0.contains_key(&key.topic.source_id)).cloned());
+        let newest = commits::wanted(&listed, &present, &without_ends(&sound));
+        // Output may lie in a partition that no plan has seen yet.
+        if self.waiting.is_none()
+            && followed.outline.has_all_of(&outline)
+            && !commits::lacking(&newest, &self.safe, &without_ends(keys)).is_empty()
+        {
+            let ends = keys.iter().zip(source.ends_now(keys, false).await);
+            let ends: Option<_> = ends.map(|(key, end)| Some((key.clone(), end.ok()?))).collect();
+            self.waiting = ends.map(|ends| Waiting { groups: newest.clone(), since: Instant::now(), ends });
         }
         self.review(keys).await;
-        let mut warnings = self.write(followed, &listed, &present).await?;
+        let mut warnings = self.write(followed, &listed, &newest, &present).await?;
         target.commit(&source.deleted_commits(&listed, &present, keys).await, true).await?;
         let period = self.seen.1.elapsed().min(LASTING);
         target.tell_commits_copied(&Vec::from_iter(topics), &began, 2 * period + SLACK).await;
@@ -98,7 +104,7 @@ impl<'a> Trailing<'a> {
             sleep(SOON).await;
             self.review(keys).await;
             match &self.waiting {
-                None => warnings = self.write(followed, &listed, &present).await?,
+                None => warnings = self.write(followed, &listed, &newest, &present).await?,
                 Some(Waiting { since, ends, .. }) if since.elapsed() > LASTING => warnings.push(format!(
                     "a forced promotion would take groups far back, since the copy of {} is behind or has an open transaction",
                     ends[0].0
@@ -108,13 +114,6 @@ impl<'a> Trailing<'a> {
         }
         self.seen = (listed, Instant::now());
         Ok(warnings)
-    }
-
-    /// `None` if any is not known, or if the source has a partition that no plan has seen.
-    async fn ends_of_source(&self, Followed { keys, outline, .. }: &Followed) -> Option<Vec<(Key, Offset)>> {
-        self.source.outline(self.selection).await.ok().filter(|now| outline.has_all_of(now))?;
-        let ends = keys.iter().zip(self.source.ends_now(keys, false).await);
-        ends.map(|(key, end)| Some((key.clone(), end.ok()?))).collect()
     }
 
     async fn review(&mut self, mirrored: &[Key]) {
@@ -128,13 +127,18 @@ impl<'a> Trailing<'a> {
         }
     }
 
-    async fn write(&mut self, followed: &Followed, listed: &Groups, present: &Groups) -> Result<Vec<String>> {
+    async fn write(
+        &mut self,
+        followed: &Followed,
+        listed: &Groups,
+        newest: &Groups,
+        present: &Groups,
+    ) -> Result<Vec<String>> {
         let has_stopped = |(name, group): &(&String, &commits::Group)| {
             !group.has_members && self.seen.0.get(*name).is_some_and(|seen| seen.commits == group.commits)
         };
         let stopped = BTreeSet::from_iter(listed.iter().filter(has_stopped).map(|(name, _)| name.as_str()));
-        let newest = commits::wanted(listed, present, &without_ends(&followed.keys));
-        let wanted = select(&newest, |name, topic, index, newest| {
+        let wanted = select(newest, |name, topic, index, newest| {
             let safe = find(&self.safe, name, topic, index);
             // Where only one is kept, a group that has stopped may be about to move, and any other needs the safe one.
             let commit = if followed.keeps_both || stopped.contains(name) { newest } else { safe? };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use kafka_protocol::ResponseError::InvalidConfig;
 use shoal_client::Scope;
-use shoal_metadata::Promotions;
+use shoal_metadata::{CopyNote, Promotions};
 
 use super::manifest::Manifest;
 use super::records::Records;
@@ -21,6 +21,9 @@ use crate::plan::{Options, Plan, Planner};
 
 /// With it, a producer could make a topic before the restore does.
 const MAKES_TOPICS: &str = "auto.create.topics.enable";
+/// Names of [notes](crate::cluster::Notes).
+const WHOLE: &str = "whole";
+const ALONE: &str = "alone";
 
 impl Store {
     /// The newest whole backup, unless one is named. One that was interrupted goes on where it was, with the backup that it had.
@@ -54,23 +57,27 @@ impl Store {
 
         // The settings and rights of a cluster that may be at work are its own.
         let is_whole = selection.included.is_empty();
-        let is_new = is_whole && !mirrors.values().any(|it| it.mirror.is_promoted);
+        let (notes, present) = (target.notes().await?, target.catalog(&Selection::default(), false).await?);
+        let mut promoted = mirrors.values().filter(|it| it.mirror.is_promoted).peekable();
+        let is_in_use = promoted.peek().is_some();
+        // Urgent topics may have come first. Then only what is lacking is added.
+        let lacks_the_rest = !notes.has(None, WHOLE) && present.cluster != catalog.cluster;
+        let is_new = is_whole && promoted.all(|it| lacks_the_rest && notes.has(Some(it.id), ALONE));
         let promotions = promotions(&mirrors);
         options.with_access &= is_new;
         let mut planner = Planner::new(target.clone(), options);
+        planner.owes_rights = is_new;
         let plan = planner.plan(catalog).await?;
         report(News::Preview(plan.preview.clone()));
         plan.preview.refuse_obstacles()?;
         if is_whole {
             // An earlier attempt may have made those that are left out now.
-            let (present, mirrors) =
-                (target.catalog(&Selection::default(), false).await?, target.mirrors().await?);
+            let mirrors = target.mirrors().await?;
             let is_restored = |name: &String| {
-                catalog
-                    .topics
-                    .get(name)
-                    .zip(mirrors.get(name))
-                    .is_some_and(|(topic, copy)| catalog.is_copied_as(topic, copy))
+                catalog.topics.get(name).zip(mirrors.get(name)).is_some_and(|(topic, copy)| {
+                    catalog.is_copied_as(topic, copy)
+                        && (copy.mirror.is_promoted || backup_of(copy).is_some())
+                })
             };
             ensure!(
                 present.topics.keys().all(is_restored),
@@ -82,7 +89,16 @@ impl Store {
             report(News::Warning(TORN.into()));
         }
 
-        let settings = manifest.settings.clone().into_iter().filter(|_| is_new);
+        let is_partial = is_whole && !is_new && lacks_the_rest && plan.preview.new_topics > 0;
+        let (own_settings, own_quotas) = match is_new && is_in_use {
+            true => (target.settings().await?, target.needed("read the quotas", target.quotas().await)?),
+            false => Default::default(),
+        };
+        let settings = manifest
+            .settings
+            .clone()
+            .into_iter()
+            .filter(|(name, _)| is_new && !own_settings.contains_key(name));
         let (late, early) = settings.partition(|(name, _)| name == MAKES_TOPICS);
         restore_settings(&target, early, promotions, &mut report).await?;
         let plan = planner.plan(catalog).await?;
@@ -110,12 +126,23 @@ impl Store {
         flow.finish(|progress| report(News::Progress(progress))).await?;
 
         // They come late, so that they do not slow the restore.
-        for quota in manifest.quotas.iter().filter(|_| is_new) {
+        for quota in
+            manifest.quotas.iter().filter(|it| is_new && own_quotas.iter().all(|own| own.entity != it.entity))
+        {
             target.set_quota(quota.clone(), promotions).await?;
         }
+        let note =
+            |topic, name: &str| CopyNote { topic, name: name.into(), text: Some(manifest.name.clone()) };
+        let alone = plan.copies.values().filter(|(_, copy)| !is_whole && !copy.mirror.is_promoted);
+        let done = alone.map(|(_, copy)| note(Some(copy.id), ALONE)).chain(is_new.then(|| note(None, WHOLE)));
+        target.note(done.filter(|_| notes.are_kept)).await?;
         target
             .promote(plan.copies.values().map(|(topic, copy)| (copy, topic.epoch)), &plan.keys(|_, _| true))
             .await?;
+        ensure!(
+            !is_partial,
+            "the topics are restored, but no settings, users, ACLs or quotas are, since this cluster is in use"
+        );
         Ok(Summary::of(&manifest, &selection))
     }
 
@@ -138,12 +165,21 @@ impl Store {
 async fn check_earlier_restores(target: &Cluster, manifest: &Manifest, plan: &Plan) -> Result<()> {
     let mut is_resumed = false;
     for (name, (_, copy)) in plan.copies.iter().filter(|(_, (_, copy))| !copy.mirror.is_promoted) {
-        if let Some(other) = backup_of(copy).filter(|&it| it != manifest.name) {
-            bail!(
+        match backup_of(copy) {
+            Some(begun) if begun == manifest.name => {}
+            Some(other) => bail!(
                 "topic {name} has a part of backup {other}; go on with that one, or delete the topic first"
-            );
+            ),
+            None => bail!(
+                "topic {name} may be a mirror's, and newer than this backup; name others with --topics, or delete it first"
+            ),
         }
         is_resumed = true;
+    }
+    for (name, (_, copy)) in &plan.copies {
+        if let Some(other) = backup_of(copy).filter(|&it| it != manifest.name) {
+            bail!("topic {name} has been restored before, from backup {other}; delete the topic first");
+        }
     }
     // Those that an interrupted restore has promoted may be in use by now.
     let promoted = plan

@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! rights/SOURCE/MARK   a right that was seen at that source
+//! whole                a restore has brought settings, rights and quotas
+//! alone                of a topic: it was restored without those
 //! ends/N               of a topic: where its Nth thousand of partitions ended at the promotion
 //! flaw/N               of a topic: how its partition N was found to differ from the source's
 //! ```
@@ -36,6 +38,10 @@ impl Notes {
     ) -> impl Iterator<Item = (&'a str, &'a str)> {
         let later = self.texts.range((topic, prefix.to_owned())..).take_while(move |(key, _)| key.0 == topic);
         later.map_while(move |((_, name), text)| Some((name.strip_prefix(prefix)?, text.as_str())))
+    }
+
+    pub fn has(&self, topic: Option<Uuid>, name: &str) -> bool {
+        self.texts.contains_key(&(topic, name.to_owned()))
     }
 
     pub fn flaws(&self, topic: Uuid) -> impl Iterator<Item = &str> {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shoal_base::{Batch, BatchHeader, LeaderEpoch, Marker, NewBatch, Offset, ProducerEpoch};
 use shoal_records::marker_batch;
 
-use super::probe::{Probe, has_data};
+use super::probe::{Probe, has_data, twice};
 use crate::ends::{Open, Outcome, Piece, Sink, Source};
 
 const OVERTAKEN: &str = "compaction has removed records of a transaction while they were being copied";
@@ -31,7 +31,7 @@ pub(super) async fn mend(source: &Probe<'_, impl Source>, sink: &impl Sink, piec
     if !piece.batches.has_gaps(piece.from) {
         return Ok(piece);
     }
-    let held = if piece.from > 0 { sink.open_transactions(&piece.key).await? } else { Vec::new() };
+    let held = if piece.from > 0 { twice(|| sink.open_transactions(&piece.key)).await? } else { Vec::new() };
     if held.is_empty() && !piece.batches.headers().any(BatchHeader::is_transactional) {
         return Ok(piece);
     }

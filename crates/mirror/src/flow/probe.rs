@@ -27,12 +27,20 @@ pub(super) fn has_data(batch: BatchHeader<'_>) -> bool {
     !batch.is_control() && batch.record_count() > 0
 }
 
+/// One lost answer should not cost all that has been read so far.
+pub(super) async fn twice<T, F: Future<Output = Outcome<T>>>(ask: impl Fn() -> F) -> Outcome<T> {
+    if let Ok(answer) = ask().await {
+        return Ok(answer);
+    }
+    ask().await
+}
+
 impl<S: Source> Probe<'_, S> {
     /// At least one batch. The log must be known to reach beyond the offset.
     pub async fn read(&self, offset: Offset) -> Outcome<Batches> {
         let cursors = [Cursor { epoch: self.epoch, ..Cursor::at(self.key.clone(), offset) }];
         for _ in 0..MOST_EMPTY_ANSWERS {
-            let batches = self.end.read(&cursors, LIMITS).await.remove(0)?.batches;
+            let batches = twice(|| async { self.end.read(&cursors, LIMITS).await.remove(0) }).await?.batches;
             if batches.end() > Some(offset) {
                 self.bytes.fetch_add(batches.bytes().len() as u64, Relaxed);
                 return Ok(batches);

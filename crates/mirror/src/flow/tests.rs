@@ -67,7 +67,7 @@ impl Source for Memory {
         sleep(TICK).await;
         let log = self.log();
         let read = |cursor: &Cursor| {
-            if cursor.epoch != log.epoch || cursor.offset < log.bounds.start {
+            if ![-1, log.epoch].contains(&cursor.epoch) || cursor.offset < log.bounds.start {
                 return Err("it has moved on".to_owned());
             }
             let next = log.batches.iter().filter(|it| it.header().end_offset() > cursor.offset).take(2);

@@ -80,16 +80,21 @@ pub fn plan(seen: &Seen, source: &Access, target: &Access, in_use: &InUse, plan:
             plan.note(format!("ACL {acl}"), "left out, since a denial that limits it is not copied");
         }
     }
-    plan.marks = Some(marks);
     // Nothing is allowed before what limits it is there.
     plan.added_acls.sort_by_key(|acl| !acl.denies());
-    for acl in target.acls.difference(&source.acls) {
-        match seen.has(&Mark::of_acl(acl)) {
-            true if in_use.owns(acl) => plan.note(format!("ACL {acl}"), LEFT_ALONE),
-            true => plan.removed_acls.push(acl.clone()),
-            false => plan.note(format!("ACL {acl}"), "only this cluster has it"),
+    let (gone, own): (Vec<_>, Vec<_>) =
+        target.acls.difference(&source.acls).partition(|acl| seen.has(&Mark::of_acl(acl)));
+    own.iter().for_each(|acl| plan.note(format!("ACL {acl}"), "only this cluster has it"));
+    let staying = Vec::from_iter(gone.iter().filter(|acl| !acl.denies() && in_use.owns(acl)));
+    for &acl in &gone {
+        if in_use.owns(acl) || acl.denies() && staying.iter().any(|it| it.may_meet(acl)) {
+            marks.insert(Mark::of_acl(acl));
+            plan.note(format!("ACL {acl}"), LEFT_ALONE);
+        } else {
+            plan.removed_acls.push(acl.clone());
         }
     }
+    plan.marks = Some(marks);
     plan.removed_acls.sort_by_key(Acl::denies);
     plan.preview.new_acls = plan.added_acls.len();
 

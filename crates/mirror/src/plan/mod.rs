@@ -89,6 +89,8 @@ pub(crate) struct Planner {
     pub options: Options,
     configs: Configs,
     seen: Seen,
+    /// The promoted topics were restored without their rights, so none of those has been revoked here.
+    pub owes_rights: bool,
 }
 
 impl Plan {
@@ -126,7 +128,7 @@ impl Plan {
 
 impl Planner {
     pub fn new(target: Arc<Cluster>, options: Options) -> Self {
-        Self { target, options, configs: Configs::default(), seen: Seen::default() }
+        Self { target, options, configs: Configs::default(), seen: Seen::default(), owes_rights: false }
     }
 
     /// Changes nothing.
@@ -142,7 +144,7 @@ impl Planner {
         let settings = Settings::parse(settings)?;
 
         let is_of_source = |it: &MirroredTopic| source.is_origin_of(it);
-        let promoted = mirrors.values().filter(|it| it.mirror.is_promoted);
+        let promoted = mirrors.values().filter(|it| it.mirror.is_promoted && !self.owes_rights);
         let in_use = access::InUse {
             topics: promoted.clone().map(|it| it.name.clone()).collect(),
             has_moved: promoted.clone().any(is_of_source),
