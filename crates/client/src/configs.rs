@@ -90,7 +90,7 @@ impl Client {
         let request = IncrementalAlterConfigsRequest::default()
             .with_resources(vec![resource])
             .with_unknown_tagged_fields(tags);
-        self.call(Target::Any, &request, |response| {
+        self.change_at_most_once(Target::Any, &request, |response| {
             let result = only(&response.responses)?;
             check(result.error_code, result.error_message.as_deref())
         })
