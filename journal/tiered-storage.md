@@ -96,4 +96,4 @@ Each got a tiered topic of four objects, a read of those, two backups of which o
 
 ## Not built
 
-A scrub of old objects; reads of the store by followers; rewriting an object that DeleteRecords has cut; attaching the objects of a topic that the metadata has forgotten.
+Reads of the store by followers; rewriting an object that DeleteRecords has cut; attaching the objects of a topic that the metadata has forgotten.

@@ -18,7 +18,7 @@ They sit behind one pointer that stays null in a log without transactions. The l
 | A repair that brings aborted records back | Their empty headers stay until the marker is purged, so every copy has the entry | Dropping them at once: a copy built from that log has no entry, and serves the patch. |
 | A marker that is given up as unreadable | Only then does the leader send its table, once the follower has passed the gap, and again with each session | Putting markers among the empty batches of the gap: the leader keeps nothing of commits, and a gap of one offset has room for one batch. |
 | The path between a leader and a coordinator | Their link, or else the control planes | Dialling a link on demand: health reports and suspicions count every link's peer. Brokers of one rack have no link, so their messages take two more hops between threads. That is not measured. |
-| Retention and an open transaction | It waits, unless a replica's disk is full | Never waiting, as in Kafka: a reader that is right at the end loses part of a transaction. Always waiting: the marker needs the room that retention would make. |
+| Retention and an open transaction | It waits, until the leader is told to abort it. At first it [did not wait on a full disk](bugs/full-follower-lets-retention-tear-a-transaction.md) | Never waiting, as in Kafka: a reader that is right at the end loses part of a transaction. Always waiting: the marker needs the room that retention would make. |
 
 ## What it costs
 

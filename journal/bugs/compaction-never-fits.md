@@ -1,20 +1,17 @@
 # compaction-never-fits
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** A compacted partition that is larger than its disk's free room is rewritten without end, and keeps deleted values.
-
-**Met:** in one fault.
-
-**Test:** `compaction-never-fits`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `compaction-never-fits`: A compacted topic of 150 MB in segments of 2 MB lies on a disk of 300 MB, and one key in a hundred is deleted. The control has 700 MB. On 0.3.0 it says: "with 118 MB free, a deleted value is served after 40 s, though max.compaction.lag.ms=5000; the broker has written 3904 MB meanwhile, and says Healthy."
+**How it showed.** In `compaction-never-fits` a compacted log of 150 MB lay on a disk of 300 MB. The broker wrote 3.9 GB in 40 s, served deleted values, and said Healthy.
 
-- **Cause.** A pass swaps in its outputs only at its end. `finish_slice` in `storage/src/store/sweep.rs` gives it up when room runs out.
-  The next sweep plans the same pass, with no pause.
-- **Fix.** Swap in the segments that are done, free their inputs with a checkpoint, and go on. Until then, pause between tries, and say so in the status.
-- **Elsewhere.** `has_noted_enough` bounds the scratch file only while keys are noted. What the checking stage spills has no bound.
+**The cause.** A pass swapped in its copies only at its end. It was given up when room ran out, and began again a second later.
 
-No fix has been tried.
+**The fix.** Where room is short, a pass swaps in what it has copied, has a checkpoint free the old segments, and goes on. Their batches in shared files are punched out. To end the pass there and plan a new one would be simpler, but in a busy log each would spend its room on the same first segments.
+
+A pass that lacks the room for even one segment's copy pauses for a second for each megabyte that it wrote in vain, or until there is more room.
+
+**The tests.** The case, `a_log_that_is_larger_than_the_free_room_is_compacted_in_parts_between_which_the_power_may_fail` and `a_pass_without_room_for_one_segment_pauses_until_there_is_more`.
+
+**The cost.** A checkpoint for each part.

@@ -1,19 +1,15 @@
 # lost-object-is-called-healthy
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** Nothing scrubs objects, so a lost one is noticed only by a reader.
-
-**Met:** in one fault.
-
-**Test:** `lost-object-is-called-healthy`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `lost-object-is-called-healthy`: The only copy of some records goes from the store, and nobody reads them for over two periods of the scrub. On 0.3.0 it says: "after 150 s the status is: Healthy. Every partition takes writes, and has all its copies."
+**How it showed.** In `lost-object-is-called-healthy` the only copy of some records went from the store. After two and a half periods of the scrub the status was Healthy.
 
-**Cause:** An object that is lost or corrupt is noticed only when a reader comes. Until then the cluster is Healthy, and the store's own versions or a backup may expire.
+**The cause.** Only readers read objects.
 
-**A fix to try:** Each leader lists its chain and reads its objects within `scrub.period.ms`, and raises the alarm. A second store would also prevent the loss.
+**The fix.** Leaders [scrub their objects](../object-scrub.md) within `scrub.period.ms`. While a bad object's records are still on the disks, the local start stays where it is.
 
-No fix has been tried.
+**The tests.** The case, and the scripts `a_bad_object_that_nobody_reads_is_found_within_a_period_although_leaders_change` and `local_copies_stay_while_their_object_is_known_to_be_bad`.
+
+**The cost.** A listing and a get for each object in each period. An idle cluster therefore no longer leaves the store alone, and the simulator counts those jobs apart from the others.

@@ -1,17 +1,15 @@
 # scrub-and-move-read-only-the-cache
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** The scrub and a move's check read through the page cache, so a move can give up the only sound copy.
-
-**Met:** in rare faults.
-
-**Test:** `scrub-and-move-read-only-the-cache`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `scrub-and-move-read-only-the-cache`: P119, N22, P7. A byte changes on one of two disks, under its page cache. Two periods of the scrub pass, and the other copy is given up. The machine then reboots. In the control the cache is dropped at once. On 0.3.0 it says: "after two periods the status was 'Healthy.', and the sound copy was deleted; offset 50 cannot be read"
+**How it showed.** In `scrub-and-move-read-only-the-cache` a byte changed on one of two disks, under its page cache. The scrub saw nothing, and a move gave up the sound copy.
 
-**Cause, and a fix to try:** `storage/src/store/{scrub,verifying}.rs` read through the cache. Read past it.
+**The cause.** Both read through the page cache.
 
-No fix has been tried.
+**The fix.** Both drop the cache of what they are about to read, in segments and in shared files. Direct reads were not tried: an ordinary read would then have found the cached bytes sound, and taken the finding back.
+
+**The tests.** The case, and `the_scrub_and_a_verification_find_damage_under_the_page_cache`, for which the simulated disk got a cache.
+
+**The cost.** A reader near the scrub finds up to 2 MiB on either side uncached. Pages that have yet to be written stay in the cache.

@@ -1,17 +1,13 @@
 # start-deletes-an-operators-file
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A start deletes any file in `logs` whose name ends like `-3.log`.
-
-**Met:** in rare faults.
-
-**Test:** `start-deletes-an-operators-file`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `start-deletes-an-operators-file`: P7. An operator has saved some records in the logs folder, as recovered-2027-01-08.log. The broker restarts. On 0.3.0 it says: "the file is gone, with [] in its place"
+**How it showed.** In `start-deletes-an-operators-file` a start deleted `logs/recovered-2027-01-08.log`.
 
-**Cause, and a fix to try:** `FileId::number_in` in `storage/src/segment/mod.rs` takes any `*-N.log` for a segment. Parse the whole name.
+**The cause.** Any name that ended with `-NUMBER.log` passed for a segment that no log names.
 
-No fix has been tried.
+**The fix.** A name counts only if the broker would write it just so.
+
+**The tests.** The case, and `a_start_leaves_files_alone_whose_names_only_resemble_a_segments`.

@@ -1,20 +1,15 @@
 # uploaded-records-are-given-up
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** For damage in a local segment, the status advises giving up records that the object store has.
-
-**Met:** in one fault.
-
-**Test:** `uploaded-records-are-given-up`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `uploaded-records-are-given-up`: One byte changes in the only local copy of records that the store has. The operator does what the status says. In the end the local copies go, and all is read from the store. On 0.3.0 it says: "99 records that the store holds are skipped for good, after the status said that no copy has them"
+**How it showed.** In `uploaded-records-are-given-up` one byte changed in the only local copy of uploaded records. The status advised `unclean.record.skip.enable`, and 99 records were then skipped for good, although the store had them.
 
-- **Cause.** Damage is judged among the replicas only. `damage_to_give_up` in `replication/src/skips.rs` never looks at `log.remote()`.
-  `Replicas::read` goes to the store only below the local start, and then applies `hide_skipped` to what the store gave.
-- **Fix.** For damage below the tier's end, raise the local start past it, once the object has been read. Raise no loss alarm and ask for no skip there.
-- **Elsewhere.** By the code, the same holds with more copies if all that are left are damaged, as in `lost-record-strands-new-copies`. That was not run.
+**The cause.** Damage was judged among the replicas only.
 
-No fix has been tried.
+**The fix.** Uploaded offsets count as lost only if their object is known to be bad too. If no replica has mended the damage in 10 s, the leader reads the objects from its local start to the damage's end, and then moves the local start there.
+
+**The tests.** The case, and the script `damage_to_the_only_local_copy_of_uploaded_records_costs_none_of_them`, in which the store is away at first.
+
+**The cost.** Readers stop at the damage until those objects have been read. The sound records before it are then read from the store.

@@ -399,4 +399,14 @@ impl File for FolderFile {
             _ = rustix::fs::fadvise(&self.file, bytes.start, Some(len), rustix::fs::Advice::WillNeed);
         }
     }
+
+    #[cfg(target_os = "linux")]
+    fn drop_cached(&self, bytes: Range<u64>) {
+        // The kernel caches in pieces of up to this size, and keeps one that lies partly outside the range.
+        const LARGEST_FOLIO: u64 = 2 << 20;
+        let start = bytes.start / LARGEST_FOLIO * LARGEST_FOLIO;
+        if let Ok(len) = (bytes.end.next_multiple_of(LARGEST_FOLIO) - start).try_into() {
+            _ = rustix::fs::fadvise(&self.file, start, Some(len), rustix::fs::Advice::DontNeed);
+        }
+    }
 }

@@ -108,6 +108,9 @@ pub trait File: Send + Sync {
 
     /// These bytes will be read soon, and the device may begin with them now.
     fn expect_read(&self, _bytes: Range<u64>) {}
+
+    /// The next read of these bytes is to come from the device, unless they have yet to reach it.
+    fn drop_cached(&self, _bytes: Range<u64>) {}
 }
 
 /// Whether the error only says that there is no room, and so may pass.

@@ -2,7 +2,8 @@
 //! replica that it is in session with, whichever of them leads: a session shows that two logs have one history.
 //!
 //! Meanwhile it stops being trusted, but only if another can take over. Offsets that no replica can supply raise
-//! an alarm, and stop readers and new replicas until an operator gives them up.
+//! an alarm, and stop readers and new replicas until an operator gives them up. But if the object store has
+//! them, the local start passes them instead.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, PartitionId};
 use shoal_metadata::{Fitness, ReassignmentRole, Replica, ReplicaState, Request, Unreadable};
-use shoal_storage::{Log, Lookup, Unfitting};
+use shoal_storage::{Cutoffs, Log, Lookup, Unfitting};
 
 use crate::asks::Asks;
 use crate::context::{Asked, Context};
@@ -148,6 +149,11 @@ impl Repairs {
                     damage.vain_yields += u32::from(std::mem::take(&mut damage.is_yielding_an_election));
                     if has_lasted && damage.vain_yields < MOST_VAIN_YIELDS && leader.strands_a_suspect(cx) {
                         damage.stranding_at = Some(cx.now.at);
+                    }
+                    if let Some(start) =
+                        damage.is_old(cx.now.at).then(|| start_behind_damage(cx, id)).flatten()
+                    {
+                        leader.handle_expired(cx, Cutoffs { start, purge: 0 });
                     }
                     let wanted = cx.wanted_skips(id, &bad_reads, &mut damage.reread_to_skip);
                     asks.skips.extend(wanted.into_iter().map(|skip| (id, leader.epoch, skip)));
@@ -292,7 +298,8 @@ impl Repairs {
                 let awaited =
                     partition.replicas.iter().filter(|it| it.broker != cx.me.id && !is_written_off(it));
                 let others = Vec::from_iter(awaited.map(|it| it.broker));
-                for new in log.damage().flat_map(|ours| damage.lacked_by_all(ours, &others)) {
+                for new in damage_without_object(cx, id).flat_map(|ours| damage.lacked_by_all(ours, &others))
+                {
                     let covers =
                         |(of, old): &(_, Range<_>)| *of == id && old.start <= new.start && new.end <= old.end;
                     let matters = new.start < log.committed() || damage.vain_yields >= MOST_VAIN_YIELDS;
@@ -308,6 +315,21 @@ impl Repairs {
         found.lost.truncate(Unreadable::MOST_LISTED);
         (found != *reported).then_some(Request::ReportUnreadable { found, as_of: cx.now.at - Moment::START })
     }
+}
+
+/// The end of the first damage that was uploaded, once the store is known to have all that the log would drop with it.
+fn start_behind_damage(cx: &mut Context, id: PartitionId) -> Option<Offset> {
+    let log = cx.log(id);
+    let uploaded = log.remote()?.end;
+    let offsets = log.start()..log.damage().next().filter(|it| it.start < uploaded)?.end.min(uploaded);
+    cx.tiering.prove(cx.now.at, id, offsets.clone()).then_some(offsets.end)
+}
+
+fn damage_without_object(cx: &Context, id: PartitionId) -> impl Iterator<Item = Range<Offset>> {
+    let uploaded = cx.log(id).remote().map_or(0, |it| it.end);
+    let lacking =
+        move |Range { start, end }| cx.tiering.first_bad(id, start..end).unwrap_or(uploaded).max(start)..end;
+    cx.log(id).damage().map(lacking).filter(|it| !it.is_empty())
 }
 
 fn wanted(log: &Log, said: &Repairing) -> Option<Range<Offset>> {

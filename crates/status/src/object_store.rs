@@ -13,7 +13,7 @@ pub struct ObjectStore {
     pub tiered_topics: usize,
     /// The live brokers that cannot use it, while any topic needs it.
     pub brokers_failing: Vec<i32>,
-    /// Each with its partition and its offsets. Only those that a reader has come to are known.
+    /// Each with its partition and its offsets. Only those that a reader or the scrub has come to are known.
     pub bad_objects: Vec<String>,
 }
 

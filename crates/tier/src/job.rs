@@ -7,12 +7,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_base::{Batches, BrokerId, Offset, mark};
+use shoal_metadata::BadObject;
 use shoal_storage::{Aborted, History};
 
+use crate::leading::Step;
 use crate::listing::{Listed, Listing, PAGE};
 use crate::name::{Name, key_after};
-use crate::object::{Block, Index, seal};
+use crate::object::{Block, Index, open, seal};
 use crate::owner::RollCall;
+use crate::reads::Finding;
 use crate::{leading, owner, reads, upkeep};
 
 /// No more are ever under way at once.
@@ -75,6 +78,7 @@ pub(crate) enum Work {
     Displace(Vec<Name>),
     /// Adds up the sizes of the history's objects within these offsets.
     Count(History, Range<Offset>),
+    Scrub(History, Step),
     /// Looks whether a folder that should be empty is.
     Peek,
     /// Deletes a page of the folder's keys, behind this one.
@@ -109,6 +113,8 @@ pub(crate) enum Outcome {
     Lacking(Offset),
     /// Nothing was uploaded, since these have other records at its offsets, though their names fit the log.
     Rivals(Vec<Name>),
+    /// These offsets have been read.
+    Scrubbed(Range<Offset>, Vec<Finding>),
     Bytes(u64),
     Index(Index),
     /// `None` for each that is corrupt.
@@ -136,6 +142,15 @@ pub(crate) struct Place<'a> {
 }
 
 impl Job {
+    /// What it is counted among.
+    pub fn kind(&self) -> &'static str {
+        match self.work {
+            Work::RollCall(_) => "tier: roll calls",
+            Work::Scrub(..) => "tier: steps of the scrub",
+            _ => "tier: jobs",
+        }
+    }
+
     /// Blocks.
     pub fn run(self, store: &dyn ObjectStore) -> Done {
         let place = Place { store, marker: &self.marker, folder: &self.folder };
@@ -146,6 +161,7 @@ impl Job {
             | Work::RollCall(_)
             | Work::Upload(..)
             | Work::List { .. }
+            | Work::Scrub(..)
             | Work::Index(_)
             | Work::Blocks(..) => place.run(self.work),
             work => place.with_marker(|| place.run(work)),
@@ -176,6 +192,7 @@ impl Place<'_> {
             }
             Work::Sweep { history, remembered, start } => return self.sweep(&history, &remembered, start),
             Work::Survey { history, after, may_copy } => return self.survey(&history, &after, may_copy),
+            Work::Scrub(history, step) => return self.doubting(|| self.scrub(&history, &step)),
             Work::Displace(rivals) => self.displace(&rivals)?,
             Work::Count(history, offsets) => return self.count(&history, offsets).map(Outcome::Bytes),
             Work::Peek if self.store.list(self.folder, "", 1)?.is_empty() => {}
@@ -224,6 +241,7 @@ impl Place<'_> {
         let is_bad = match &outcome {
             Outcome::Listing(page) => page.holder_of(page.after).is_none(),
             Outcome::Blocks(blocks) => blocks.iter().any(Option::is_none),
+            Outcome::Scrubbed(_, findings) => findings.iter().any(|it| matches!(it, Finding::Bad(_))),
             outcome => matches!(outcome, Outcome::Bad { .. }),
         };
         if is_bad { self.with_marker(read) } else { Ok(outcome) }
@@ -267,6 +285,39 @@ impl Place<'_> {
         };
         let read = |block: &Block| block.read(bytes.split_to(bytes.len().min(block.bytes as usize)), until);
         Ok(Outcome::Blocks(blocks.iter().map(read).collect()))
+    }
+
+    /// It comes to the object as a reader would, and stops behind the first offsets that are bad.
+    fn scrub(&self, history: &History, step: &Step) -> Result<Outcome, Failure> {
+        let Range { start, end } = step.offsets;
+        let page = self.list(history, start, PAGE.get())?;
+        let bad_until = |until, is_missing| Some(BadObject { offsets: start..until, is_missing });
+        let (until, bad) = match page.holder_of(start) {
+            None => (end, bad_until(page.next_held(start).min(page.reach()), true)),
+            Some(it) if !it.has_its_size => (it.until, bad_until(it.until, false)),
+            Some(it) if step.is_inherited && it.name.base < start => (it.until, None),
+            Some(it) => (it.until, self.first_flaw(&it.name, start..it.until)?),
+        };
+        let until = bad.as_ref().map_or(until, |it| it.offsets.end).min(end);
+        let bad = bad
+            .map(|it| BadObject { offsets: it.offsets.start..until, ..it })
+            .filter(|it| !it.offsets.is_empty());
+        let findings = page.traced.map(Finding::Traced).into_iter().chain(bad.map(Finding::Bad));
+        Ok(Outcome::Scrubbed(start..until, findings.collect()))
+    }
+
+    fn first_flaw(&self, name: &Name, mut offsets: Range<Offset>) -> Result<Option<BadObject>, Failure> {
+        let Some(object) = self.read(name, 0..name.bytes + u64::from(name.index_bytes))? else {
+            return Ok(Some(BadObject { offsets, is_missing: true }));
+        };
+        for (end, batches) in open(name, object) {
+            let end = end.clamp(offsets.start, offsets.end);
+            if batches.is_none() && offsets.start < end {
+                return Ok(Some(BadObject { offsets: offsets.start..end, is_missing: false }));
+            }
+            offsets.start = end;
+        }
+        Ok(None)
     }
 
     /// Passes on each name, and whether its object has the size that it says. Returns the last key, if more may follow.

@@ -28,6 +28,7 @@ pub enum Lane {
     Upkeep,
     /// The cards that say who may change the store.
     Owner,
+    Scrubs,
 }
 
 #[derive(Default)]
@@ -39,7 +40,7 @@ pub struct Lanes {
     handed_out: u64,
     /// By their numbers, so the oldest is the first.
     under_way: BTreeMap<u64, (Lane, Moment)>,
-    failing: [Option<Failing>; 5],
+    failing: [Option<Failing>; 6],
     pub failures: u64,
 }
 

@@ -51,6 +51,15 @@ pub fn seal(name: &mut Name, pieces: Vec<Batches>, aborted: Vec<Aborted>) -> Byt
     object.into()
 }
 
+/// Each block's end, with its batches unless it is corrupt. Without a sound index, the object is one corrupt block.
+pub fn open(name: &Name, mut object: Bytes) -> impl Iterator<Item = (Offset, Option<Vec<Batches>>)> {
+    let index = object.get(name.bytes as usize..).and_then(|it| Index::read(name, it));
+    let whole = index.is_none().then_some((name.end, None));
+    let read =
+        move |it: Block| (it.end, it.read(object.split_to(object.len().min(it.bytes as usize)), Offset::MAX));
+    index.unwrap_or_default().blocks.into_iter().map(read).chain(whole)
+}
+
 impl Index {
     /// `None` if it is corrupt.
     pub fn read(name: &Name, bytes: &[u8]) -> Option<Self> {

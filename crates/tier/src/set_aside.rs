@@ -7,13 +7,13 @@
 use std::io;
 
 use bytes::Bytes;
-use shoal_base::{Batches, Offset};
+use shoal_base::Batches;
 use shoal_storage::{Fingerprint, History};
 
 use crate::job::{Failure, MOST_KEYS, Outcome, Place};
 use crate::listing::PAGE;
 use crate::name::{Name, key_after};
-use crate::object::Index;
+use crate::object::open;
 
 const RECEIPT_TEXT: &str = "The object of this name has been copied to the folder set-aside.\n";
 
@@ -98,11 +98,6 @@ fn fingerprints(pieces: &[Batches]) -> impl Iterator<Item = Fingerprint> {
 }
 
 /// Of the blocks that a reader could be served.
-fn sound_fingerprints(name: &Name, mut object: Bytes) -> Vec<Fingerprint> {
-    let blocks =
-        object.get(name.bytes as usize..).and_then(|it| Index::read(name, it)).unwrap_or_default().blocks;
-    let sound = blocks
-        .iter()
-        .filter_map(|it| it.read(object.split_to(object.len().min(it.bytes as usize)), Offset::MAX));
-    fingerprints(&Vec::from_iter(sound.flatten())).collect()
+fn sound_fingerprints(name: &Name, object: Bytes) -> Vec<Fingerprint> {
+    fingerprints(&Vec::from_iter(open(name, object).filter_map(|it| it.1).flatten())).collect()
 }

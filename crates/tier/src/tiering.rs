@@ -1,10 +1,11 @@
 //! All the tiered partitions of one broker: inputs only take note, and `poll` acts on them.
 
 use std::mem::{self, discriminant};
+use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, ClusterTime, Moment, Now, PartitionId, Sender, Version, earliest};
+use shoal_base::{BrokerId, ClusterTime, Moment, Now, Offset, PartitionId, Sender, Version, earliest};
 use shoal_metadata::{Image, StoreId, StoreTrouble, Tier, TierRequest};
 use shoal_storage::{Lsn, Pick, Query, Reader, Store};
 
@@ -157,6 +158,17 @@ impl Tiering {
             .is_some_and(|(led, log)| self.reads.load_ahead(&Place { now, id: query.id, led, log }, query))
     }
 
+    /// Has these recorded offsets of a partition that it leads read from the store. Returns whether all have been found sound.
+    pub fn prove(&mut self, now: Moment, id: PartitionId, offsets: Range<Offset>) -> bool {
+        self.leading.review_soon(now);
+        self.leading.led.get_mut(&id).is_some_and(|led| led.prove(offsets))
+    }
+
+    /// The first of these offsets that the store is known to lack, of a partition that it leads.
+    pub fn first_bad(&self, id: PartitionId, offsets: Range<Offset>) -> Option<Offset> {
+        Some(self.leading.led.get(&id)?.bad_object_in(&offsets)?.offsets.start.max(offsets.start))
+    }
+
     /// For a client that has gone.
     pub fn forget_reader(&mut self, reader: Reader) {
         self.reads.forget_reader(reader);
@@ -170,6 +182,11 @@ impl Tiering {
             Lane::Upkeep => self.upkeep.handle_done(now.at, outcome.ok()),
             Lane::Owner => self.owner.handle_done(now.at, outcome.ok()),
             Lane::Sweeps => self.leading.handle_listing(now, number, outcome.ok(), store),
+            Lane::Scrubs => {
+                for (id, finding) in self.leading.handle_scrub(now.at, number, outcome.ok()) {
+                    self.reads.handle_scrubbed(id, finding);
+                }
+            }
             Lane::Uploads => {
                 self.counts.uploads += u64::from(matches!(outcome, Ok(Outcome::Finished)));
                 self.counts.bytes_uploaded += self.leading.handle_upload(now, number, outcome.ok(), store);

@@ -276,7 +276,6 @@ impl Sim {
     pub fn fill_disk(&self, broker: BrokerId, drive: Drive, bytes_left: u64) {
         info!("* b{broker}'s {drive:?} disk has {bytes_left} bytes left");
         let world = &mut *self.world();
-        world.checks.may_have_filled = true;
         let device = world.machine_mut(broker).device_mut(drive);
         device.full = true;
         device.disk.set_capacity(Some(device.disk.used_bytes() + bytes_left));
@@ -285,7 +284,6 @@ impl Sim {
     /// Gives the disk of the logs a size, so that it fills by being used. That is no fault, and healing leaves it so.
     pub fn resize_disk(&self, broker: BrokerId, size: Option<u64>) {
         let world = &mut *self.world();
-        world.checks.may_have_filled |= size.is_some();
         let device = world.machine_mut(broker).device_mut(Drive::Logs);
         if std::mem::replace(&mut device.size, size) != size {
             info!("* b{broker}'s Logs disk has the size {size:?}, with {} used", device.disk.used_bytes());
@@ -317,7 +315,6 @@ impl Sim {
     pub fn use_up_inodes(&self, broker: BrokerId, drive: Drive) {
         info!("* b{broker}'s {drive:?} disk has no free inodes");
         let world = &mut *self.world();
-        world.checks.may_have_filled = true;
         let device = world.machine_mut(broker).device_mut(drive);
         device.full = true;
         device.disk.use_up_inodes(true);

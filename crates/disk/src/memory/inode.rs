@@ -90,6 +90,8 @@ pub(super) struct Inode {
     pub visible: Contents,
     durable: Contents,
     unsynced: Vec<Change>,
+    /// Bytes that the device has in place of those that readers still get from the cache.
+    pub under_cache: Vec<(usize, u8)>,
 }
 
 impl Inode {
@@ -103,6 +105,12 @@ impl Inode {
         self.sync();
         self.visible.apply(change);
         self.durable.apply(change);
+    }
+
+    pub fn drop_cached(&mut self, bytes: Range<usize>) {
+        for (at, byte) in Vec::from_iter(self.under_cache.extract_if(.., |it| bytes.contains(&it.0))) {
+            self.damage(&Change::Write { at, bytes: [byte].into() });
+        }
     }
 
     pub fn sync(&mut self) {
@@ -138,6 +146,7 @@ impl Inode {
             lost += 1;
         }
         self.visible = self.durable.clone();
+        self.drop_cached(0..self.visible.size());
         lost
     }
 }

@@ -189,11 +189,17 @@ impl MemoryDisk {
 
     /// Flips one bit of a file for good, counting from its first.
     pub fn flip_bit(&self, name: &str, bit: u64) {
+        self.flip_bit_under_cache(name, bit);
+        self.state().named(name).drop_cached(0..usize::MAX);
+    }
+
+    /// The same, but readers see it only once the cache has been dropped there.
+    pub fn flip_bit_under_cache(&self, name: &str, bit: u64) {
         let mut state = self.state();
         let inode = state.named(name);
         let (at, mut byte) = ((bit / 8) as usize, [0]);
         inode.visible.read(at, &mut byte);
-        inode.damage(&Change::Write { at, bytes: [byte[0] ^ (1 << (bit % 8))].into() });
+        inode.under_cache.push((at, byte[0] ^ (1 << (bit % 8))));
     }
 
     /// Cuts a file short for good.
@@ -390,6 +396,10 @@ impl File for MemoryFile {
         }
         state.inode(self.inode).change(Change::Resize(size as usize));
         Ok(())
+    }
+
+    fn drop_cached(&self, bytes: Range<u64>) {
+        self.disk.state().inode(self.inode).drop_cached(bytes.start as usize..bytes.end as usize);
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {

@@ -29,10 +29,16 @@ pub(super) fn tell_transactions(cx: &mut Context, to: BrokerId, session: Session
 impl Leader {
     pub fn append_marker(&mut self, cx: &mut Context, marker: Marker, waiter: Waiter) -> Result<(), Refusal> {
         let batch = marker_batch(marker, cx.store.timekeeper().time(cx.now).unix_ms);
-        cx.may_take(batch.len())?;
-        // They would open another transaction, about which nobody has asked the coordinator.
-        self.writes.give_up_doubted_of(cx, marker.producer.id);
-        self.take(cx, batch, SequenceCheck::Next, waiter)
+        let outcome = cx.may_take(batch.len()).and_then(|()| {
+            // They would open another transaction, about which nobody has asked the coordinator.
+            self.writes.give_up_doubted_of(cx, marker.producer.id);
+            self.take(cx, batch, SequenceCheck::Next, waiter)
+        });
+        // It may need the very room that retention would make.
+        if outcome.is_err() && !marker.commits {
+            cx.store.doom_transaction(self.id, marker.producer.id);
+        }
+        outcome
     }
 
     /// It waits as a retry of the log's last batch would.

@@ -326,11 +326,12 @@ impl Leader {
         self.followers.get_mut(broker)
     }
 
-    /// Retention spares what committed reads have yet to reach, except on a full disk: a marker needs room too.
     pub fn handle_expired(&mut self, cx: &mut Context, mut expired: Cutoffs) {
-        if !cx.disk_full && !self.followers.iter().any(|follower| follower.is_full) {
-            mark!("replication: retention waits for a transaction", if cx.log(self.id).last_stable() < expired.start);
-            expired.start = expired.start.min(cx.log(self.id).last_stable());
+        mark!("replication: retention waits for a transaction", if cx.log(self.id).spared_from() < expired.start);
+        expired.start = expired.start.min(cx.log(self.id).spared_from());
+        // The disks have the only copies of a bad object's records, and where a missing one began may be unknown.
+        if cx.tiering.first_bad(self.id, cx.log(self.id).start()..Offset::MAX).is_some() {
+            expired.start = 0;
         }
         self.deletion.add(expired);
         self.watch(cx);

@@ -43,7 +43,7 @@ impl Leader {
 
     /// Retention has no more use for the records before this offset, whether or not they were committed.
     pub fn skip_uncommitted_tail(&mut self, cx: &mut Context, expired_before: Offset) {
-        let start = expired_before.min(self.epoch_start);
+        let start = expired_before.min(self.epoch_start).min(cx.log(self.id).spared_from());
         for follower in self.followers.iter_mut().filter(|it| it.replica_state == ReplicaState::Suspect) {
             if let Feed::Unfit { session, end } = follower.feed
                 && end.max(cx.log(self.id).committed()) < start

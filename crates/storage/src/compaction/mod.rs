@@ -3,6 +3,7 @@
 //!
 //! A pass advances one short slice a job, so it never keeps flushes waiting. The old segments are not
 //! touched, and the store swaps in the new ones only if the log still has them, or has deleted them from its front.
+//! Where room is short it does that in *parts*, and frees the old segments of each before the pass goes on.
 
 mod keys;
 mod plan;
@@ -31,6 +32,8 @@ const EMPTY_SHARE: u64 = 8;
 
 pub(crate) enum Stop {
     Finished,
+    /// What has been copied is to be swapped in first.
+    PartFinished,
     Damaged(FileId, Flaw),
     Trouble(Trouble),
 }
@@ -86,6 +89,8 @@ pub(crate) struct Pass {
     pub stop: Option<Stop>,
     /// After the last slice.
     pub free_bytes: Option<u64>,
+    /// What may yet be written, as the store has said before this slice.
+    pub room: u64,
 }
 
 impl Pass {
@@ -113,6 +118,7 @@ impl Pass {
             spare_file: None,
             stop: None,
             free_bytes: None,
+            room: u64::MAX,
         };
         pass.go_to(pass.inputs.partition_point(|input| input.end <= pass.plan.cleaned));
         pass
@@ -128,14 +134,39 @@ impl Pass {
 
     /// A slice may be one huge batch. So a mere copy, whose size is known, goes on only while all the rest of it fits.
     pub fn room_needed(&self) -> u64 {
-        let bytes = |segments: &[Segment]| segments.iter().map(Segment::bytes).sum::<u64>();
-        let rest = bytes(&self.plan.inputs).saturating_sub(bytes(&self.outputs));
+        let rest =
+            self.plan.inputs.iter().map(Segment::bytes).sum::<u64>().saturating_sub(self.copied_bytes());
         4 * self.limits.slice + if self.plan.keeps_all { rest } else { 0 }
+    }
+
+    /// In this part.
+    pub fn copied_bytes(&self) -> u64 {
+        self.outputs.iter().map(Segment::bytes).sum()
+    }
+
+    /// Where the part ends that is finished, unless it is the last.
+    pub fn part_end(&self) -> Option<Offset> {
+        Some(self.cursor).filter(|&end| self.inputs.last().is_some_and(|last| end < last.end))
     }
 
     /// The inputs that the log still has, and whose place the outputs take.
     pub fn replaced(&self) -> impl Iterator<Item = Segment> {
-        (self.first_held()..self.inputs.len()).filter(|&at| self.is_copied[at]).map(|at| self.inputs[at])
+        let end = self.part_end().map_or(self.inputs.len(), |_| self.place.input());
+        (self.first_held()..end).filter(|&at| self.is_copied[at]).map(|at| self.inputs[at])
+    }
+
+    /// The log has swapped in a part, and now has these segments.
+    pub fn begin_part(&mut self, segments: &[Segment]) {
+        self.plan.inputs.retain(|input| self.cursor < input.end);
+        self.plan.done = segments.iter().take_while(|it| it.end <= self.cursor).map(|it| it.file).collect();
+        (self.outputs, self.left_out) = (Vec::new(), None);
+    }
+
+    /// A part ends between two inputs, and leaves half of the room to the writers if it can.
+    fn has_filled_part(&self, next: &Segment) -> bool {
+        self.inputs[..self.place.input()].last().is_some_and(|last| last.end == self.cursor)
+            && !self.outputs.is_empty()
+            && self.copied_bytes() + 2 * next.bytes() + self.room_needed() > self.room
     }
 
     pub fn has_dropped_records(&self) -> bool {
@@ -314,6 +345,9 @@ impl Pass {
             self.go_to(self.place.input() + 1);
         }
         let Some(&input) = self.inputs.get(self.place.input()) else { return Err(Stop::Finished) };
+        if self.has_filled_part(&input) {
+            return Err(Stop::PartFinished);
+        }
         let mut kept = Vec::new();
         self.read_slice(disk, end, |pass, batch| {
             // One write fills only one output.

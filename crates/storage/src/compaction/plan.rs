@@ -7,13 +7,15 @@ use shoal_base::{BatchHeader, Offset, Skip};
 use shoal_records::Record;
 
 use crate::log::AbortedBatches;
-use crate::segment::Segment;
+use crate::segment::{FileId, Segment};
 
 /// What the log says a pass may do.
 #[derive(Default)]
 pub(crate) struct Plan {
     /// All closed. For compaction, they are the log's first, and stable.
     pub inputs: Vec<Segment>,
+    /// The segments before those, which earlier parts of the pass have dealt with.
+    pub done: Vec<FileId>,
     pub start: Offset,
     /// No two records before this share a key.
     pub cleaned: Offset,

@@ -30,10 +30,6 @@ impl Arrivals {
         self.0.first().map(|&(_, time)| time)
     }
 
-    pub fn last(&self) -> Option<ClusterTime> {
-        self.0.last().map(|&(_, time)| time)
-    }
-
     /// Whether there is an arrival for every batch up to this end.
     pub fn reach(&self, end: Offset) -> bool {
         self.0.is_sorted_by_key(|&(reached, _)| reached) && self.0.last().is_some_and(|last| last.0 >= end)

@@ -300,6 +300,7 @@ impl Log {
         (!inputs.is_empty() && self.generation().knows(&skips)).then(|| Plan {
             note_before: self.owed_until().filter(|_| is_any_young),
             inputs: inputs.to_vec(),
+            done: Vec::new(),
             start: self.start(),
             cleaned: self.state.cleaning.cleaned,
             horizon: self.state.cleaning.purge_before,
@@ -408,17 +409,18 @@ impl Log {
     /// Whether the pass's inputs are still the log's, whole, and still to be compacted.
     pub(crate) fn still_suits(&self, plan: &Plan) -> bool {
         let extent = |segment: &Segment| (segment.file, segment.end);
-        let held = self.segments()[self.position_of(plan)..].iter().take(plan.inputs.len());
+        let (earlier, held) = self.segments().split_at(self.position_of(plan));
+        let is_rest_as_left = || plan.done.ends_with(&Vec::from_iter(earlier.iter().map(|it| it.file)));
         // A repair changes how far the log is clean, so no pass runs beside one.
         let is_compacted = self.retention.is_some_and(|retention| retention.compact);
         !self.is_damaged()
             && !self.is_outdated()
-            && (plan.keeps_all || is_compacted && self.generation().knows(&plan.skips))
+            && (plan.keeps_all || is_compacted && self.generation().knows(&plan.skips) && is_rest_as_left())
             && plan.horizon <= self.state.cleaning.purge_before
-            && held.map(extent).eq(plan.inputs.iter().map(extent))
+            && held.iter().take(plan.inputs.len()).map(extent).eq(plan.inputs.iter().map(extent))
     }
 
-    /// Returns the outputs that the log's start has passed meanwhile.
+    /// Swaps in a pass, or a part of one. Returns the outputs that the log's start has passed meanwhile.
     pub(crate) fn finish_pass(&mut self, pass: &Pass) -> Vec<Segment> {
         let State { segments, start, cleaning, .. } = &mut self.state;
         let closed = pass.outputs.iter().map(|output| output.closed());
@@ -437,14 +439,17 @@ impl Log {
         if pass.plan.keeps_all {
             return useless;
         }
-        cleaning.cleaned = pass.noted_until.expect("keys are noted before anything is copied");
+        let noted_until = pass.noted_until.expect("keys are noted before anything is copied");
+        let reach = pass.part_end().unwrap_or(Offset::MAX);
+        let horizon = pass.plan.horizon.min(reach);
+        cleaning.cleaned = noted_until.min(reach.max(pass.plan.cleaned));
         // Memory must not go on serving a value whose tombstone is gone from the segments.
         self.tail.evict(cleaning.cleaned, cleaning.cleaned);
-        mark!("storage: tombstones are purged", if pass.plan.horizon > cleaning.purged);
-        cleaning.purged = cleaning.purged.max(pass.plan.horizon);
-        cleaning.tombstones.retain(|&(end, _)| end > pass.plan.horizon);
-        self.state.transactions.forget_aborted(pass.plan.horizon);
-        self.raise_basis(self.state.cleaning.cleaned);
+        mark!("storage: tombstones are purged", if horizon > cleaning.purged);
+        cleaning.purged = cleaning.purged.max(horizon);
+        cleaning.tombstones.retain(|&(end, _)| end > horizon);
+        self.state.transactions.forget_aborted(horizon);
+        self.raise_basis(noted_until);
         useless
     }
 }

@@ -71,6 +71,8 @@ pub struct Log {
     pub(crate) asked_clean: Offset,
     /// What it holds before here was copied from a log that was compacted that far, which only readers rely on.
     copied_clean: Offset,
+    /// Where the open transactions begin that a leader has been told to abort, whether or not their markers have found room.
+    pub(crate) doomed: Vec<Offset>,
     announced: Announced,
     trimming: Trimming,
     damage: Damage,
@@ -478,9 +480,6 @@ impl Log {
     ) -> Vec<Piece> {
         let Retention { segment_bytes, segment_age, .. } = self.retention.unwrap_or_default();
         let State { segments, arrivals, .. } = &mut self.state;
-        if let Some((last, newest)) = segments.last_mut().zip(arrivals.last()) {
-            last.open &= newest.since(last.created) < segment_age;
-        }
         let mut pieces: Vec<Piece> = Vec::new();
         let mut arrival = (Offset::MIN, ClusterTime::default());
         for mut batch in self.tail.flush(all) {
@@ -490,6 +489,7 @@ impl Log {
             let (_, arrived) = arrival;
             if let Some(last) = segments.last_mut() {
                 last.open &= last.bytes() + batch.header().size() as u64 <= segment_bytes
+                    && arrived.since(last.created) < segment_age
                     && !self.announced.take_boundary(last.end);
             }
             if segments.last().is_none_or(|last| !last.open) {

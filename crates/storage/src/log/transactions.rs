@@ -331,6 +331,22 @@ impl Log {
         unstable.map_or(self.committed(), |&first| first.clamp(self.start(), self.committed()))
     }
 
+    /// Retention goes no further than here, where the first transaction begins that is not stable and may yet commit.
+    pub fn spared_from(&self) -> Offset {
+        let Transactions { unstable, aborted, .. } = self.transactions();
+        let unsettled = || aborted.iter().rev().take_while(|it| it.marker >= self.committed());
+        let may_commit =
+            |first: &Offset| !self.doomed.contains(first) && unsettled().all(|it| it.first != *first);
+        unstable.iter().copied().find(may_commit).unwrap_or(Offset::MAX)
+    }
+
+    pub(crate) fn doom(&mut self, producer: i64) {
+        let Transactions { open, unstable, .. } = self.state.transactions.get();
+        let first = open.get(&producer).map(|it| it.first);
+        self.doomed.retain(|it| unstable.contains(it) && Some(*it) != first);
+        self.doomed.extend(first);
+    }
+
     /// The aborted transactions that may have batches among these offsets, which must be stable.
     pub fn aborted_within(&self, offsets: Range<Offset>) -> impl Iterator<Item = &Aborted> {
         self.transactions().aborted_within(offsets)

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use shoal_base::{Batches, Offset, Packer};
+use shoal_base::{Batches, Offset, Packer, PartitionId};
 use shoal_disk::Disk;
 
 use super::Want;
-use crate::segment::{Point, Scan, ScanError};
+use crate::segment::{Point, Scan, ScanError, Source};
 
 /// A smaller batch would be copied on its way to a socket anyway.
 const SHARED_FROM: usize = 4 << 10;
@@ -28,6 +28,7 @@ pub(crate) struct Load {
     pub(super) number: u64,
     want: Want,
     start: Option<Point>,
+    pub source: Source,
     pub(super) chunk: Chunk,
     pub(super) error: Option<ScanError>,
     /// The sound batch at which the damage ends.
@@ -37,7 +38,11 @@ pub(crate) struct Load {
 impl Load {
     pub(super) fn new(number: u64, want: Want, start: Option<Point>) -> Self {
         let chunk = Chunk { until: want.from, ..Chunk::default() };
-        Self { number, want, start, chunk, error: None, behind_damage: None }
+        Self { number, want, start, source: Source::Cache, chunk, error: None, behind_damage: None }
+    }
+
+    pub fn partition(&self) -> PartitionId {
+        self.want.partition()
     }
 
     pub fn run(&mut self, disk: &dyn Disk) {
@@ -49,7 +54,7 @@ impl Load {
     fn fill(&mut self, disk: &dyn Disk, packer: &mut Packer) -> Result<(), ScanError> {
         let (chunk, Want { segment, from, before, time, max_bytes }) = (&mut self.chunk, self.want);
         let min_timestamp = time.unwrap_or(i64::MIN);
-        let mut scan = Scan::at(self.start, disk, segment, from, min_timestamp)?;
+        let mut scan = Scan::at(self.start, disk, segment, from, min_timestamp)?.reading_from(self.source);
         scan.limit(max_bytes);
         while chunk.until < before {
             let batch = match scan.next() {

@@ -14,13 +14,15 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, BatchHeader, ClusterTime, Offset, PartitionId, Threshold, crc32c, threshold};
+use shoal_base::{
+    Batch, BatchHeader, ClusterTime, Offset, PartitionId, Threshold, TopicId, crc32c, threshold,
+};
 use shoal_disk::{Disk, File};
 
 pub(crate) use self::holes::make_holes;
 pub(crate) use self::index::Point;
 pub(crate) use self::remains::keep_bytes;
-pub(crate) use self::scan::{Flaw, READ_AHEAD, Scan, ScanError, blames_the_file};
+pub(crate) use self::scan::{Flaw, READ_AHEAD, Scan, ScanError, Source, blames_the_file};
 use crate::log::Packed;
 use crate::trouble::Trouble;
 use crate::wal::{SharedFile, Spot};
@@ -61,8 +63,12 @@ impl FileId {
 
     /// `None` unless it is one of those three names.
     pub fn number_in(name: &str) -> Option<u64> {
-        let stem = [".log", ".index", ".keys"].into_iter().find_map(|ending| name.strip_suffix(ending))?;
-        stem.rsplit_once('-')?.1.parse().ok().filter(|&number| number < 1 << 62)
+        let [topic, index, number, _] = Vec::from_iter(name.split(['-', '.']))[..] else { return None };
+        let partition = PartitionId { topic: TopicId(topic.parse().ok()?), index: index.parse().ok()? };
+        let file = Self { partition, number: number.parse().ok().filter(|&number| number < 1 << 62)? };
+        [file.log_name(), file.index_name(), file.keys_name()]
+            .contains(&name.to_owned())
+            .then_some(file.number)
     }
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use shoal_base::mark;
 use shoal_disk::{Disk, File};
 
-use super::READ_AHEAD;
+use super::{READ_AHEAD, Source};
 use crate::wal::{SharedFile, Spot};
 
 /// A batch joins the read before it if the gap between them is at most this share of its size.
@@ -21,6 +21,7 @@ pub(super) struct Pointed {
     held: Option<(Spot, Bytes)>,
     /// The disk has been told of so many of the next batches.
     announced: usize,
+    pub source: Source,
 }
 
 impl Pointed {
@@ -42,6 +43,9 @@ impl Pointed {
         let (file, batches) = (self.file(disk, spot)?, [(spot, size)].into_iter().chain(later));
         let mut reads = merged(batches.clone());
         let (_, len) = reads.next().expect("there is the one that is asked for");
+        if !was_announced {
+            self.source.prepare(&*file, spot.extent(len));
+        }
         if !was_announced && reads.next().is_some() {
             let turn = file.take_turn(batches.clone().map(|(_, size)| size).sum());
             let fitting = batches.scan(turn.bytes(), |room, (spot, size)| {
@@ -59,7 +63,13 @@ impl Pointed {
         Ok(self.held.insert((spot, bytes)).1.slice(..size))
     }
 
-    pub fn announce(&mut self, disk: &dyn Disk, batches: impl Iterator<Item = (Spot, usize)>) {
+    pub fn announce(&mut self, disk: &dyn Disk, batches: impl Iterator<Item = (Spot, usize)> + Clone) {
+        // All come first, since the cache may drop a batch's neighbours with it.
+        if self.source == Source::Device {
+            for (spot, len) in merged(batches.clone()) {
+                self.file(disk, spot).into_iter().for_each(|file| file.drop_cached(spot.extent(len)));
+            }
+        }
         for (spot, len) in merged(batches) {
             self.file(disk, spot).into_iter().for_each(|file| file.expect_read(spot.extent(len)));
         }

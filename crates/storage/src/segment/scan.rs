@@ -26,6 +26,22 @@ const MOST_ANNOUNCED: usize = 1 << 20;
 /// After so many bytes without a header, a search goes on at points of the index, which may pass sound batches.
 const LONGEST_SEARCH: u64 = 16 << 20;
 
+/// Where a scan's bytes may come from. The page cache can hide a device's damage until the next reboot.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Source {
+    #[default]
+    Cache,
+    Device,
+}
+
+impl Source {
+    pub(super) fn prepare(self, file: &dyn File, bytes: Range<u64>) {
+        if self == Self::Device {
+            file.drop_cached(bytes);
+        }
+    }
+}
+
 pub(crate) enum ScanError {
     /// The scan stands behind it, and can go on.
     Damaged(Flaw),
@@ -214,6 +230,11 @@ impl<'a> Scan<'a> {
     /// It stops before the first batch that ends later.
     pub fn ending_by(self, until: Offset) -> Self {
         Self { until, ..self }
+    }
+
+    pub fn reading_from(mut self, source: Source) -> Self {
+        self.pointed.source = source;
+        self
     }
 
     pub fn offset(&self) -> Offset {
@@ -430,6 +451,7 @@ impl<'a> Scan<'a> {
     fn read_up_to(&mut self, len: usize) -> Result<(), Fault> {
         let (held, mut bytes) = (self.ahead.len(), BytesMut::zeroed(len));
         bytes[..held].copy_from_slice(&self.ahead);
+        self.pointed.source.prepare(&*self.file, self.position + held as u64..self.position + len as u64);
         self.file.read_in_turns(self.position + held as u64, &mut bytes[held..])?;
         self.ahead = bytes.freeze();
         Ok(())

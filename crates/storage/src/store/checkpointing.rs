@@ -1,5 +1,6 @@
 //! When to take a checkpoint, and how to spread its work so that no writer notices it.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
@@ -85,7 +86,8 @@ impl Store {
             self.wal.finish_checkpoint(covered);
             self.note_saved_repairs(&freed);
             self.note_checkpoint_for_transfers();
-            self.background.remove(freed.iter().map(Garbage::of));
+            let with_holes = BTreeSet::from_iter(self.checkpoints.holes_next.iter().map(|it| it.file));
+            self.background.remove(freed.iter().filter(|it| !with_holes.contains(&it.file)).map(Garbage::of));
             mem::take(&mut self.checkpoints.holes_next).into_iter().for_each(|it| self.remove_with_holes(it));
             self.sharing.replayed_from = self.sharing.open_from;
             self.sweep.touched |= !self.sharing.sizes.is_empty() || self.erasures.is_running();

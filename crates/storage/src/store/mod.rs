@@ -342,7 +342,8 @@ impl Store {
         self.scrub(now);
         self.go_on_verifying();
         self.test_damage_again(now.at);
-        while let Some(load) = self.reads.poll(now.at, &self.limits) {
+        while let Some(mut load) = self.reads.poll(now.at, &self.limits) {
+            load.source = self.source_for(load.partition());
             jobs.push(self.begin(now, Work::Read(load)));
         }
         while let Some(load) = self.next_range_to_load() {

@@ -61,8 +61,12 @@ impl Store {
 
     /// Whether so many more bytes could be written without the disk counting as full.
     pub(super) fn has_room_for(&self, bytes: u64) -> bool {
+        self.spare_room() >= Some(bytes)
+    }
+
+    pub(super) fn spare_room(&self) -> Option<u64> {
         let lacking = self.room_needed().saturating_sub(self.room.reserved_bytes);
-        self.room.free_bytes >= self.limits.margin + lacking + bytes
+        self.room.free_bytes.checked_sub(self.limits.margin + lacking)
     }
 
     /// Whether a batch of this size could be stored, in the WAL and then in a segment, and leave the store the

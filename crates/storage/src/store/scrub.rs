@@ -12,6 +12,7 @@ use shoal_base::{Moment, Now, Offset, PartitionId};
 use super::Store;
 use crate::bookmark::Bookmark;
 use crate::limits::Limits;
+use crate::segment::Source;
 use crate::transfer::LoadedRange;
 
 /// However little there is to read, it takes a step in each of these.
@@ -152,7 +153,8 @@ impl Store {
         let plan = self
             .plan_range(now, id, rest.start, self.limits.scrub_step as usize)
             .filter(|_| !rest.is_empty())?;
-        self.scrub.loading = Some(self.load_range(id, rest.start..plan.until, plan.expected_bytes)?);
+        self.scrub.loading =
+            Some(self.load_range_from(Source::Device, id, rest.start..plan.until, plan.expected_bytes)?);
         Some(plan.expected_bytes as u64)
     }
 }

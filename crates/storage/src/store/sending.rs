@@ -11,7 +11,7 @@ use bytes::Bytes;
 use shoal_base::{Moment, Now, Offset, PartitionId};
 
 use super::Store;
-use crate::segment::{ScanError, Segment};
+use crate::segment::{ScanError, Segment, Source};
 use crate::transfer::{LoadedRange, RangeLoad};
 
 /// Consumers' reads share the threads.
@@ -65,6 +65,16 @@ impl Store {
         offsets: Range<Offset>,
         expected_bytes: usize,
     ) -> Option<u64> {
+        self.load_range_from(Source::Cache, id, offsets, expected_bytes)
+    }
+
+    pub(super) fn load_range_from(
+        &mut self,
+        source: Source,
+        id: PartitionId,
+        offsets: Range<Offset>,
+        expected_bytes: usize,
+    ) -> Option<u64> {
         let (segment, end) = self.segment_to_send(id, offsets.start)?;
         self.sending.issued += 1;
         let loaded = LoadedRange { number: self.sending.issued, until: offsets.start, batches: Bytes::new() };
@@ -73,6 +83,7 @@ impl Store {
             segment,
             offsets,
             expected_bytes,
+            source,
             loaded,
             error: None,
         }));

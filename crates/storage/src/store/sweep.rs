@@ -1,10 +1,10 @@
 //! Lets logs forget: finds what has expired in those that lead, and compacts one log at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{ClusterTime, Moment, Now, Offset, PartitionId, Skip, Threshold, earliest, mark, threshold};
+use shoal_base::{Moment, Now, Offset, PartitionId, Skip, Threshold, earliest, mark, threshold};
 
 use super::{Notice, Store};
 use crate::background::Garbage;
@@ -36,6 +36,10 @@ pub(super) struct Sweep {
     /// The log being compacted. Its pass is in `resting` between two slices.
     compacting: Option<PartitionId>,
     resting: Option<Box<Pass>>,
+    /// It goes on once the checkpoint of this number has freed what its last part replaced.
+    awaited_checkpoint: Option<u64>,
+    /// The logs whose last pass ran out of room: when to try again, and how much room is worth an earlier try.
+    cramped: BTreeMap<PartitionId, (Moment, u64)>,
     /// The last pass was one that `needy` asked for.
     has_compacted: bool,
 }
@@ -100,7 +104,7 @@ impl Store {
                 // The follower that would skip them may be between two sessions just now.
                 wait(expiry.uncommitted_before.map(|_| Duration::ZERO));
                 wait(more_tombstones_in);
-                // What waits for a transaction goes as soon as a disk is full.
+                // What waits for a transaction goes as soon as that is doomed.
                 wait((log.last_stable() < start).then_some(Duration::ZERO));
             }
             match log.compaction_need(time, self.limits.slice) {
@@ -134,6 +138,9 @@ impl Store {
             lap_ends.map(|at| now.at + (at - uptime).max(DELAY)),
         ]);
         self.recount_producers();
+        self.sweep
+            .cramped
+            .retain(|id, _| self.logs.get(id).and_then(|it| it.retention).is_some_and(|it| it.compact));
         self.sweep.wasteful = self.sweep_shared_files().or(wasted);
         self.wal_high_watermarks();
         self.plan_scrub(now.at);
@@ -161,7 +168,7 @@ impl Store {
                 Some(file) => self.logs.get_mut(&file.partition).and_then(|log| log.plan_copy(file)),
                 None => {
                     let (id, until, skips) = self.sweep.needy.pop_front()?;
-                    self.plan_compaction(time, id, until, skips)
+                    self.plan_compaction(now, id, until, skips)
                 }
             };
             if let Some(plan) = plan {
@@ -171,20 +178,28 @@ impl Store {
                     Some(Box::new(Pass::new(plan, self.limits, self.upkeep.new_file(id), time)));
             }
         }
+        let is_tidy = self.background.is_caught_up() && !self.upkeep.has_garbage();
+        self.sweep.awaited_checkpoint.take_if(|number| *number <= self.checkpoints.saved() && is_tidy);
+        if self.sweep.awaited_checkpoint.is_some() {
+            return None;
+        }
         let (id, mut pass) = (self.sweep.compacting?, self.sweep.resting.take()?);
         self.logs.get(&id).into_iter().for_each(|log| log.trim_plan(&mut pass.plan));
         pass.spare_file.get_or_insert_with(|| self.upkeep.new_file(id));
+        pass.room = self.spare_room().unwrap_or(0);
         Some(pass)
     }
 
     fn plan_compaction(
         &mut self,
-        time: ClusterTime,
+        now: Now,
         id: PartitionId,
         until: Offset,
         skips: Vec<Skip>,
     ) -> Option<Plan> {
-        let log = self.logs.get_mut(&id)?;
+        let pauses =
+            self.sweep.cramped.get(&id).is_some_and(|&(at, bytes)| now.at < at && !self.has_room_for(bytes));
+        let (time, log) = (self.timekeeper.time(now), self.logs.get_mut(&id)?);
         match log.compaction_need(time, self.limits.slice) {
             Need::Wait(_) => None,
             Need::Flush => {
@@ -193,6 +208,7 @@ impl Store {
                 None
             }
             Need::Split(file) => log.plan_split(file),
+            Need::Pass { .. } if pauses => None,
             Need::Pass { .. } => log.plan_pass(time, until, skips),
         }
     }
@@ -203,26 +219,18 @@ impl Store {
         // A pass is given up before it makes the disk count as full, which would stop the writes.
         let has_room = !self.is_full() && self.has_room_for(pass.room_needed());
         self.logs.get(&id).into_iter().for_each(|log| log.trim_plan(&mut pass.plan));
-        let log = self.logs.get_mut(&id).filter(|log| log.still_suits(&pass.plan));
+        let log = self.logs.get(&id).filter(|log| log.still_suits(&pass.plan));
         let outcome = match (pass.stop.take(), log) {
             (None, Some(_)) if has_room => {
                 (self.sweep.compacting, self.sweep.resting) = (Some(id), Some(pass));
                 return Ok(());
             }
-            (Some(Stop::Finished), Some(log)) => {
-                let useless = log.finish_pass(&pass);
-                if let Some(cleaned) = pass.noted_until.filter(|_| pass.kept_new_tombstone) {
-                    self.promise(id, cleaned);
-                }
-                self.notices.extend((!pass.plan.keeps_all).then_some(Notice::Compacted(id)));
-                pass.outputs.iter().for_each(|output| self.background.sync_with_checkpoint(output.file));
-                self.remove_after_checkpoint(now.at, pass.replaced().chain(useless));
-                if pass.has_dropped_records() {
-                    self.note_deletion();
-                }
-                self.sweep.wasteful = self.sweep_shared_files();
-                self.sweep.touched = true;
-                self.forget_past(id);
+            (None, Some(_)) if !pass.plan.keeps_all => {
+                self.pause_for_room(now.at, id, &pass);
+                Ok(())
+            }
+            (Some(Stop::Finished | Stop::PartFinished), Some(_)) => {
+                self.swap_in(now.at, id, pass);
                 return Ok(());
             }
             (Some(Stop::Damaged(file, flaw)), _) => {
@@ -230,11 +238,53 @@ impl Store {
                 Ok(())
             }
             (Some(Stop::Trouble(trouble)), _) => Err(trouble),
-            (None | Some(Stop::Finished), _) => Ok(()),
+            (None | Some(Stop::Finished | Stop::PartFinished), _) => Ok(()),
         };
         self.remove_when_synced(
             pass.outputs.iter().map(Garbage::of).chain(pass.scratch_file().map(Garbage::File)),
         );
         outcome
+    }
+
+    fn swap_in(&mut self, now: Moment, id: PartitionId, mut pass: Box<Pass>) {
+        let useless = self.logs.get_mut(&id).expect("the pass suits it").finish_pass(&pass);
+        if let Some(noted_until) = pass.noted_until.filter(|_| pass.kept_new_tombstone) {
+            self.promise(id, pass.part_end().map_or(noted_until, |end| end.min(noted_until)));
+        }
+        self.notices.extend((!pass.plan.keeps_all).then_some(Notice::Compacted(id)));
+        pass.outputs.iter().for_each(|output| self.background.sync_with_checkpoint(output.file));
+        self.remove_after_checkpoint(now, pass.replaced().chain(useless));
+        if pass.has_dropped_records() {
+            self.note_deletion();
+        }
+        self.sweep.wasteful = self.sweep_shared_files();
+        self.sweep.touched = true;
+        self.forget_past(id);
+        if pass.part_end().is_some() {
+            // Other segments may keep the shared files for long.
+            self.checkpoints.awaiting_holes.extend(pass.replaced().filter(|it| it.shared.is_some()));
+            self.hasten_checkpoint(now);
+            self.sweep.awaited_checkpoint = Some(self.checkpoints.begun + 1);
+            pass.begin_part(self.logs[&id].segments());
+            (self.sweep.compacting, self.sweep.resting) = (Some(id), Some(pass));
+        } else if !pass.plan.keeps_all && self.sweep.cramped.remove(&id).is_some() {
+            tracing::info!("the log of {id} has found room to be compacted");
+        }
+    }
+
+    /// The pause is in proportion to what was written in vain.
+    fn pause_for_room(&mut self, now: Moment, id: PartitionId, pass: &Pass) {
+        let pause = Duration::from_secs(pass.copied_bytes() / self.limits.erased_a_second);
+        let worth_a_try = pass.copied_bytes() / 4 * 5 + pass.room_needed();
+        if self.sweep.cramped.insert(id, (now + pause, worth_a_try)).is_none() {
+            tracing::warn!(
+                "the log of {id} has no room to be compacted, and keeps its replaced and deleted values"
+            );
+        }
+    }
+
+    /// Those whose compaction waits for room.
+    pub fn cramped_logs(&self) -> impl Iterator<Item = PartitionId> {
+        self.sweep.cramped.keys().copied()
     }
 }

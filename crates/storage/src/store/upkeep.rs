@@ -25,6 +25,10 @@ pub(super) struct Upkeep {
 }
 
 impl Upkeep {
+    pub fn has_garbage(&self) -> bool {
+        !self.garbage.is_empty()
+    }
+
     pub fn new_file(&mut self, partition: PartitionId) -> FileId {
         self.next_file += 1;
         FileId { partition, number: self.next_file }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use shoal_base::{Offset, PartitionId};
 
 use super::{Lookup, Store};
+use crate::segment::Source;
 
 /// For each log that is being verified, the offsets that have yet to be read.
 #[derive(Default)]
@@ -39,6 +40,11 @@ impl Store {
     pub fn is_sound(&self, id: PartitionId) -> bool {
         let log = &self.logs[&id];
         !self.is_verifying(id) && !log.is_damaged() && !log.is_outdated() && !self.has_unsaved_repair(id)
+    }
+
+    /// Whoever asks for a load, a verification may pass over what it has brought.
+    pub(super) fn source_for(&self, id: PartitionId) -> Source {
+        if self.is_verifying(id) { Source::Device } else { Source::Cache }
     }
 
     pub(super) fn go_on_verifying(&mut self) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shoal_base::Offset;
 use shoal_disk::Disk;
 
-use crate::segment::{Scan, ScanError, Segment};
+use crate::segment::{Scan, ScanError, Segment, Source};
 
 pub struct LoadedRange {
     /// What [`Store::load_range`](crate::Store::load_range) returned.
@@ -20,6 +20,7 @@ pub(crate) struct RangeLoad {
     pub segment: Segment,
     pub offsets: Range<Offset>,
     pub expected_bytes: usize,
+    pub source: Source,
     pub loaded: LoadedRange,
     pub error: Option<ScanError>,
 }
@@ -33,7 +34,8 @@ impl RangeLoad {
 
     fn fill(&mut self, disk: &dyn Disk, batches: &mut Vec<u8>) -> Result<(), ScanError> {
         let Range { start, end } = self.offsets;
-        let mut scan = Scan::new(disk, self.segment, start, i64::MIN)?.ending_by(end);
+        let mut scan =
+            Scan::new(disk, self.segment, start, i64::MIN)?.ending_by(end).reading_from(self.source);
         while let Some(batch) = scan.next()? {
             if scan.offset() > start {
                 batches.extend_from_slice(&batch);

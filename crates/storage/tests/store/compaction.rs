@@ -463,3 +463,56 @@ fn a_log_promises_nothing_beyond_its_end_and_keeps_what_it_promises_later() {
     rig.settle();
     assert_eq!(rig.after_power_cut(0).log().promised(), 2);
 }
+
+/// 200 keys of 8 KB, of which every fifth has been deleted, on a disk with room for a quarter of them.
+fn cramped(segment_bytes: u64) -> (Rig, Retention, BTreeMap<u8, u8>) {
+    let mut rig = Rig::new(Retention { segment_bytes, ..keep_all() });
+    for key in 0..200 {
+        let mut builder = BatchBuilder::default();
+        builder.push(0, Some(&[key]), Some(&[key; 8000]));
+        rig.store.append(rig.now, P, builder.finish(Codec::None, None).place(key.into(), LeaderEpoch(0)));
+        rig.settle();
+    }
+    (0..200).step_by(5).for_each(|key| drop(put(&mut rig, &[(key, None)], Codec::None, None)));
+    rig.commit_all();
+    rig.wait(5);
+    rig.disk.set_capacity(Some(rig.disk.used_bytes() + 400_000));
+    let retention =
+        Retention { segment_bytes, longest_compaction_lag: Duration::from_secs(1), ..compacted() };
+    let wanted = table(&records(&rig.read_all(P)));
+    rig.lead(P, retention);
+    (rig, retention, wanted)
+}
+
+/// `journal/bugs/compaction-never-fits.md`
+#[test]
+fn a_log_that_is_larger_than_the_free_room_is_compacted_in_parts_between_which_the_power_may_fail() {
+    let (mut rig, retention, wanted) = cramped(50_000);
+    for step in 0..40_000 {
+        rig.tick(Duration::from_millis(1));
+        rig.poll();
+        LANES.into_iter().for_each(|lane| rig.run_one(lane));
+        LANES.into_iter().for_each(|_| rig.report_one());
+        assert!(!rig.store.health(rig.now).full);
+        if step < 4000 && step % 37 == 0 {
+            let mut after = rig.after_power_cut(step);
+            after.lead(P, retention);
+            assert_eq!(table(&records(&after.read_all(P))), wanted);
+        }
+    }
+    let left = records(&rig.read_all(P));
+    assert_eq!((left.len(), table(&left)), (160, wanted));
+}
+
+#[test]
+fn a_pass_without_room_for_one_segment_pauses_until_there_is_more() {
+    let (mut rig, ..) = cramped(u64::MAX);
+    rig.wait(5);
+    assert!(rig.store.cramped_logs().eq([P]));
+    let before = rig.disk.bytes_read();
+    rig.wait(10);
+    assert!(rig.disk.bytes_read() - before < rig.log().bytes(), "another pass has begun");
+    rig.disk.set_capacity(None);
+    rig.wait(60);
+    assert_eq!((rig.store.cramped_logs().count(), records(&rig.read_all(P)).len()), (0, 160));
+}

@@ -278,3 +278,27 @@ fn a_shorter_period_shortens_the_scrubs_pause_that_is_under_way() {
     (0..4).for_each(|_| rig.wait(1));
     assert!(rig.log().is_damaged());
 }
+
+/// `journal/bugs/scrub-and-move-read-only-the-cache.md`
+#[test]
+fn the_scrub_and_a_verification_find_damage_under_the_page_cache() {
+    for (is_scrubbed, is_shared) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut rig = Rig::new(keep_all());
+        for offset in 0..60 {
+            let batch = shoal_base::NewBatch::wrap(&vec![7; if is_shared { 3000 } else { 100 }], 1, 0, None);
+            rig.store.append(rig.now, P, batch.place(offset, shoal_base::LeaderEpoch(0)));
+            rig.settle();
+        }
+        rig.wait(5);
+        let kind = if is_shared { "shared" } else { ".log" };
+        let (name, _) = rig.disk.files().into_iter().find(|(name, _)| name.contains(kind)).unwrap();
+        rig.disk.flip_bit_under_cache(&name, 8 * 1000);
+        assert_eq!(rig.read_all(P).len(), 60);
+        match is_scrubbed {
+            true => rig.store.set_scrub_period(std::time::Duration::from_secs(4)),
+            false => rig.store.verify(P),
+        }
+        (0..if is_scrubbed { 5 } else { 1 }).for_each(|_| rig.wait(1));
+        assert!(rig.log().is_damaged(), "{is_scrubbed} {is_shared}");
+    }
+}

@@ -179,3 +179,16 @@ fn a_log_forgets_no_reign_whose_records_are_in_the_object_store() {
     rig.store.raise_start(P, 1100);
     assert_eq!(rig.log().reign_at(0), None);
 }
+
+/// `journal/bugs/quiet-topic-outstays-segment-ms.md`
+#[test]
+fn a_tail_that_is_flushed_late_is_divided_by_the_segments_age() {
+    let (max_age, segment_age) = (Some(Duration::from_secs(60)), Duration::from_secs(1));
+    let mut rig = Rig::new(Retention { delete: true, max_age, segment_age, ..keep_all() });
+    rig.fill(1);
+    rig.wait(50);
+    rig.fill(100);
+    rig.commit_all();
+    rig.wait(13);
+    assert_eq!(rig.log().start(), 1);
+}

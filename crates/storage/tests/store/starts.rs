@@ -364,3 +364,19 @@ fn a_damaged_last_write_whose_commit_record_cannot_be_read_is_a_loss() {
     let after = with_bad_sector(&rig, "frames-acknowledged", 0..2 * BLOCK as u64).unwrap();
     assert!(is_disowned(&after.disk));
 }
+
+/// `journal/bugs/start-deletes-an-operators-file.md`
+#[test]
+fn a_start_leaves_files_alone_whose_names_only_resemble_a_segments() {
+    let names =
+        ["recovered-2027-01-08.log", "broker-3.log", "2027-01-08.log", "copy-1-0-7.log", "1-0-+7.index"];
+    let mut rig = Rig::new(keep_all());
+    rig.fill(100);
+    rig.wait(5);
+    names.iter().for_each(|name| drop(rig.disk.open(name).unwrap()));
+    let mut rig = Rig::on(rig.disk.copy());
+    rig.lead(P, keep_all());
+    rig.fill(1);
+    rig.wait(5);
+    names.iter().for_each(|name| assert!(rig.disk.open_existing(name).is_ok(), "{name}"));
+}

@@ -135,8 +135,8 @@ impl Led {
         }
     }
 
-    /// Returns how long it is until age takes more. Retention waits for open transactions, unless a replica's disk `is_full`.
-    pub(super) fn review_expiry(&mut self, log: &Log, is_full: bool, time: ClusterTime) -> Option<Duration> {
+    /// Returns how long it is until age takes more.
+    pub(super) fn review_expiry(&mut self, log: &Log, time: ClusterTime) -> Option<Duration> {
         let mut retention = self.limits()?;
         let oldest = self.expiry.oldest.filter(|it| self.wanted.start < it.until);
         let oldest_left =
@@ -168,7 +168,7 @@ impl Led {
             retention.max_age.take_if(|_| remote_left.is_some());
         }
         let (local, local_left) = log.expired_before(&retention, time);
-        let furthest = if is_full { log.committed() } else { log.last_stable() };
+        let furthest = log.committed().min(log.spared_from());
         if log.start() < local.min(furthest) {
             start = start.max(local.min(furthest));
         }

@@ -2,19 +2,22 @@
 
 mod expiry;
 mod gap;
+mod scrub;
 mod survey;
 mod uploads;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_base::{ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
-use shoal_metadata::{BadObject, BrokerState, Image, Tier, TierProposal, Topic};
+use shoal_metadata::{BadObject, Image, Tier, TierProposal, Topic};
 use shoal_storage::{History, Log, Store};
 
 use self::expiry::Expiry;
 pub use self::gap::Shortfall;
+use self::scrub::Scrub;
+pub use self::scrub::Step;
 use self::survey::Survey;
 use self::uploads::{Progress, Uploads};
 use crate::job::{Outcome, Work};
@@ -24,7 +27,8 @@ use crate::name::topic_folder;
 use crate::reads::Finding;
 
 const MOST_SWEEPS: usize = 4;
-pub const MOST_JOBS: usize = uploads::MOST + MOST_SWEEPS;
+const MOST_SCRUBS: usize = 2;
+pub const MOST_JOBS: usize = uploads::MOST + MOST_SWEEPS + MOST_SCRUBS;
 /// Between two looks at every partition, while anything is written, and at most.
 const REVIEW: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(600);
@@ -43,7 +47,10 @@ pub struct Led {
     uploads: Progress,
     expiry: Expiry,
     survey: Survey,
+    scrub: Scrub,
     is_listing: bool,
+    /// It is queued for a step of the scrub, or that is under way.
+    is_scrubbing: bool,
     /// What names have shown of the reigns that the log has forgotten.
     traced: Option<Box<History>>,
 }
@@ -65,6 +72,9 @@ pub struct Leading {
     /// Those that need a page of names.
     to_list: BTreeSet<PartitionId>,
     last_listed: Option<PartitionId>,
+    scrub_period: Duration,
+    to_scrub: VecDeque<(PartitionId, u64)>,
+    scrubs: BTreeMap<u64, (PartitionId, u64)>,
     listings: BTreeMap<u64, (PartitionId, u64, Purpose)>,
     /// Those whose metadata may not show what is wanted.
     pub unrecorded: BTreeSet<PartitionId>,
@@ -133,11 +143,12 @@ impl Led {
         match finding {
             Finding::Bad(bad) => {
                 let offsets = bad.offsets.start.max(self.wanted.start)..bad.offsets.end.min(self.wanted.end);
-                let is_known =
-                    |it: &BadObject| it.offsets.start < offsets.end && offsets.start < it.offsets.end;
-                if !offsets.is_empty()
+                // It may have been met in its middle first.
+                if let Some(known) = self.bad_objects.iter_mut().find(|it| it.offsets.end == offsets.end) {
+                    known.offsets.start = known.offsets.start.min(offsets.start);
+                } else if !offsets.is_empty()
                     && self.bad_objects.len() < BadObject::MOST
-                    && !self.bad_objects.iter().any(is_known)
+                    && self.bad_object_in(&offsets).is_none()
                 {
                     tracing::error!("in the folder {} of the object store, {bad}", self.folder);
                     self.bad_objects.push(BadObject { offsets, ..bad });
@@ -189,7 +200,9 @@ impl Leading {
                 retention,
                 uploads: Progress::default(),
                 expiry: Expiry::default(),
+                scrub: Scrub::default(),
                 is_listing: false,
+                is_scrubbing: false,
                 traced: None,
             }
         });
@@ -226,6 +239,9 @@ impl Leading {
 
     pub fn poll(&mut self, now: Now, image: &Image, store: &mut Store, lanes: Option<&mut Lanes>) {
         let time = store.timekeeper().time(now);
+        if std::mem::replace(&mut self.scrub_period, image.settings().scrub_period) != self.scrub_period {
+            self.review_soon(now.at);
+        }
         if self.review_at.take_if(|at| *at <= now.at).is_some() {
             self.review(now.at, time, image, store);
         }
@@ -249,6 +265,18 @@ impl Leading {
             self.listings
                 .insert(lanes.begin(now.at, Lane::Sweeps, &led.folder, work), (id, led.tenure, purpose));
         }
+        while !self.to_scrub.is_empty() && lanes.has_room(now.at, Lane::Scrubs, MOST_SCRUBS) {
+            let (id, tenure) = self.to_scrub.pop_front().expect("it is not empty");
+            let Some((led, log)) = self.led.get_mut(&id).filter(|it| it.tenure == tenure).zip(store.log(id))
+            else {
+                continue;
+            };
+            let step = led.step_of_scrub(time);
+            led.is_scrubbing = step.is_some();
+            if let Some(work) = step.map(|step| Work::Scrub(led.history(log), step)) {
+                self.scrubs.insert(lanes.begin(now.at, Lane::Scrubs, &led.folder, work), (id, tenure));
+            }
+        }
     }
 
     fn review(&mut self, now: Moment, time: ClusterTime, image: &Image, store: &Store) {
@@ -266,13 +294,15 @@ impl Leading {
             self.bytes_not_uploaded += log.estimated_bytes_after(led.wanted.end);
             let may_upload = !led.survey.holds_up_uploads();
             let upload_in = may_upload.then(|| self.uploads.review(now, time, id, led, log)).flatten();
-            let mut replicas = image.partition(id).into_iter().flat_map(|it| it.brokers());
-            let is_full = replicas.any(|broker| image.broker_state(broker) == Some(BrokerState::Full));
-            let (expiry_in, clock_in) =
-                (led.review_expiry(log, is_full, time), led.time_until_clock_is_due(time));
+            let (expiry_in, clock_in) = (led.review_expiry(log, time), led.time_until_clock_is_due(time));
             self.unconfirmed.extend(led.expiry.is_found().then_some(id));
             changed.extend((clock_in == Some(Duration::ZERO)).then_some(id));
-            rest = [upload_in, expiry_in, clock_in].into_iter().flatten().fold(rest, Duration::min);
+            led.scrub.configure(self.scrub_period);
+            let scrub_in = led.review_scrub(time);
+            if scrub_in == Some(Duration::ZERO) && !std::mem::replace(&mut led.is_scrubbing, true) {
+                self.to_scrub.push_back((id, led.tenure));
+            }
+            rest = [upload_in, expiry_in, clock_in, scrub_in].into_iter().flatten().fold(rest, Duration::min);
         }
         changed.into_iter().for_each(|id| self.note_change(id, time));
         self.review_at = (!self.led.is_empty()).then_some(now + rest.max(REVIEW));
@@ -329,6 +359,22 @@ impl Leading {
             _ => _ = self.to_list.insert(id),
         }
         self.review_soon(now.at);
+    }
+
+    /// Returns what the job has found, with its partition.
+    pub fn handle_scrub(
+        &mut self,
+        now: Moment,
+        number: u64,
+        outcome: Option<Outcome>,
+    ) -> Vec<(PartitionId, Finding)> {
+        let (id, tenure) = self.scrubs.remove(&number).expect("the job is of this lane");
+        self.review_soon(now);
+        self.to_scrub.push_back((id, tenure));
+        let led = self.led.get_mut(&id).filter(|it| it.tenure == tenure);
+        let (Some(led), Some(Outcome::Scrubbed(read, findings))) = (led, outcome) else { return Vec::new() };
+        led.scrub.handle_read(read, !findings.iter().any(|it| matches!(it, Finding::Bad(_))));
+        findings.into_iter().map(|it| (id, it)).collect()
     }
 
     /// What had expired at the `confirmed` time, by today's settings, may go.

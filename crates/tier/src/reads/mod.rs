@@ -151,6 +151,14 @@ impl Reads {
         }
     }
 
+    /// The cache must not speak for an object that has since gone bad.
+    pub fn handle_scrubbed(&mut self, id: PartitionId, finding: Finding) {
+        if matches!(finding, Finding::Bad(_)) {
+            self.cache.forget(id);
+        }
+        self.loads.findings.push((id, finding));
+    }
+
     /// Reads again what was missing or corrupt.
     pub fn test(&mut self, place: &Place<'_>, offset: Offset) {
         match self.step(place, offset, None, 0) {

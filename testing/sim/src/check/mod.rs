@@ -73,8 +73,6 @@ pub(crate) struct Checks {
     pub has_taken_over: bool,
     /// As they were before the metadata was last rolled back.
     pub forgotten_tiers: shoal_metadata::Tiers,
-    /// Some disk has had a limit, so retention may have passed an open transaction.
-    pub may_have_filled: bool,
     /// The story has gone beyond the promises, so a loss alarm is no false one.
     pub may_have_lost: bool,
     /// The cluster has been told to give up absent brokers by itself, and each of those counts as a disk that forgets.
@@ -105,7 +103,6 @@ impl Checks {
             has_reverted: false,
             has_taken_over: false,
             forgotten_tiers: Default::default(),
-            may_have_filled: false,
             may_have_lost: false,
             is_unattended: false,
             said_gone: BTreeSet::new(),

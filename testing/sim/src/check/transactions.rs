@@ -285,10 +285,9 @@ impl Transactions {
 impl World {
     /// No transaction before it can still be committed by a request that is yet to be sent.
     pub fn check_last_stable(&mut self, broker: BrokerId, partition: &TopicPartition, last_stable: Offset) {
-        let (transactions, may_have_filled) = (&mut self.checks.transactions, self.checks.may_have_filled);
+        let transactions = &mut self.checks.transactions;
         let output = &transactions.outputs[partition];
         let earlier = output.placed.range(..last_stable).rev().take(16);
-        let earlier = earlier.filter(|_| !(output.cleanup == Cleanup::Delete && may_have_filled));
         for id in Vec::from_iter(earlier.map(|(_, &number)| transactions.writes[number].transaction)) {
             if let Outcome::Open = transactions.all[id].outcome {
                 transactions.aborted(id, || {

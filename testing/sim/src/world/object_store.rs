@@ -2,7 +2,7 @@
 //!
 //! A job that has been handed out runs whether or not its broker still does, as a request on its way would.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Bound, Range};
@@ -57,7 +57,6 @@ struct Visit<'a> {
     dice: RefCell<&'a mut Dice>,
     late: RefCell<Vec<Step>>,
     deleted: RefCell<Vec<String>>,
-    has_listed_cards: Cell<bool>,
 }
 
 impl Visit<'_> {
@@ -99,7 +98,6 @@ impl ObjectStore for Visit<'_> {
 
     fn list(&self, folder: &str, after: &str, most: usize) -> io::Result<Vec<(String, u64)>> {
         self.answer()?;
-        self.has_listed_cards.set(folder.ends_with("/owner"));
         let (objects, folder) = (self.objects.borrow(), format!("{folder}/"));
         let later = objects.range::<str, _>((Bound::Excluded(after.max(&folder)), Bound::Unbounded));
         let within = later.take_while(|(key, _)| key.starts_with(&folder));
@@ -107,7 +105,7 @@ impl ObjectStore for Visit<'_> {
     }
 
     fn delete(&self, keys: &[String]) -> io::Result<()> {
-        let answer = if keys.is_empty() { Ok(()) } else { self.answer() };
+        let answer = self.answer();
         for key in keys.iter().filter(|_| answer.is_ok() || self.chance(0.5)) {
             self.objects.borrow_mut().remove(key);
             self.deleted.borrow_mut().push(key.clone());
@@ -137,16 +135,10 @@ impl World {
                 let (other, is_misled) = (&mut BTreeMap::new(), self.bucket.misled.contains(&broker));
                 let objects = RefCell::new(if is_misled { other } else { &mut self.bucket.objects });
                 let (weather, dice) = (self.bucket.weather, RefCell::new(&mut self.dice));
-                let visit = Visit {
-                    objects,
-                    weather,
-                    dice,
-                    late: RefCell::default(),
-                    deleted: RefCell::default(),
-                    has_listed_cards: Cell::default(),
-                };
-                let answer = Step::Answer(job.run(&visit));
-                let Visit { late, deleted, has_listed_cards, .. } = visit;
+                let visit =
+                    Visit { objects, weather, dice, late: RefCell::default(), deleted: RefCell::default() };
+                let (kind, answer) = (job.kind(), Step::Answer(job.run(&visit)));
+                let Visit { late, deleted, .. } = visit;
                 for key in deleted.take() {
                     self.bucket.harmed.remove(&key);
                     self.check_deleted_object(&key);
@@ -155,8 +147,7 @@ impl World {
                     .into_iter()
                     .chain([answer])
                     .for_each(|it| self.take_step_later(broker, start, it));
-                self.tally.add("tier: jobs", 1);
-                self.tally.add("tier: roll calls", has_listed_cards.get().into());
+                self.tally.add(kind, 1);
             }
             Step::Answer(done) if self.machine(broker).starts == start => {
                 self.tell_data(broker, DataInput::ObjectStore(done))

@@ -29,7 +29,7 @@ fn segment_with(sim: &Sim, broker: BrokerId, byte: u64) -> String {
     files.find(|(name, size)| name.ends_with(".log") && *size > byte).unwrap().0
 }
 
-fn flip(sim: &Sim, broker: BrokerId, byte: u64) {
+pub fn flip(sim: &Sim, broker: BrokerId, byte: u64) {
     sim.flip_bit(broker, Drive::Logs, &segment_with(sim, broker, byte), 8 * byte);
 }
 

@@ -353,6 +353,7 @@ fn a_new_copy_begins_at_the_local_start_and_nobody_asks_the_store() {
         sim.sleep(secs(120)).await;
         assert_eq!(sim.tally_of(JOBS), jobs, "an idle cluster leaves the store alone");
         assert!(sim.image().index <= index + 1);
+        assert!(sim.tally_of("tier: steps of the scrub") <= 2, "the scrub takes days");
 
         let calls = sim.tally_of("tier: roll calls");
         sim.wipe(A, Drive::BOTH);
@@ -360,13 +361,12 @@ fn a_new_copy_begins_at_the_local_start_and_nobody_asks_the_store() {
         sim.sleep(secs(2)).await;
         sim.settle().await;
         assert_eq!(sim.log_of(A, &partition).unwrap().start, 200);
-        sim.sleep(secs(60)).await;
         let calls = sim.tally_of("tier: roll calls") - calls;
         assert!(
             (4..=5).contains(&calls),
             "three sponsors write, and it looks once or twice, but there were {calls}"
         );
-        assert_eq!(sim.tally_of(JOBS), jobs + calls + 1, "the new broker looks for the marker");
+        assert_eq!(sim.tally_of(JOBS), jobs + 1, "the new broker looks for the marker");
     });
 }
 
@@ -467,5 +467,87 @@ fn a_backlog_is_uploaded_slowly_only_beside_writers() {
         }
         assert!((10..100).contains(&tier_of(sim).end), "{:?}", tier_of(sim));
         sim.expect(secs(8), "the rest is uploaded", || tier_of(sim).end == 300).await;
+    });
+}
+
+fn bad_offsets(sim: &Sim) -> Vec<std::ops::Range<Offset>> {
+    sim.image().tiers.bad_objects.values().flatten().map(|it| it.offsets.clone()).collect()
+}
+
+/// `journal/bugs/lost-object-is-called-healthy.md`
+#[test]
+fn a_bad_object_that_nobody_reads_is_found_within_a_period_although_leaders_change() {
+    for (at, is_missing) in [(0, true), (1, false), (2, true)] {
+        apart_on(with_store(8), async move |sim| {
+            let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+            sim.configure_cluster(&[("scrub.period.ms", "120000".to_owned())]).await;
+            for end in [10, 20, 30] {
+                write_and_trim(sim, &partition, &mut producer, end).await;
+            }
+            sim.expect_throughout(secs(130), "no alarm is false", || bad_offsets(sim).is_empty()).await;
+            sim.harm_object(&sim.objects()[at], |it| {
+                (!is_missing).then(|| [&[!it[0]], &it[1..]].concat().into())
+            });
+            let harmed = sim.now();
+            while bad_offsets(sim).is_empty() {
+                assert!(sim.now() < harmed + secs(130), "nobody has missed the object");
+                let leader = sim.leader_of(&partition).unwrap();
+                sim.terminate(leader);
+                sim.expect(secs(10), "it stops", || !sim.is_up(leader)).await;
+                sim.start(leader);
+                sim.settle().await;
+                sim.sleep(secs(20)).await;
+            }
+            sim.heal_store();
+            sim.expect(secs(20), "the alarm ends", || bad_offsets(sim).is_empty()).await;
+        });
+    }
+}
+
+/// Its only replica has a hundred records, and so has the store.
+async fn uploaded_and_local(sim: &Sim) -> TopicPartition {
+    let (partition, mut producer) = tiered(sim, &[A]).await;
+    let configs =
+        [("local.retention.ms", "-2"), ("segment.ms", "5000"), ("unclean.record.skip.enable", "true")];
+    sim.configure_topic("t", &configs.map(|(key, value)| (key, value.to_owned()))).await;
+    producer.record_bytes = 100;
+    while producer.write().await < 99 {}
+    sim.expect(secs(20), "all is uploaded", || tier_of(sim).end == 100).await;
+    partition
+}
+
+/// `journal/bugs/uploaded-records-are-given-up.md`
+#[test]
+fn damage_to_the_only_local_copy_of_uploaded_records_costs_none_of_them() {
+    apart_on(with_store(8), async |sim| {
+        let partition = uploaded_and_local(sim).await;
+        sim.set_store_weather(StoreWeather { failing: 1.0, ..StoreWeather::default() });
+        crate::damage::flip(sim, A, 1000);
+        sim.sleep(secs(120)).await;
+        assert_eq!(sim.image().losses().raised, 0);
+        assert!(!sim.damage_of(A, &partition).is_empty());
+        assert_eq!(
+            sim.log_of(A, &partition).unwrap().start,
+            0,
+            "nothing goes until its object has been read"
+        );
+        sim.heal_store();
+        sim.expect(secs(30), "the damage goes", || sim.damage_of(A, &partition).is_empty()).await;
+        sim.within(secs(10), "all is read", sim.consumer(&partition).read_to(100)).await;
+        assert_eq!(sim.image().losses().raised, 0);
+    });
+}
+
+#[test]
+fn local_copies_stay_while_their_object_is_known_to_be_bad() {
+    apart_on(with_store(8), async |sim| {
+        let partition = uploaded_and_local(sim).await;
+        sim.configure_cluster(&[("scrub.period.ms", "20000".to_owned())]).await;
+        sim.harm_object(&sim.objects()[0], |_| None);
+        sim.expect(secs(25), "it is missed", || !bad_offsets(sim).is_empty()).await;
+        sim.configure_topic("t", &[("local.retention.ms", "0".to_owned())]).await;
+        sim.expect_throughout(secs(30), "they stay", || sim.log_of(A, &partition).unwrap().start == 0).await;
+        sim.heal_store();
+        await_trimming(sim, &partition, 100).await;
     });
 }

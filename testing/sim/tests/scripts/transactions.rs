@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_sim::{Cleanup, Flow, Setup, Sim, TopicPartition, TransactionalProducer, ms, script, secs};
+use shoal_metadata::BrokerState;
+use shoal_sim::{Cleanup, Drive, Flow, Setup, Sim, TopicPartition, TransactionalProducer, ms, script, secs};
 
 use crate::cast::*;
 
@@ -118,6 +119,33 @@ fn retention_waits_for_an_open_transaction() {
         sim.within(ms(100), "the record is read", read_to(sim, &partitions[0], 2)).await;
         sim.expect(secs(10), "it expires", || start() == 2).await;
     });
+}
+
+/// `journal/bugs/full-follower-lets-retention-tear-a-transaction.md`
+#[test]
+fn on_full_disks_retention_waits_until_the_transaction_is_aborted_but_not_for_its_marker() {
+    for full in [&[C][..], &[B, C], &[A, B, C]] {
+        apart(async move |sim| {
+            let partitions = [sim.create_partition_with("t", &[A, B, C], &[("retention.ms", "500")]).await];
+            sim.dedicate_to_transactions(&partitions[0], Cleanup::Delete);
+            let (_, mut other) = written(sim, "other", &[A, B, C]).await;
+            let mut producer = producer(sim, Flow::Implicit, secs(40)).await;
+            write(&mut producer, &partitions).await;
+            full.iter().for_each(|&it| sim.fill_disk(it, Drive::Logs, 0));
+            other.record_bytes = 2000;
+            let is_full = |&it: &BrokerId| sim.image().broker_state(it) == Some(BrokerState::Full);
+            sim.timeout(secs(10), async {
+                loop {
+                    other.write().await;
+                }
+            })
+            .await;
+            assert!(full.iter().all(is_full));
+            let start = || sim.log_of(A, &partitions[0]).unwrap().start;
+            sim.expect_throughout(secs(20), "the record stays", || start() == 0).await;
+            sim.expect(secs(30), "it goes after the time-out", || start() > 0).await;
+        });
+    }
 }
 
 #[test]
