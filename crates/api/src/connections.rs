@@ -190,7 +190,7 @@ impl Connections {
         connection.has_named_software |= header.key == ApiKey::ApiVersions && header.version >= 3;
         let turn = connection.asked;
         connection.asked += 1;
-        let present_at = read_index.map_or(0, |_| connection.fence.present.index);
+        let present_at = read_index.map_or(0, |_| connection.fence.present_at());
         let listener = connection.origin.listener;
         Some(Responder {
             listener,
@@ -291,9 +291,11 @@ impl Connections {
     }
 
     pub fn producer_owner(&self, id: ConnectionId) -> ProducerOwner {
-        let user =
-            self.open.get(&id).and_then(|it| it.logged_in_as.as_ref().or(it.origin.certificate.as_ref()));
-        user.map_or(ProducerOwner::NOBODY, |user| ProducerOwner::of_user(user))
+        let Some(it) = self.open.get(&id) else { return ProducerOwner::NOBODY };
+        // Where ACLs hold for it, a client without a login is a user like any other.
+        let anonymous = || it.rights.as_ref().filter(|it| !it.is_unbound()).map(|_| ANONYMOUS);
+        let user = it.logged_in_as.as_deref().or(it.origin.certificate.as_deref()).or_else(anonymous);
+        user.map_or(ProducerOwner::NOBODY, ProducerOwner::of_user)
     }
 
     pub fn welcome(&mut self, id: ConnectionId, user: String, rights: Rights) {
@@ -359,6 +361,13 @@ impl Connections {
     /// Answers by hanging up.
     pub fn close(&mut self, to: Responder, why: &str) {
         self.hang_up(to.connection, &format!("{why} ({:?})", to.header.key));
+    }
+
+    pub fn reset(&mut self, to: Responder, why: &str) {
+        if self.open.contains_key(&to.connection) {
+            self.outputs.push(Output::ResetOnClose(to.connection));
+        }
+        self.close(to, why);
     }
 
     pub fn respond_and_hang_up(&mut self, to: Responder, response: &impl Encodable) {

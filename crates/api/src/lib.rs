@@ -25,6 +25,7 @@ mod fence;
 mod groups;
 mod handler;
 mod inquiries;
+mod lists;
 mod operator;
 mod quotas;
 mod request;
@@ -44,13 +45,14 @@ use shoal_metadata::{Access, Admin, Delta, FencingToken, Image, QuorumStatus, Re
 use shoal_replication::{Notice, Replicas};
 use shoal_status::{Load, Meter, Modes};
 
-use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed};
+use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed, RepeatedDeletions};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
 use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing};
 use crate::fence::{Point, Probe};
-use crate::groups::Groups;
+use crate::groups::{Arrivals, Groups};
 use crate::handler::{Call, Handler};
+use crate::lists::Lists;
 use crate::security::Logins;
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
@@ -79,6 +81,8 @@ pub enum Output {
     /// Send this, if anything, ahead of the reply. Call [`Api::handle_acknowledged`] once the client's kernel has acknowledged
     /// all that was sent, unless the reply comes first.
     Probe(ConnectionId, Option<Frame>),
+    /// The `Close` that follows is to reach the client as a failure of the connection.
+    ResetOnClose(ConnectionId),
     /// Nothing more is said about this connection.
     Close(ConnectionId),
     /// For the controller. Each must get one [`Api::handle_admin_reply`] in bounded time.
@@ -131,7 +135,10 @@ pub struct Api {
     /// The requests that go to their handlers once their clients are shown to be there.
     probed: BTreeMap<ConnectionId, (Box<dyn Handler>, Responder)>,
     forwarded_requests: ForwardedRequests,
+    repeated_deletions: RepeatedDeletions,
+    lists: Lists,
     groups: Groups,
+    arrivals: Arrivals,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -160,7 +167,10 @@ impl Api {
             gate: Gate::default(),
             probed: BTreeMap::new(),
             forwarded_requests: ForwardedRequests::new(seed),
+            repeated_deletions: RepeatedDeletions::default(),
+            lists: Lists::default(),
             groups: Groups::new(seed),
+            arrivals: Arrivals::default(),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }
@@ -178,7 +188,9 @@ impl Api {
     }
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {
+        self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.forget(connection);
+        self.arrivals.forget(connection);
         self.transactions.hang_ups.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
@@ -190,7 +202,9 @@ impl Api {
 
     /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
     pub fn handle_given_up(&mut self, connection: ConnectionId) {
+        self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.give_up(connection);
+        self.arrivals.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
@@ -218,7 +232,11 @@ impl Api {
             && let point = self.point(now.at)
             && let Some(fence) = self.connections.fence(connection)
         {
+            if fence.has_refused && request.was_sent_ahead {
+                return self.connections.close(to, "the requests behind a fenced one may be as old");
+            }
             probe = fence.begin(point, &request);
+            self.repeated_deletions.handle_next_request(connection);
             self.groups.sender = fence.sender(connection);
         }
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
@@ -331,9 +349,12 @@ impl Api {
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         (self.registered, self.index) = (true, replicas.image().index);
         self.metadata.invalidate(delta);
+        self.arrivals.handle_image(replicas.image());
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
         self.forwarded_requests.handle_image(replicas.image());
+        self.repeated_deletions.handle_image(now.at, replicas.image(), delta);
+        self.lists.handle_image(now.at, self.me, replicas.image());
         self.groups.coordinator.handle_image(replicas.image(), delta);
         self.transactions.coordinator.handle_image(replicas.image());
         self.transactions.hang_ups.handle_image(replicas.image(), delta);
@@ -390,6 +411,7 @@ impl Api {
             self.resume(now, connection, present, replicas);
         }
         self.poll_participant(now, replicas);
+        self.poll_arrivals(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -406,6 +428,7 @@ impl Api {
         outputs.extend(self.excused.take().map(Output::Excuse));
         self.forwarded_requests.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
+        self.repeated_deletions.poll(now.at, self.quorum.controller);
         self.connections.poll(now.at);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
@@ -434,6 +457,7 @@ impl Api {
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.groups.deadline(),
+            self.arrivals.deadline(),
             self.transactions.deadline(),
             self.offset_permits.deadline(),
         ])

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Account, Moment, TopicId, Undecodable, decode, or_default};
-use shoal_metadata::{Image, Mirror, Topic};
+use shoal_metadata::{Image, Topic};
 
 use crate::classic::Classic;
 use crate::consumer::Consumer;
@@ -18,8 +18,8 @@ use crate::record::Key;
 use crate::silence::Silences;
 use crate::since::Since;
 use crate::{
-    Answer, Caller, Committed, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender,
-    Summary, Ticket, Transaction,
+    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Summary,
+    Ticket, Transaction,
 };
 
 /// Kept from when a group first has a member.
@@ -125,14 +125,7 @@ impl Group {
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
             Question::Beat(beat) => self.consumer.beat(cx, beat),
-            // Members of other topics must not keep a group from its place in this one. Its own commits stand.
-            Question::Commit(_, mut positions) if are_copied(cx.world.image, &positions) => {
-                let present = self.offsets.read(Some(&positions.keys().copied().collect()));
-                positions.retain(|id, _| {
-                    present.get(id).is_none_or(|it| it.leader_epoch == Mirror::COPIED_COMMIT)
-                });
-                self.offsets.commit(cx, sender, false, positions).map(|_| Answer::Done)
-            }
+            Question::Copy(copies) => self.offsets.copy(cx, sender, copies).map(|()| Answer::Done),
             Question::Commit(caller, positions) => {
                 let partitions = positions.keys().copied().collect();
                 self.check_committer(cx, &caller, &partitions)?;
@@ -140,9 +133,8 @@ impl Group {
                 if is_member && self.offsets.has_left(sender, &positions) {
                     return Err(Refusal::NotCoordinator);
                 }
-                let decided = self.offsets.decided_by(sender, &positions);
                 self.offsets.commit(cx, sender, is_member, positions)?;
-                self.pending.drop_earlier(cx, sender, &decided);
+                self.pending.drop_earlier(cx, sender, &partitions);
                 Ok(Answer::Done)
             }
             Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
@@ -185,7 +177,9 @@ impl Group {
     pub fn end_transaction(&mut self, cx: &mut Context, ended: TransactionKey, commits: bool) {
         if commits {
             self.pending.drop_superseded_by(cx, ended);
-            self.offsets.commit_pending(cx, self.pending.positions_of(ended));
+            for (id, position, fence) in self.pending.offsets_of(ended) {
+                self.offsets.commit_pending(cx, id, position, fence);
+            }
         }
         self.pending.drop_transaction(cx, ended);
     }
@@ -262,10 +256,10 @@ impl Group {
                 self.restore_owner(entry.as_ref().map(|entry| entry.owner));
                 self.offsets.restore(id, entry, fence);
             }
-            Key::Pending(transaction, id) => {
+            Key::Pending(place, id) => {
                 let entry: Option<PendingOffset> = read(value)?;
                 self.restore_owner(entry.as_ref().map(|entry| entry.owner));
-                self.pending.restore(transaction, id, entry, fence);
+                self.pending.restore(place, id, entry, fence);
             }
             Key::Classic => self.classic.restore(read(value)?),
             Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),
@@ -382,15 +376,6 @@ impl Group {
         }
         *self = Self { alarm: self.alarm, owner: self.owner, ..Self::default() };
     }
-}
-
-/// Whether a mirror or a restore has sent them.
-fn are_copied(image: &Image, positions: &Committed) -> bool {
-    !positions.is_empty()
-        && positions.iter().all(|(id, position)| {
-            position.leader_epoch == Mirror::COPIED_COMMIT
-                && image.topic(id.topic).is_some_and(|it| it.mirror.is_some())
-        })
 }
 
 #[cfg(test)]

@@ -1,20 +1,24 @@
 //! One group's committed offsets.
 
+mod copies;
+
 use std::collections::BTreeMap;
 
-use shoal_base::{Account, PartitionId, or_default};
+use shoal_base::{Account, Offset, PartitionId, or_default};
 
 use crate::context::Context;
 use crate::fence::Fence;
 use crate::record::Key;
 use crate::since::Since;
-use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender, Tick};
+use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender};
 
 pub struct Entry {
     position: Position,
     pub committed: Since,
     /// Of the group.
     pub owner: Account,
+    /// Of a copied commit whose output may not have been copied yet: where a forced promotion takes the group back to.
+    safe: Option<Offset>,
     fence: Fence,
 }
 
@@ -24,6 +28,8 @@ shoal_base::stored_form! {
         committed: Since,
         #[serde(deserialize_with = "or_default")]
         owner: Account,
+        #[serde(deserialize_with = "or_default")]
+        safe: Option<Offset>,
     }
     without fence
 }
@@ -69,16 +75,6 @@ impl Offsets {
         positions.iter().any(has_left)
     }
 
-    /// Those of which the commit is the last word. It is not if it was overtaken, or was repeated over a newer connection.
-    pub fn decided_by(&self, sender: Sender, positions: &Committed) -> Partitions {
-        let is_stale = |old: &Entry, new: &Position| {
-            old.fence.has_overtaken(sender) || old.fence.has_left(sender) && *new == old.position
-        };
-        let fresh =
-            positions.iter().filter(|(id, new)| !self.entries.get(id).is_some_and(|old| is_stale(old, new)));
-        fresh.map(|(&id, _)| id).collect()
-    }
-
     /// Commits count in the order of their arrival, so one that has been overtaken leaves that offset alone.
     pub fn commit(
         &mut self,
@@ -87,9 +83,7 @@ impl Offsets {
         is_member: bool,
         positions: Committed,
     ) -> Result<(), Refusal> {
-        let growth = positions.iter().map(|(id, position)| {
-            weight(position).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
-        });
+        let growth = positions.iter().map(|(id, position)| self.growth(id, position));
         if growth.sum::<usize>() > cx.room {
             return Err(Refusal::NoRoomForOffsets);
         }
@@ -104,19 +98,32 @@ impl Offsets {
         Ok(())
     }
 
-    /// Those of a transaction, which had room while they were pending. They fence every plain commit that is on its way.
-    pub fn commit_pending(&mut self, cx: &mut Context, positions: Committed) {
-        let now = Fence::against_all(cx.world.shared.tick.advance(), Tick::default());
-        for (id, position) in positions {
-            let fence = self.entries.get(&id).map_or(now, |old| old.fence.along_with(now));
-            self.save(cx, id, position, fence);
-        }
+    /// One of a transaction, which had room while it was pending. It keeps the fence that it got then, since the marker may
+    /// come after the transaction's answer, and so after a plain commit that follows it.
+    pub fn commit_pending(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
+        let fence = self.entries.get(&id).map_or(fence, |old| old.fence.along_with(fence));
+        self.save(cx, id, position, fence);
     }
 
     fn save(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
-        let entry = Entry { position, committed: cx.clock.at(cx.world.time), owner: cx.owner, fence };
+        self.save_with(cx, id, position, None, fence);
+    }
+
+    fn save_with(
+        &mut self,
+        cx: &mut Context,
+        id: PartitionId,
+        position: Position,
+        safe: Option<Offset>,
+        fence: Fence,
+    ) {
+        let entry = Entry { position, committed: cx.clock.at(cx.world.time), owner: cx.owner, safe, fence };
         cx.save(Key::Offset(id), &entry);
         self.set(id, Some(entry));
+    }
+
+    fn growth(&self, id: &PartitionId, position: &Position) -> usize {
+        weight(position).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
     }
 
     pub fn commit_times(&self) -> impl Iterator<Item = Since> {

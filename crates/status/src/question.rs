@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
+use shoal_base::Moment;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "ask", rename_all = "snake_case")]
@@ -72,6 +73,17 @@ pub enum Question {
         user: String,
         hash: Hash,
         credential: Option<Credential>,
+        #[serde(default)]
+        promotions: Option<shoal_metadata::Promotions>,
+    },
+    /// Gives every [`CopyNote`](shoal_metadata::CopyNote). It is refused before cluster version 11.
+    CopyNotes,
+    /// A mirror has copied all commits that these topics' source had at an earlier answer of this broker, and will say so
+    /// again. Gives the broker's present [`Moment`].
+    CommitsCopied {
+        topics: Vec<uuid::Uuid>,
+        as_of: Moment,
+        again_within_ms: u32,
     },
 }
 
@@ -79,3 +91,6 @@ pub enum Question {
 /// request it is a group's name, or empty for all groups. In the response it is a big-endian `u64`, with a bit for each
 /// partition of `__consumer_offsets` that may hold such a group and that the list does not cover.
 pub const UNLISTED_TAG: i32 = 0x5368;
+
+/// See [`shoal_metadata::Refusal::DID_NOTHING`].
+pub const DID_NOTHING: &str = shoal_metadata::Refusal::DID_NOTHING;

@@ -13,7 +13,7 @@ use shoal_base::{
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
-use shoal_replication::{Notice, Refusal, Replicas, Waiter, Written};
+use shoal_replication::{Notice, Refusal, Replicas, Shown, Waiter, Written};
 use shoal_storage::Log;
 use slab::Slab;
 use smallvec::SmallVec;
@@ -23,7 +23,7 @@ use super::leadership::Hints;
 use super::recompression::Target;
 use super::throttling::ProduceQuota;
 use super::timestamps;
-use super::transactions::Permits;
+use super::transactions::{Participant, Writers};
 use crate::Api;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
@@ -38,6 +38,9 @@ const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
 const ALLOWANCE_SPENT: &str =
     "The request's earlier batches took all that it may cost to decompress. Send this one again.";
 const ID_OF_ANOTHER: &str = "This producer id was not given to this user. Start a new producer.";
+const LEFT_CONNECTION: &str = "its producer has gone on over a newer connection";
+/// From this version on a write adds its partition to its transaction, and each transaction has an epoch of its own.
+const IMPLICIT_FLOW: i16 = 12;
 const TOO_OLD: &str = "Transactions need cluster version 10.";
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
@@ -185,15 +188,15 @@ impl Handler for Produce {
                 entry.append_copies(now, replicas, &to, waiter)
             } else {
                 entry.prepare(now, replicas, &to, connections).and_then(|batch| {
-                    let Some(producer) = batch.header().transactional_producer() else {
-                        return entry.append(now, replicas, &to, connections, batch, waiter);
+                    let (name, participant) = (self.transactional_id.as_deref(), &mut api.participant);
+                    let admitted = match batch.header().transactional_producer() {
+                        Some(it) => {
+                            entry.admit(now, replicas, &to, participant, (name, it), (waiter, batch))?
+                        }
+                        None => Some(batch),
                     };
-                    let name = self.transactional_id.as_deref();
-                    let permits = &mut api.participant.permits;
-                    let admitted =
-                        entry.admit(now, replicas, &to, permits, (name, producer), (waiter, batch))?;
-                    admitted
-                        .map_or(Ok(()), |batch| entry.append(now, replicas, &to, connections, batch, waiter))
+                    let Some(batch) = admitted else { return Ok(()) };
+                    entry.append(now, replicas, &to, connections, &participant.writers, (waiter, batch))
                 })
             };
             match taken {
@@ -328,13 +331,13 @@ impl Entry {
         Ok(replicas.append_copies(now, id, log_end, batches, waiter)?)
     }
 
-    /// For a transactional batch. See [`Permits::admit`].
+    /// For a transactional batch. Gives it back unless it is parked for a permit.
     fn admit(
         &self,
         now: Now,
         replicas: &mut Replicas,
         to: &Responder,
-        permits: &mut Permits,
+        participant: &mut Participant,
         (name, producer): (Option<&str>, ProducerEpoch),
         write: (Waiter, NewBatch),
     ) -> Result<Option<NewBatch>, Failure> {
@@ -343,9 +346,14 @@ impl Entry {
         }
         let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
         to.rights.on_transactional_id(replicas.image(), Operation::Write, name)?;
-        let about =
-            || if to.header.version >= 12 { About::Add(name.into()) } else { About::Verify(name.into()) };
-        permits.admit(now, (self.id.expect("it has been prepared"), producer), about, write, replicas)
+        let is_implicit = to.header.version >= IMPLICIT_FLOW;
+        let about = || if is_implicit { About::Add(name.into()) } else { About::Verify(name.into()) };
+        let key @ (id, _) = (self.id.expect("it has been prepared"), producer);
+        let is_left = |it| !participant.writers.admit(id, it, to.connection, replicas);
+        if !is_implicit && self.sequence.is_some_and(is_left) {
+            return Err(Failure::new(ErrorCode::NetworkException, LEFT_CONNECTION));
+        }
+        participant.permits.admit(now, key, about, write, replicas)
     }
 
     fn append(
@@ -354,25 +362,30 @@ impl Entry {
         replicas: &mut Replicas,
         to: &Responder,
         connections: &mut Connections,
-        batch: NewBatch,
-        waiter: Waiter,
+        writers: &Writers,
+        (waiter, batch): (Waiter, NewBatch),
     ) -> Result<(), Failure> {
         let (Some(id), &Stage::Appended { first_record, .. }) = (self.id, &self.stage) else {
             unreachable!("it has been prepared")
         };
-        if let Some(sequence) = self.sequence {
-            if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(replicas, id, sequence)) {
-                return Ok(replicas.append_first(now, id, batch, waiter)?);
-            }
-            let given_up = connections.given_up(to.connection);
-            if let Some(given_up) = given_up.filter(|it| it.is_replaced_by(id, sequence, first_record)) {
-                // One that is turned away at once has replaced nothing yet.
-                replicas.append_replacement(now, id, batch, waiter)?;
-                given_up.forget(id, sequence);
-                return Ok(());
-            }
+        let Some(sequence) = self.sequence else { return Ok(replicas.append(now, id, batch, waiter)?) };
+        if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(replicas, id, sequence)) {
+            return Ok(replicas.append_shown(now, id, batch, Shown::First, waiter)?);
         }
-        Ok(replicas.append(now, id, batch, waiter)?)
+        let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
+        let shown = match batch.header().is_transactional().then(|| replicas.log(id)).flatten().filter(begins)
+        {
+            Some(_) if to.header.version >= IMPLICIT_FLOW => Shown::NewEpoch,
+            Some(log) => writers.shown(id, sequence, to.connection, log),
+            None => Shown::None,
+        };
+        let given_up =
+            connections.given_up(to.connection).filter(|it| it.is_replaced_by(id, sequence, first_record));
+        let shown = if shown == Shown::None && given_up.is_some() { Shown::Replacement } else { shown };
+        // One that is turned away at once has replaced nothing yet.
+        replicas.append_shown(now, id, batch, shown, waiter)?;
+        given_up.into_iter().for_each(|it| it.forget(id, sequence));
+        Ok(())
     }
 }
 
@@ -469,8 +482,8 @@ impl Api {
     ) {
         let (key, position) = place_of(waiter);
         let Waiting { to, request, .. } = &self.produces.waiting[key];
-        if let Err(failure) =
-            request.entries[position].append(now, replicas, to, &mut self.connections, batch, waiter)
+        let (entry, writers) = (&request.entries[position], &self.participant.writers);
+        if let Err(failure) = entry.append(now, replicas, to, &mut self.connections, writers, (waiter, batch))
         {
             self.refuse_parked(now, waiter, failure, replicas);
         }
@@ -509,10 +522,20 @@ impl Api {
 
 impl Produce {
     fn answer(&self, to: Responder, now: Now, replicas: &Replicas, api: &mut Api) {
-        let refused = self.entries.iter().filter(|entry| matches!(entry.stage, Stage::Failed(_))).count();
+        let errors = || self.entries.iter().filter_map(Entry::error);
+        let refused = errors().count();
         api.meter.at(now.unix_ms).refused += refused as u64;
+        if self.transactional_id.is_some() && errors().any(|it| !it.is_retriable()) {
+            for (id, batch) in self.entries.iter().filter_map(|it| it.id.zip(it.sequence)) {
+                let note = |log| api.participant.writers.note_failure(id, batch, to.connection, log);
+                replicas.log(id).into_iter().for_each(note);
+            }
+        }
         let connections = &mut api.connections;
-        if self.acks != 0 {
+        if errors().any(|it| it == ErrorCode::NetworkException) {
+            // A client that is still there connects again, and repeats the write.
+            connections.close(to, LEFT_CONNECTION);
+        } else if self.acks != 0 {
             let frame = self.encode(now, &to, replicas);
             connections.reply(to, frame);
         } else if refused > 0 {
@@ -546,6 +569,10 @@ impl Produce {
 }
 
 impl Entry {
+    fn error(&self) -> Option<ErrorCode> {
+        if let Stage::Failed(failure) = &self.stage { Some(failure.code) } else { None }
+    }
+
     fn write(&self, now: Now, writer: &mut Writer, replicas: &Replicas, hints: &mut Hints<'_>) {
         let (failure, base_offset, broker_time) = match &self.stage {
             Stage::Written { base_offset, broker_time } => (None, *base_offset, *broker_time),

@@ -1,5 +1,7 @@
 //! A partition's side of transactions, with the test as their coordinator.
 
+mod reuse;
+
 use shoal_base::{
     About, Batch, BrokerId, Marker, NewBatch, ProducerEpoch, Ruling, Sequence, TRANSACTION_PARTITIONS,
     TransactionMessage,
