@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (381)
+## Fixed (394)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -14,24 +14,26 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [comma-shortens-retention](comma-shortens-retention.md),
   [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md), [commit-to-old-topic](commit-to-old-topic.md),
   [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md), [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md),
-  [crossed-list-changes](crossed-list-changes.md), [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md),
-  [damage-destroys-the-rest](damage-destroys-the-rest.md), [damage-outlives-its-record](damage-outlives-its-record.md),
-  [damaged-single-copy](damaged-single-copy.md), [deposed-controller-says-yes](deposed-controller-says-yes.md),
-  [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md), [drill-joins-production](drill-joins-production.md),
-  [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md), [election-while-widening](election-while-widening.md),
-  [file-system-reports-corruption](file-system-reports-corruption.md), [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md),
-  [force-takes-the-shorter](force-takes-the-shorter.md), [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
-  [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md), [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
+  [crossed-list-changes](crossed-list-changes.md), [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md),
+  [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
+  [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
+  [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
+  [drill-joins-production](drill-joins-production.md), [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md),
+  [election-while-widening](election-while-widening.md), [file-system-reports-corruption](file-system-reports-corruption.md),
+  [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md), [force-takes-the-shorter](force-takes-the-shorter.md),
+  [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
+  [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
+  [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [healthy-from-the-past](healthy-from-the-past.md), [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md),
   [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
   [late-mount-hides-records](late-mount-hides-records.md), [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md),
   [lingering-candidate](lingering-candidate.md), [live-copy-is-not-asked](live-copy-is-not-asked.md), [lone-take-over](lone-take-over.md),
-  [lone-voter-passes-damage](lone-voter-passes-damage.md), [lost-segments-unreadable](lost-segments-unreadable.md),
-  [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md), [metadata-goes-back](metadata-goes-back.md),
-  [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
-  [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
+  [lone-voter-passes-damage](lone-voter-passes-damage.md), [lost-object-is-called-healthy](lost-object-is-called-healthy.md),
+  [lost-segments-unreadable](lost-segments-unreadable.md), [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md),
+  [metadata-goes-back](metadata-goes-back.md), [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md),
+  [missing-journal](missing-journal.md), [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
   [old-replica-after-take-over](old-replica-after-take-over.md), [old-start-after-force](old-start-after-force.md),
   [old-voters-come-back](old-voters-come-back.md), [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md),
   [one-delete-takes-two-topics](one-delete-takes-two-topics.md), [one-logs-folder-for-two](one-logs-folder-for-two.md),
@@ -43,10 +45,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
-  [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [set-aside-stops-at-damage](set-aside-stops-at-damage.md),
-  [short-disk-forgets-it](short-disk-forgets-it.md), [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md),
-  [stale-compaction-lag](stale-compaction-lag.md), [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md),
-  [stand-in-expires-early](stand-in-expires-early.md), [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
+  [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md),
+  [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
+  [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md),
+  [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
+  [start-deletes-an-operators-file](start-deletes-an-operators-file.md), [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
   [successor-forgets-the-blackout](successor-forgets-the-blackout.md), [survivor-is-not-asked](survivor-is-not-asked.md),
   [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md), [three-seeds-lose-records](three-seeds-lose-records.md),
   [tiers-after-disasters](tiers-after-disasters.md),
@@ -54,7 +57,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [timestamps-stand-still](timestamps-stand-still.md), [tombstone-goes-within-the-lag](tombstone-goes-within-the-lag.md),
   [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md), [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md),
   [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md),
-  [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
+  [uploaded-records-are-given-up](uploaded-records-are-given-up.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](cancel-keeps-a-copy.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
@@ -62,6 +65,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [consume-stale-end](consume-stale-end.md), [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
   [delete-all-at-old-leader](delete-all-at-old-leader.md), [deleted-acls-misreported](deleted-acls-misreported.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
+  [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
   [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md), [drained-too-soon](drained-too-soon.md),
   [empty-answer-before-the-end](empty-answer-before-the-end.md), [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md),
@@ -94,22 +98,24 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
   [unset-unknown-name](unset-unknown-name.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
-  [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
+  [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
+  [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
-  [compaction-of-large-keys](compaction-of-large-keys.md), [consume-waits-for-ever](consume-waits-for-ever.md),
-  [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
-  [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md), [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md),
-  [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md), [dead-member-outlives-moves](dead-member-outlives-moves.md),
-  [delay-finer-than-the-clock](delay-finer-than-the-clock.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
-  [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
-  [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
-  [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
-  [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
+  [compaction-never-fits](compaction-never-fits.md), [compaction-of-large-keys](compaction-of-large-keys.md),
+  [consume-waits-for-ever](consume-waits-for-ever.md), [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md),
+  [costly-start](costly-start.md), [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md),
+  [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md), [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
+  [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
+  [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
+  [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md),
+  [drain-waits-for-ever](drain-waits-for-ever.md), [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md),
+  [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
   [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md), [full-then-retention](full-then-retention.md),
   [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md), [hung-leader-elected-again](hung-leader-elected-again.md),
   [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idle-leader-stays](idle-leader-stays.md),
-  [interface-made-anew](interface-made-anew.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
+  [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
+  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
   [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
@@ -151,13 +157,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-value-never-compacted](deleted-value-never-compacted.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
   [demoted-leader-comes-back](demoted-leader-comes-back.md), [drained-broker-rejoins](drained-broker-rejoins.md),
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
-  [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md), [far-zone](far-zone.md),
+  [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
+  [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
   [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
   [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
   [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
   [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
-  [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md),
-  [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
+  [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-consumers-wake-each-other](idle-consumers-wake-each-other.md),
+  [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md), [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
   [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
   [large-group-cannot-be-restored](large-group-cannot-be-restored.md), [large-packets-lost](large-packets-lost.md),
   [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md),
@@ -188,10 +195,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-never-run](upgrade-never-run.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (23)
+## Partly fixed (24)
 
 - **Lost data:** [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
   [drill-deletes-production-objects](drill-deletes-production-objects.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
+  [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md),
   [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md),
   [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
   [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md).
@@ -205,8 +213,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [proposed-without-controller](proposed-without-controller.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (4)
+## Tried without success (5)
 
+- **Lost data:** [kafkajs-skips-records](kafkajs-skips-records.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
 - **Crashes and hangs:** [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md).
@@ -218,24 +227,20 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (89)
+## There was no time for these (80)
 
 - **Lost data:** [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
   [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
-  [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md),
   [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
   [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md),
-  [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
-  [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
-  [lost-object-is-called-healthy](lost-object-is-called-healthy.md), [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
+  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md),
-  [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [start-deletes-an-operators-file](start-deletes-an-operators-file.md),
+  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md),
   [static-member-that-moves-during-the-first-copy-misses-records](static-member-that-moves-during-the-first-copy-misses-records.md),
-  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md).
+  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
   [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md),
@@ -265,7 +270,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
-  [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md).
+  [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
+  [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
   [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md),
   [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md).
@@ -273,10 +279,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
-  [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
-  [concurrent-changes-are-refused](concurrent-changes-are-refused.md), [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md),
-  [demoted-leader-keeps-it](demoted-leader-keeps-it.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
-  [erasure-skips-objects](erasure-skips-objects.md), [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md),
+  [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
+  [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
+  [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md), [erasure-skips-objects](erasure-skips-objects.md),
   [fatal-error-is-no-json](fatal-error-is-no-json.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
   [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-groups-stop-every-backup](large-groups-stop-every-backup.md),
   [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
@@ -284,7 +289,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md).
 
-## No test shows these yet (31)
+## No test shows these yet (32)
 
 - **Lost data:** [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
@@ -295,7 +300,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Crashes and hangs:** [half-deaf-voter](half-deaf-voter.md), [leader-must-compact-first](leader-must-compact-first.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
   [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
-  [starved-writes-expire](starved-writes-expire.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+  [starved-writes-expire](starved-writes-expire.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md),
+  [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
 - **Security holes:** [audit-lines-are-lost](audit-lines-are-lost.md), [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md),
   [certificates-go-by-one-clock](certificates-go-by-one-clock.md), [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
   [old-password-after-a-crash](old-password-after-a-crash.md), [seal-can-be-forged](seal-can-be-forged.md).
