@@ -465,12 +465,18 @@ impl Search {
                 }
                 Some(_) => return Ok(Some(self.greatest.unwrap_or(NOTHING))),
             };
-            let read = Read { reader: self.reader, id, from, isolation: self.isolation, pick };
+            // A committed scan would get a stand-in for each aborted batch, with the time of another record.
+            let isolation =
+                if matches!(pick, Pick::Bytes(_)) { Isolation::ReadUncommitted } else { self.isolation };
+            let read = Read { reader: self.reader, id, from, isolation, pick };
             let Poll::Ready(span) = replicas.read(read).map_err(code_of)? else { return Ok(None) };
             if span.pieces.is_empty() {
                 return Ok(Some(self.greatest.unwrap_or(NOTHING)));
             }
             for batch in span.into_batches() {
+                if batch.header().base_offset() >= readable.end {
+                    return Ok(Some(self.greatest.unwrap_or(NOTHING)));
+                }
                 self.scan_from = Some(batch.header().end_offset());
                 if let Some(found) = self.first_in(&batch, readable.start, searched_bytes) {
                     return Ok(Some(found));
