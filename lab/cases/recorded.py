@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import time
+from unittest import mock
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -132,15 +133,30 @@ def lost_object_is_called_healthy(cluster):
 @case
 def thinned_batch_passes_for_a_retry(cluster):
     """Compaction thins a producer's last batch, and the partition moves. Other records then come with that sequence."""
+    return follows_a_thinned_batch(cluster, time.time)
+
+
+@case
+def thinned_batch_of_the_same_date_passes_for_a_retry(cluster):
+    """As above, but the application gives both the same timestamp."""
+    now = time.time()
+    return follows_a_thinned_batch(cluster, lambda: now)
+
+
+def follows_a_thinned_batch(cluster, clock):
+    def dated(key, value):
+        with mock.patch("time.time", clock):
+            return batch_of([(key, value)], producer=producer)
+
     cluster.grow(6), place(cluster, "t", [1, 2, 3])
     do(cluster, "topic set t cleanup.policy=compact segment.ms=1000 max.compaction.lag.ms=1000")
     producer = until(10, lambda: new_producer(1))
-    assert put(cluster, "t", batch_of([(b"a", b"replaced")], producer=producer))
+    assert put(cluster, "t", dated(b"a", b"replaced"))
     assert put(cluster, "t", batch(b"a", b"newer"))
     assert until(60, lambda: put(cluster, "t", batch(b"z", b"filler")) and "replaced" not in cluster.read("t"))
     FAULT and move(cluster, "t", [4, 5, 6])
     time.sleep(3)
-    is_acknowledged = cluster.write("t", batch_of([(b"b", b"invoice")], producer=producer))
+    is_acknowledged = cluster.write("t", dated(b"b", b"invoice"))
     return (
         is_acknowledged and "invoice" not in cluster.read("t") and "the record is acknowledged, and is not in the log"
     )

@@ -13,6 +13,7 @@
 //! | Used, but not by one batch since the last marker | Open | | `Reused` |
 //! | Used, but not by one remembered batch | None | | `OutOfOrder` |
 //! | Used | | The same, or with headers repeated | A retry |
+//! | Used, and its checksum is lost | | The same date, and the same as far as any is left | A retry |
 //! | Used | | Other headers, or too little left to compare | `Unknowable`, or new as a [`Shown::Replacement`] |
 //! | Used | Open | Other keys or values | `Reused`: either batch may be a late one of an aborted transaction |
 //! | Used by the last batch | None | Other keys or values | New |
@@ -131,6 +132,9 @@ impl Leader {
             let stored = found.first().filter(|it| it.header().sequence() == batch.header().sequence());
             match stored.map(|stored| compare(cx, batch, stored)).transpose()?.flatten() {
                 Some(Likeness::Same | Likeness::HeadersRepeated) => return Ok(Verdict::Retry(original)),
+                None if original.checksum.is_none() && has_date_of(batch, &original, stored) => {
+                    return Ok(Verdict::Retry(original));
+                }
                 Some(Likeness::OtherHeaders) | None => verdict = Verdict::Unknowable,
                 Some(Likeness::Other) => {}
             }
@@ -153,6 +157,14 @@ fn has_checksum_of(batch: &NewBatch, original: &Original) -> bool {
         || batch.as_sent.as_ref().is_some_and(|as_sent| has_checksum_of(as_sent, original))
 }
 
+/// Compaction leaves a batch its dates. Unlike the greatest, no broker overwrites the first.
+fn has_date_of(batch: &NewBatch, original: &Original, stored: Option<&Batch>) -> bool {
+    match stored {
+        Some(stored) => stored.header().base_timestamp() == batch.header().base_timestamp(),
+        None => original.max_timestamp == batch.header().max_timestamp(),
+    }
+}
+
 /// `None` if they are too large to compare, or agree only as far as compaction has left `stored`.
 fn compare(cx: &mut Context, batch: &NewBatch, stored: &Batch) -> Result<Option<Likeness>, Refusal> {
     if has_same_bytes(batch, stored) {
@@ -165,5 +177,5 @@ fn compare(cx: &mut Context, batch: &NewBatch, stored: &Batch) -> Result<Option<
     let found = likeness(batch, stored, COMPARED_BYTES_A_SECOND, &mut bytes).ok();
     cx.comparisons.take(cx.now.at, Duration::from_secs_f64(bytes as f64 / COMPARED_BYTES_A_SECOND as f64));
     let is_whole = stored.header().record_count() == batch.header().record_count();
-    Ok(found.filter(|&it| it == Likeness::Other || is_whole))
+    Ok(found.filter(|&it| it >= Likeness::OtherHeaders || is_whole))
 }
