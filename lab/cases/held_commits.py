@@ -1,5 +1,6 @@
 """A plain commit of offsets that waits for the broker's own probe, beside a transaction. No fault, and no request is late."""
 
+import threading
 import time
 
 from confluent_kafka import Consumer, Producer, TopicPartition
@@ -64,3 +65,62 @@ def held_commit_drops_a_later_transactions_offsets(cluster):
         worker.transact(0.1)
         wrong, rounds = wrong + worker.mismatch(), rounds + 1
     return wrong and f"{len(wrong)} of {rounds} committed transactions lost their offsets; (committed, told): {wrong}"
+
+
+@case
+def commit_beside_pending_offsets_is_confirmed_and_dropped(cluster):
+    """P55. No fault. A transaction holds offset n. The member then commits n + 1 plainly, and 0.1 s later the transaction commits.
+    Both are confirmed. The group must have n + 1, as in Kafka and in 0.3.0. The control waits 0.8 s in place of 0.1 s."""
+    worker, wrong = Worker(cluster), []
+    for _ in range(10):
+        worker.producer.begin_transaction(), worker.producer.produce("out", b"v")
+        worker.producer.send_offsets_to_transaction(worker.step(), worker.consumer.consumer_group_metadata(), 30)
+        (end := threading.Timer(0.1 if FAULT else 0.8, worker.producer.commit_transaction, [30])).start()
+        assert not worker.consumer.commit(offsets=worker.step(), asynchronous=False)[0].error
+        end.join()
+        wrong += worker.mismatch()
+    return wrong and f"{len(wrong)} of 10 confirmed commits were dropped; (confirmed, told): {wrong[:3]}"
+
+
+@case
+def commit_after_one_transaction_is_dropped(cluster):
+    """P55. No fault, one thread: a transaction with offset n is confirmed, and then a plain commit of n + 1."""
+    worker, wrong, rounds, end = Worker(cluster), [], 0, time.monotonic() + 40
+    while time.monotonic() < end:
+        worker.transact()
+        FAULT or time.sleep(0.2)
+        assert not worker.consumer.commit(offsets=worker.step(), asynchronous=False)[0].error
+        wrong, rounds = wrong + worker.mismatch(), rounds + 1
+    return wrong and f"{len(wrong)} of {rounds} confirmed commits were dropped"
+
+
+@case
+def queued_commit_undoes_a_later_transaction(cluster):
+    """X3. No fault, one thread. After a transaction, a member commits n and n + 1 asynchronously, as for inputs without output.
+    0.1 s later it commits n + 2 in a transaction. The group must end at n + 2. The control waits 1.2 s in place of 0.1 s."""
+    worker, wrong, rounds, end = Worker(cluster), [], 0, time.monotonic() + 100
+    while time.monotonic() < end and len(wrong) < 3:
+        worker.transact()
+        for _ in range(2):
+            worker.consumer.commit(offsets=worker.step(), asynchronous=True)
+        time.sleep(0.1 if FAULT else 1.2)
+        worker.transact()
+        wrong, rounds = wrong + worker.mismatch(), rounds + 1
+    return wrong and f"{len(wrong)} of {rounds} committed transactions lost their offsets; (committed, told): {wrong}"
+
+
+@case
+def queued_commit_undoes_later_offsets_of_an_open_transaction(cluster):
+    """X3. The same without a race: the two plain commits are sent while the transaction holds an earlier offset."""
+    worker, wrong = Worker(cluster), []
+    producer, consumer = worker.producer, worker.consumer
+    for _ in range(5):
+        producer.begin_transaction(), producer.produce("out", b"v")
+        producer.send_offsets_to_transaction(worker.step(), consumer.consumer_group_metadata(), 30)
+        for _ in range(2):
+            consumer.commit(offsets=worker.step(), asynchronous=True)
+        time.sleep(0.2 if FAULT else 1.2), producer.produce("out", b"v")
+        producer.send_offsets_to_transaction(worker.step(), consumer.consumer_group_metadata(), 30)
+        producer.commit_transaction(30)
+        wrong += worker.mismatch()
+    return wrong and f"{len(wrong)} of 5 committed transactions lost their offsets; (committed, told): {wrong}"

@@ -59,6 +59,8 @@ pub(crate) struct Fence {
     waits_since: Point,
     /// When the silence began that it has ended. It may have spent all of that in the network.
     quiet_since: Point,
+    /// See [`Sender::queued`].
+    queued: Tick,
     /// When the last long silence began and ended, until a change is refused. What was stuck behind the request that ended it comes soon after.
     long_silence: Option<(Point, Moment)>,
     /// Whether the next request has arrived, or may have.
@@ -85,6 +87,7 @@ impl Fence {
             previous: never,
             waits_since: now,
             quiet_since: now,
+            queued: now.tick,
             long_silence: None,
             has_next: false,
             has_backlog: false,
@@ -116,6 +119,9 @@ impl Fence {
             self.previous = self.last;
         }
         let was_behind_fetch = self.last_key.replace(key) == Some(ApiKey::Fetch) && was_behind;
+        if !request.was_sent_ahead {
+            self.queued = now.tick;
+        }
         (self.last, self.has_next) = (now, request.is_followed);
         (self.has_spent_byte, self.has_refused) = (false, false);
         if key == ApiKey::DeleteTopics {
@@ -185,6 +191,7 @@ impl Fence {
             opened: self.opened.tick,
             quiet_since: self.quiet_since.tick,
             spoke: self.previous.tick.max(self.opened.tick),
+            queued: self.queued,
             arrived: self.last.tick,
             present: self.present.tick,
         }

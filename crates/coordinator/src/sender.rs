@@ -20,6 +20,8 @@ pub struct Sender {
     pub quiet_since: Tick,
     /// When the request before it went in.
     pub spoke: Tick,
+    /// It may have lain behind others on its connection from then until it `arrived` at its handler.
+    pub queued: Tick,
     pub arrived: Tick,
     /// Its client was still on the connection after this. It is no later than `arrived`.
     pub present: Tick,

@@ -2,7 +2,7 @@
 //!
 //! So each offset has a fence, against the connections whose clients have not been present since it last changed. A fenced
 //! request waits until its client is shown to be there. Order is told by [`Tick`]s, and lives in memory only, since
-//! connections do not outlast their broker's run.
+//! connections do not outlast their broker's run. Each member has a fence too, for its place and its subscription.
 
 use crate::{Doubt, Sender, Tick};
 
@@ -13,6 +13,7 @@ pub struct Fence {
     /// The only connection that it does not fence, if any.
     author: Option<Tick>,
     is_by_member: bool,
+    is_by_transaction: bool,
     /// When the commits last moved: to a connection that was opened then, or to another coordinator.
     moved: Tick,
 }
@@ -21,6 +22,16 @@ impl Fence {
     /// For a change whose author is not known.
     pub fn against_all(changed: Tick, moved: Tick) -> Self {
         Self { changed, moved, ..Self::default() }
+    }
+
+    /// The same, for a change that a transaction has made.
+    pub fn by_transaction(self) -> Self {
+        Self { is_by_transaction: true, ..self }
+    }
+
+    /// Whether a transaction's change came while the request may have been here, unread. Then nobody knows which was first.
+    pub fn may_have_passed(&self, sender: Sender) -> bool {
+        self.is_by_transaction && (sender.queued..sender.arrived).contains(&self.changed)
     }
 
     /// For a request that would change the offset. `goes_back` says that it would lower or delete it.
@@ -43,7 +54,13 @@ impl Fence {
     /// After a commit. One that was fenced, and passed only because it changed nothing, does not let its connection through.
     pub fn after_commit(self, sender: Sender, is_by_member: bool) -> Self {
         let author = (!self.holds_against(sender)).then_some(sender.opened);
-        Self { changed: sender.arrived, author, is_by_member, moved: self.moved.max(sender.opened) }
+        Self {
+            changed: sender.arrived,
+            author,
+            is_by_member,
+            is_by_transaction: false,
+            moved: self.moved.max(sender.opened),
+        }
     }
 
     /// The fence of the offsets that a shard does not have, after some more were deleted.

@@ -66,7 +66,7 @@ impl Group {
         }
     }
 
-    /// `None` if the question may be decided at once, as any may that will change no offset.
+    /// `None` if the question may be decided at once, as any may that will change no offset and no member.
     pub fn doubt(
         &mut self,
         image: &Image,
@@ -88,8 +88,17 @@ impl Group {
                 self.doubt_deletion(sender, Some(&doomed))
             }
             Question::Delete if !self.has_members() => self.doubt_deletion(sender, None),
-            _ => None,
+            // A member that leaves does not come back under its id, so only a removal by its instance can meet a successor.
+            Question::Leave(callers) if callers.len() <= MOST_MEMBERS => {
+                let removed = callers.iter().filter(|it| it.member.is_empty());
+                removed.filter_map(|it| self.fence_of(it)?.doubt(sender, false)).reduce(Doubt::and)
+            }
+            _ => self.fence_of(&question.changed_member()?)?.doubt(sender, false),
         }
+    }
+
+    fn fence_of(&mut self, caller: &Caller) -> Option<&mut Fence> {
+        self.classic.fence_of(caller).or_else(|| self.consumer.fence_of(caller))
     }
 
     fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<Doubt> {
@@ -98,7 +107,12 @@ impl Group {
     }
 
     pub fn handle(&mut self, cx: &mut Context, ticket: Ticket, sender: Sender, question: Question) {
-        if let Some(outcome) = self.decide(cx, ticket, sender, question).transpose() {
+        let member = question.changed_member();
+        let decided = self.decide(cx, ticket, sender, question);
+        if let Some(fence) = member.filter(|_| decided.is_ok()).and_then(|it| self.fence_of(&it)) {
+            *fence = fence.after_commit(sender, true);
+        }
+        if let Some(outcome) = decided.transpose() {
             cx.answer(ticket, outcome);
         }
         self.forget_ended_silences(cx);
@@ -132,6 +146,12 @@ impl Group {
                 let is_member = caller.epoch.is_some();
                 if is_member && self.offsets.has_left(sender, &positions) {
                     return Err(Refusal::NotCoordinator);
+                }
+                if self.offsets.may_undo_transaction(sender, &positions)
+                    || self.pending.may_undo_transaction(sender, &positions)
+                {
+                    // A client that tried again by itself would undo it after all.
+                    return Err(Refusal::Invalid("A transaction has committed later offsets meanwhile."));
                 }
                 self.offsets.commit(cx, sender, is_member, positions)?;
                 self.pending.drop_earlier(cx, sender, &partitions);
@@ -262,9 +282,9 @@ impl Group {
                 self.pending.restore(place, id, entry, fence);
             }
             Key::Classic => self.classic.restore(read(value)?),
-            Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?),
+            Key::ClassicMember(id) => self.classic.restore_member(id, read(value)?, fence),
             Key::Consumer => self.consumer.restore(read(value)?),
-            Key::ConsumerMember(id) => self.consumer.restore_member(id, read(value)?),
+            Key::ConsumerMember(id) => self.consumer.restore_member(id, read(value)?, fence),
             Key::Silence(id) => self.silences.restore(id, read(value)?),
             Key::Clock => unreachable!("the shard keeps the clock"),
         }

@@ -50,7 +50,7 @@ impl Hosted {
         }
         let found = self.shard.doubt(world.image, &asked).into_iter().chain(self.fenced.doubt(&asked));
         let Some(doubt) = found.reduce(Doubt::and) else { return self.shard.handle(world, asked) };
-        // A deletion and a commit have crossed while the first of them waited, and a client is asked only once.
+        // Two changes have crossed while the first of them waited, and a client is asked only once.
         if doubt.changed > asked.sender.arrived {
             self.shard.turn.outputs.push(Output::Answer(asked.ticket, Err(Refusal::Crossed)));
         } else {

@@ -75,6 +75,15 @@ impl Offsets {
         positions.iter().any(has_left)
     }
 
+    /// Whether the commit would go back behind a transaction that may be the later of the two.
+    pub fn may_undo_transaction(&self, sender: Sender, positions: &Committed) -> bool {
+        positions.iter().any(|(id, new)| {
+            self.entries
+                .get(id)
+                .is_some_and(|old| old.fence.may_have_passed(sender) && new.offset < old.position.offset)
+        })
+    }
+
     /// Commits count in the order of their arrival, so one that has been overtaken leaves that offset alone.
     pub fn commit(
         &mut self,
@@ -101,7 +110,7 @@ impl Offsets {
     /// One of a transaction, which had room while it was pending. It keeps the fence that it got then, since the marker may
     /// come after the transaction's answer, and so after a plain commit that follows it.
     pub fn commit_pending(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
-        let fence = self.entries.get(&id).map_or(fence, |old| old.fence.along_with(fence));
+        let fence = self.entries.get(&id).map_or(fence, |old| old.fence.along_with(fence).by_transaction());
         self.save(cx, id, position, fence);
     }
 

@@ -92,7 +92,7 @@ impl Pending {
             self.resume(cx);
         }
         let (transaction, order) = ((producer.id, number), self.next_order);
-        let fence = Fence::against_all(cx.world.shared.tick.advance(), Tick::default());
+        let fence = Fence::against_all(cx.world.shared.tick.advance(), Tick::default()).by_transaction();
         for (id, position) in positions {
             let slot = self.slot_for(transaction, id, cx.world.image.version);
             let (epoch, number) = (producer.epoch, (number != slot).then_some(number));
@@ -125,6 +125,14 @@ impl Pending {
                 .reduce(Doubt::and)
         };
         positions.iter().filter_map(doubt).reduce(Doubt::and)
+    }
+
+    /// Whether the commit would go back behind a transaction that may be the later of the two.
+    pub fn may_undo_transaction(&self, sender: Sender, positions: &Committed) -> bool {
+        positions.iter().any(|(id, new)| {
+            let mut entries = self.entries.values().filter_map(|offsets| offsets.get(id));
+            entries.any(|old| old.fence.may_have_passed(sender) && new.offset < old.position.offset)
+        })
     }
 
     /// Of these offsets, or of all.

@@ -51,6 +51,18 @@ pub enum Question {
 }
 
 impl Question {
+    /// The one member whose place or subscription it would change.
+    pub(crate) fn changed_member(&self) -> Option<Caller> {
+        match self {
+            Self::Join(join) => Some(join.caller.clone()),
+            Self::Beat(Beat { step: Step::Stay(_), topics: None, pattern: None, .. }) => None,
+            Self::Beat(Beat { member, instance, .. }) => {
+                Some(Caller { member: member.clone(), instance: instance.clone(), epoch: None })
+            }
+            _ => None,
+        }
+    }
+
     /// Whether it is one of those with which a group begins.
     pub(crate) fn founds_groups(&self) -> bool {
         matches!(

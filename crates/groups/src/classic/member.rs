@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 
 use crate::context::Context;
+use crate::fence::Fence;
 use crate::silence::Session;
 use crate::{ClassicMember, Client, Join, Outcome, Ticket};
 
@@ -20,6 +21,7 @@ pub struct Member {
     pub waiting: Option<Ticket>,
     /// Does not count while it waits for us.
     pub running: Session,
+    pub fence: Fence,
 }
 
 shoal_base::stored_form! {
@@ -31,13 +33,13 @@ shoal_base::stored_form! {
         protocols: Vec<(String, Bytes)>,
         assignment: Bytes,
     }
-    without waiting, running
+    without waiting, running, fence
 }
 
 impl Member {
     pub fn new(join: Join) -> Self {
         let Join { caller, client, session, rebalance_timeout, protocols, .. } = join;
-        let (assignment, waiting, running) = Default::default();
+        let (assignment, waiting, running, fence) = Default::default();
         Self {
             instance: caller.instance,
             client,
@@ -47,6 +49,7 @@ impl Member {
             assignment,
             waiting,
             running,
+            fence,
         }
     }
 

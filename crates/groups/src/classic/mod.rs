@@ -14,6 +14,7 @@ use shoal_metadata::Image;
 
 use self::member::Member;
 use crate::context::Context;
+use crate::fence::Fence;
 use crate::record::Key;
 use crate::silence::Session;
 use crate::{Answer, Caller, Kind, Members, Outcome, Refusal, State, Summary, Ticket};
@@ -123,9 +124,18 @@ impl Classic {
         self.generation = generation.unwrap_or_default();
     }
 
-    pub fn restore_member(&mut self, id: &str, member: Option<Member>) {
+    pub fn restore_member(&mut self, id: &str, member: Option<Member>, fence: Fence) {
         self.members.remove(id);
-        self.members.extend(member.map(|member| (id.to_owned(), member)));
+        if let Some(mut member) = member {
+            member.fence = fence;
+            self.members.insert(id.to_owned(), member);
+        }
+    }
+
+    /// Of whoever holds the caller's instance, or else its id.
+    pub fn fence_of(&mut self, caller: &Caller) -> Option<&mut Fence> {
+        let holder = caller.instance.as_ref().and_then(|instance| self.holder_of(instance));
+        Some(&mut self.members.get_mut(holder.as_ref().unwrap_or(&caller.member))?.fence)
     }
 
     /// A stable group carries on. A rebalance starts again, since those who waited in it were sent away.

@@ -8,6 +8,7 @@ use shoal_base::{Moment, PartitionId, mark};
 use shoal_metadata::{Caller as User, Image, Operation, ResourceKind, Topic};
 
 use crate::context::Context;
+use crate::fence::Fence;
 use crate::limits::CONSUMER_SESSION;
 use crate::silence::Session;
 use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal};
@@ -49,6 +50,7 @@ pub struct Member {
     pub session: Session,
     /// Counts only while it is revoking.
     revoke_by: Moment,
+    pub fence: Fence,
 }
 
 shoal_base::stored_form! {
@@ -61,7 +63,7 @@ shoal_base::stored_form! {
         assigned: Holdings,
         revoking: Holdings,
     }
-    without has_confirmed, repeats, session, revoke_by
+    without has_confirmed, repeats, session, revoke_by, fence
 }
 
 impl Profile {

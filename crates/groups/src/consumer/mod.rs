@@ -18,6 +18,7 @@ pub(crate) use self::assignor::{Demand, Demands};
 use self::member::Member;
 use self::patterns::Patterns;
 use crate::context::Context;
+use crate::fence::Fence;
 use crate::record::Key;
 use crate::silence::Session;
 use crate::{Answer, Caller, Kind, Members, Partitions, Refusal, State, Summary};
@@ -71,9 +72,18 @@ impl Consumer {
         self.epoch = epoch.unwrap_or_default();
     }
 
-    pub fn restore_member(&mut self, id: &str, member: Option<Member>) {
+    pub fn restore_member(&mut self, id: &str, member: Option<Member>, fence: Fence) {
         self.members.remove(id);
-        self.members.extend(member.map(|member| (id.to_owned(), member)));
+        if let Some(mut member) = member {
+            member.fence = fence;
+            self.members.insert(id.to_owned(), member);
+        }
+    }
+
+    /// Of whoever holds the caller's instance, or else its id.
+    pub fn fence_of(&mut self, caller: &Caller) -> Option<&mut Fence> {
+        let holder = self.holder_of(&caller.instance).map(|(id, _)| id.clone());
+        Some(&mut self.members.get_mut(holder.as_ref().unwrap_or(&caller.member))?.fence)
     }
 
     pub fn resume(&mut self, cx: &mut Context) {

@@ -265,3 +265,19 @@ fn a_coordinator_that_is_loading_sends_a_syncing_member_back_to_join() {
     let sync = cluster.ask(1, 5, &SyncGroupRequest::default().with_group_id(group()));
     assert_eq!(sync.error_code, ErrorCode::RebalanceInProgress.code());
 }
+
+#[test]
+fn a_late_join_or_removal_does_not_fence_a_static_members_successor() {
+    let mut cluster = cluster(1);
+    let [dead, tool] = [0, 0].map(|broker| cluster.connect(broker));
+    let mut successor = Member::new(&mut cluster, Some("dock-1"));
+    cluster.wait(600);
+    successor.joined(&mut cluster);
+    cluster.gone.extend([dead.id, tool.id]);
+    Member { client: dead, id: StrBytes::default(), ..successor.clone() }.join(&mut cluster);
+    let named = MemberIdentity::default().with_group_instance_id(successor.instance.clone());
+    cluster.send(tool, 5, &LeaveGroupRequest::default().with_group_id(group()).with_members(vec![named]));
+    cluster.wait(1000);
+    successor.join(&mut cluster);
+    assert_eq!(successor.joined(&mut cluster).error_code, OK);
+}

@@ -232,3 +232,17 @@ fn a_commit_is_fenced_although_its_connection_arrives_as_late() {
     send_late(&mut cluster, late, 9, &as_outsider(10));
     assert_eq!(committed(&mut cluster, 0), Ok(vec![20]));
 }
+
+#[test]
+fn a_late_heartbeat_undoes_no_later_one() {
+    for epoch in [0, -1] {
+        let mut cluster = cluster(1);
+        let left = cluster.connect(0);
+        let later = vec![TopicName("later".into())];
+        cluster.ask(0, 1, &join_request("ann").with_subscribed_topic_names(Some(later.clone())));
+        send_late(&mut cluster, left, 1, &join_request("ann").with_member_epoch(epoch));
+        let described =
+            cluster.ask(0, 0, &ConsumerGroupDescribeRequest::default().with_group_ids(vec![group()]));
+        assert_eq!(described.groups[0].members.first().map(|it| &it.subscribed_topic_names), Some(&later));
+    }
+}

@@ -137,3 +137,22 @@ fn a_start_that_is_refused_casts_no_doubt_on_the_producer() {
     assert_eq!(outcome(cluster.ask(0, 5, &init(Some(zombie.me))).error_code), Err(ProducerFenced));
     assert_eq!(cluster.call(own, 5, &init(None)).error_code, 0);
 }
+
+#[test]
+fn a_plain_commit_that_lay_behind_another_does_not_go_back_behind_a_transaction_of_that_time() {
+    for has_ended in [false, true] {
+        let cluster = &mut cluster();
+        let (mut producer, committer) = (Producer::new(cluster, Explicit), cluster.connect(0));
+        cluster.call(committer, 9, &commit(&[(0, 5)]));
+        producer.commit_offset(cluster, 7).unwrap();
+        assert!(!has_ended || producer.end(cluster, true).is_ok());
+        let mut queued = shoal_api::Request::parse(crate::cluster::frame_of(&commit(&[(0, 6)]), 9)).unwrap();
+        queued.was_sent_ahead = true;
+        cluster.submit(committer, queued);
+        cluster.wait(1000);
+        producer.end(cluster, true).unwrap();
+        let code =
+            cluster.receive::<OffsetCommitRequest>(committer, 9).unwrap().topics[0].partitions[0].error_code;
+        assert_eq!((outcome(code), cluster.stable_offset()), (Err(InvalidRequest), Ok(7)));
+    }
+}
