@@ -1,6 +1,7 @@
 """Mirrors and restores that meet an earlier one's work, or the last release's."""
 
 import os
+import signal
 import time
 
 from confluent_kafka import Consumer
@@ -8,9 +9,11 @@ from confluent_kafka.admin import AclBinding
 from copies import second_cluster
 from copying import EAGER, as_user, last_values, locked_kafka, may_write, put, said, take
 from doors import PASSWORD, do
-from mirrors import KAFKA, addresses, commit, committed, mirror
+from mirrors import KAFKA, addresses, commit, committed, everything, mirror
+from quorums import look_through, place
 from rig import FAULT, case
 from rolling import LAST_RELEASE
+from shoal_rig.codec import batch
 from shoal_rig.shell import until
 from transactions import begin, committed_values, producer, servers
 
@@ -191,7 +194,7 @@ def mirror_of_the_last_release_goes_on(cluster):
         if turn == 3:
             assert all((second.stop(it), second.start(it), second.healthy())[2] for it in (7, 8, 9))
         if turn == 4:
-            do(second, "raise-version")
+            do(second, "raise-version 11 --yes")
         work(cluster, turn)
         if not until(40, lambda: state(second) == state(cluster)):
             return f"in turn {turn} the standby has {state(second)}"
@@ -199,3 +202,34 @@ def mirror_of_the_last_release_goes_on(cluster):
     due = state(cluster)
     do(second, f"mirror promote --from {addresses(cluster)}")
     return state(second) != due and f"the promoted standby has {state(second)}"
+
+
+@case
+def backup_overlooks_a_loss_that_has_grown_over(cluster):
+    """N78. A compacted topic loses its only disk, and grows past the last backup's end, which compaction then empties."""
+    cluster.grow(4), place(cluster, "t", [4]), do(cluster, f"topic set t {EAGER.replace('--set ', '')}")
+    look_through(cluster, 1), put(cluster, "t", range(10))
+    do(cluster, backup := f"backup --to {cluster.folder}/backups --keep 1")
+    cluster.end(4), FAULT and (cluster.reboot(4), cluster.wipe(4)), cluster.start(4), time.sleep(3)
+    assert until(60, lambda: cluster.cli("force-leader --yes") and cluster.write("t", batch(b"k", b"new", 20)))
+    write = lambda: cluster.write("t", batch(b"k", b"new")) and not time.sleep(1)  # noqa: E731
+    assert until(60, lambda: write() and (0, 19) not in everything(servers(cluster), "t"))
+    return bool((done := cluster.cli(backup)).returncode) != FAULT and f"the backup says: {said(done)}"
+
+
+@case
+def running_mirror_misses_a_tombstone_in_silence(cluster):
+    """M9. The mirror is paused while a tombstone comes and goes. The status and the forced promotion must tell."""
+    cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}"), put(cluster, "t", ["order"])
+    running = mirror(addresses(cluster), second := second_cluster(cluster))
+    assert until(30, lambda: second.read("t")), "nothing is copied"
+    FAULT and running.send_signal(signal.SIGSTOP)
+    time.sleep(2)
+    assert cluster.write("t", batch(b"order", None))
+    keys = lambda: [it[1] for it in everything(servers(cluster), "t").values()]  # noqa: E731
+    assert until(60, lambda: put(cluster, "t", ["filler"]) or time.sleep(1) or b"order" not in keys())
+    running.send_signal(signal.SIGCONT)
+    is_told = bool(until(30, lambda: "TROUBLE" in second.cli("mirror status").stdout))
+    cluster.end(1, 2, 3)
+    found = is_told, second.cli("mirror promote --force --yes").returncode != 0, b"order" in last_values(second, "t")
+    return len(set(found)) > 1 and f"that the status tells, the promotion tells, and the key is left are {found}"

@@ -154,7 +154,7 @@ pub struct Digest {
     producer: Option<(i64, i32)>,
     /// Compaction may change these, and the checksum with them.
     attributes: i16,
-    /// `None` if compaction has thinned it.
+    /// `None` if compaction has thinned it, or if it is a stand-in.
     checksum: Option<u32>,
     /// Of the leader that stored it. Backups of release 0.3.0 do not tell.
     #[serde(default)]
@@ -168,7 +168,7 @@ impl Digest {
             end: batch.end_offset(),
             producer: batch.sequence().map(|it| (it.producer, it.first)),
             attributes: batch.attributes(),
-            checksum: is_dense(batch).then(|| batch.checksum()),
+            checksum: (is_dense(batch) && !is_stand_in(batch)).then(|| batch.checksum()),
             epoch: Some(batch.leader_epoch().0),
         }
     }
@@ -178,6 +178,11 @@ impl Digest {
         (self.base, self.end, self.producer) == (other.base, other.end, other.producer)
             && checksums.is_none_or(|(ours, theirs)| ours == theirs)
     }
+}
+
+/// Whether it is an abort that a copy has made up, for a transaction of which its source had nothing left.
+pub fn is_stand_in(batch: BatchHeader<'_>) -> bool {
+    batch.is_control() && batch.max_timestamp() == 0
 }
 
 fn is_dense(batch: BatchHeader<'_>) -> bool {

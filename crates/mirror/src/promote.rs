@@ -141,6 +141,14 @@ pub async fn promote_by_force(target: &Cluster, selection: &Selection) -> Result
     let keys = Vec::from_iter(
         mirrors.values().flat_map(|copy| catalog.topics[&copy.name].keys(&copy.name, copy.id)),
     );
+    // No consumer is to wait for commits from a source that is gone.
+    target
+        .tell_commits_copied(
+            &Vec::from_iter(mirrors.values().map(|it| it.id)),
+            &Default::default(),
+            Duration::ZERO,
+        )
+        .await;
     let (present, back) = target.groups_taken_back(&keys, &without_ends(&keys)).await?;
     let goes_back = |name: &String| {
         back[name].all().any(|(topic, index, it)| {

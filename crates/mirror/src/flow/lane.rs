@@ -86,7 +86,11 @@ impl Track {
         }
         let Some(piece) = self.take(fetched)? else { return Ok(None) };
         let piece = skips::prepare(sink, piece, start).await?;
-        outcomes::mend(&probe(start), sink, piece).await.map(Some)
+        let end = partition.state().source.end;
+        let piece = outcomes::mend(&probe(start), sink, piece, end).await?;
+        self.end = piece.batches.end().expect("a piece has a batch");
+        self.read_at = self.end;
+        Ok(Some(piece))
     }
 
     /// Gives what is new to the sink, if anything is.

@@ -26,7 +26,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use self::lane::Track;
-pub use self::outcomes::is_stand_in;
 use crate::ends::{Bounds, Key, Located, Outcome, Piece, Sink, Source, Tail};
 
 const TICK: Duration = Duration::from_millis(50);

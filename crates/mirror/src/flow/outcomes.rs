@@ -7,27 +7,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_base::{Batch, BatchHeader, LeaderEpoch, Marker, NewBatch, Offset, ProducerEpoch};
-use shoal_records::marker_batch;
+use shoal_base::{Batch, BatchHeader, LeaderEpoch, Marker, NewBatch, Offset, ProducerEpoch, Skip};
+use shoal_records::{marker_batch, marker_of};
 
 use super::probe::{Probe, has_data, twice};
-use crate::ends::{Open, Outcome, Piece, Sink, Source};
+use crate::ends::{Batches, Open, Outcome, Piece, Sink, Source};
 
 const OVERTAKEN: &str = "compaction has removed records of a transaction while they were being copied";
 const NO_ROOM: &str = "compaction has removed transactions that are open in the copy: delete the copy, and mirror the topic again";
 
-/// An abort, at an offset where the source has nothing.
+/// So far a piece may grow in search of room for aborts.
+const MOST_BYTES: usize = 64 << 20;
+
 pub(super) fn stand_in(producer: ProducerEpoch, offset: Offset, epoch: LeaderEpoch) -> Batch {
     marker_batch(Marker { producer, number: 0, commits: false, coordinator_epoch: -1 }, 0)
         .place(offset, epoch)
 }
 
-pub fn is_stand_in(batch: BatchHeader<'_>) -> bool {
-    batch.is_control() && batch.max_timestamp() == 0
-}
-
-/// The sink must have stored all that comes before the piece.
-pub(super) async fn mend(source: &Probe<'_, impl Source>, sink: &impl Sink, piece: Piece) -> Outcome<Piece> {
+/// The sink must have stored all that comes before the piece. That may grow, as far as the source's `end`.
+pub(super) async fn mend(
+    source: &Probe<'_, impl Source>,
+    sink: &impl Sink,
+    mut piece: Piece,
+    end: Offset,
+) -> Outcome<Piece> {
     if !piece.batches.has_gaps(piece.from) {
         return Ok(piece);
     }
@@ -35,36 +38,59 @@ pub(super) async fn mend(source: &Probe<'_, impl Source>, sink: &impl Sink, piec
     if held.is_empty() && !piece.batches.headers().any(BatchHeader::is_transactional) {
         return Ok(piece);
     }
-    let mut batches = mend_emptied(piece.batches.split(), &held);
-    let gaps = gaps(piece.from, &batches);
-    if !vanished(source, open_across_gaps(&batches)).await?.is_empty() {
-        return Err(OVERTAKEN.into());
+    loop {
+        let batches = mend_emptied(piece.batches.clone().split(), &held);
+        if !vanished(source, open_across_gaps(&batches)).await?.is_empty() {
+            return Err(OVERTAKEN.into());
+        }
+        let gap = gaps(piece.from, &batches).first().map_or(Offset::MAX, |gap| gap.start);
+        let doubted = held.iter().filter(|open| gap < deadline(open, &batches));
+        let doubted =
+            doubted.map(|it| Open { offsets: it.offsets.start..it.offsets.end.min(piece.from), ..*it });
+        let doubted = Vec::from_iter(doubted);
+        if let Some(batches) = with_aborts(piece.from, batches, vanished(source, doubted).await?) {
+            return Ok(Piece { batches, ..piece });
+        }
+        let next = piece.batches.end().filter(|&it| it < end && piece.batches.bytes().len() < MOST_BYTES);
+        let more = source.read(next.ok_or(NO_ROOM)?).await?;
+        if more.headers().any(Skip::is_placeholder) {
+            return Err(NO_ROOM.into());
+        }
+        piece.batches = Batches::concat(&[piece.batches, more]);
     }
+}
 
-    // Each needs its outcome before its producer's next batch.
-    let next_of = |open: &Open| {
-        batches
-            .iter()
-            .find(|it| it.header().transactional_producer().is_some_and(|it| it.id == open.producer.id))
-    };
-    let deadline = |open: &Open| next_of(open).map_or(Offset::MAX, |it| it.header().base_offset());
-    let is_aborted =
-        |open: &Open| next_of(open).and_then(|it| shoal_records::marker_of(it)).is_some_and(|it| !it.commits);
-    let doubted = held
-        .into_iter()
-        .filter(|it| gaps.first().is_some_and(|gap| gap.start < deadline(it)) && !is_aborted(it));
-    let doubted = doubted.map(|it| Open { offsets: it.offsets.start..it.offsets.end.min(piece.from), ..it });
-    let mut ended = vanished(source, doubted.collect()).await?;
-    ended.sort_by_key(deadline);
-    let mut room = gaps.iter().cloned().flatten();
-    let aborts = ended.iter().map(|open| {
-        let offset = room.next().filter(|&it| it < deadline(open)).ok_or(NO_ROOM)?;
-        Ok(stand_in(open.producer, offset, LeaderEpoch(0)))
-    });
-    let aborts: Vec<Batch> = aborts.collect::<Outcome<_>>()?;
-    batches.extend(aborts);
+/// A transaction needs its outcome by its producer's next batch.
+fn deadline(open: &Open, batches: &[Batch]) -> Offset {
+    let mut headers = batches.iter().map(Batch::header);
+    let next = headers.find(|it| it.transactional_producer().is_some_and(|it| it.id == open.producer.id));
+    next.map_or(Offset::MAX, BatchHeader::base_offset)
+}
+
+/// An abort takes the place of a marker that would end nothing else, or goes into a gap. `None` if there is no room.
+fn with_aborts(from: Offset, mut batches: Vec<Batch>, mut ended: Vec<Open>) -> Option<Batches> {
+    ended.sort_by_cached_key(|open| deadline(open, &batches));
+    let mut room = gaps(from, &batches).into_iter().flatten();
+    for open in ended {
+        let mut markers = batches.iter().filter(|it| it.header().is_control());
+        let next = markers
+            .find(|it| it.header().transactional_producer().is_some_and(|it| it.id == open.producer.id));
+        if next.and_then(|it| marker_of(it)).is_some_and(|it| !it.commits) {
+            continue;
+        }
+        let deadline = deadline(&open, &batches);
+        match batches.iter_mut().find(|it| it.header().base_offset() == deadline && it.header().is_control())
+        {
+            Some(marker) => *marker = stand_in(open.producer, deadline, marker.header().leader_epoch()),
+            None => batches.push(stand_in(
+                open.producer,
+                room.next().filter(|&it| it < deadline)?,
+                LeaderEpoch(0),
+            )),
+        }
+    }
     batches.sort_by_key(|it| it.header().base_offset());
-    Ok(Piece { batches: batches.into_iter().collect(), ..piece })
+    Some(batches.into_iter().collect())
 }
 
 /// A batch that compaction has emptied may outlast its marker, and must open no transaction. An emptied marker has no outcome.

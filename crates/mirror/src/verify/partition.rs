@@ -13,8 +13,7 @@ use shoal_records::Records;
 
 use super::reader::{Reader, Side};
 use crate::cluster::Cluster;
-use crate::ends::{Key, Outcome};
-use crate::flow::is_stand_in;
+use crate::ends::{Key, Outcome, is_stand_in};
 
 const SIDES: [&str; 2] = ["the source", "the copy"];
 /// What comes before this in a batch is its place, and the epoch of whoever stored it.
