@@ -37,3 +37,4 @@ transaction committed, and not that B has all of it.
 What can be had is that no work is skipped. Commits were copied as soon as they were read, so a group could arrive ahead of its output: a test with a slow mirror had offsets for invoices that the standby lacked.
 A running group's commits now wait until the copy is stable up to the ends that the source had after them (`mirror/src/trailing.rs`). A group that has stopped does not wait, or it would repeat records if it moved during the first copy.
 A transaction that is still open at the source 3 s later holds no commit up. That trusts that a transaction's markers come within 3 s of each other.
+Both guesses were wrong, and [two commits](two-commits.md) have taken their place.

@@ -10,10 +10,6 @@
 **Cause.** A promotion fences the mirror's Produce and OffsetCommit, but not its DeleteRecords (`raise_starts` in `cluster/writing.rs`, and `plan` in `api/src/admin/delete_records.rs`).
 In the first case `skips::prepare` deletes all that the copy has, before the write that would be refused. The mirror is still alive because `Mirror::look` asks the source first. So it never sees a promotion while the source is away, against N81.
 
-**Fix.** Put `MIRROR_TAG` on DeleteRecords, and let the controller refuse it unless the topic is mirrored. Ask the target about promotions whether or not the source answers.
-
-**Elsewhere.** `TopicStep::Configure` is not fenced either. Nor are ACLs and users.
-
 **Fix:** The mirror tags its DeleteRecords, and the leader, after a read index, refuses one unless the topic is mirrored. The mirror asks the target alone whether it is over. A mirror that runs the binary of 0.3.0 sends no tag, and must be restarted with the new one.
 
 The cases above are its tests.

@@ -1,20 +1,18 @@
 # static-member-that-moves-during-the-first-copy-misses-records
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A group that moves to a copy before its commits do misses records, or reads them again.
-
-**Met:** in one fault.
-
-**Test:** `static-member-that-moves-during-the-first-copy-misses-records`, `group-that-moves-at-once-loses-its-place`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
+
+**How it showed.**
 
 - `static-member-that-moves-during-the-first-copy-misses-records`: M2. A consumer with group.instance.id is stopped, and is started at the copy 15 s later. Another topic is still being copied. The control has no instance id. On 0.3.0 it says: "the group gets 0 of the 80 records that it had not read"
 - `group-that-moves-at-once-loses-its-place`: M2. A consumer is restarted with Shoal's address, as it may "at any time after step 3". The control waits for 5 s in between. On 0.3.0 it says: "the group gets 1350 records for 1000"
 
-**Cause.** `Trailing::copy` holds a running group's commits until every partition has caught up. Once the group has a member here, no commit can be written.
+**The cause.** A running group's commits waited for every partition's copy, and a consumer could be quicker than the mirror's next look.
 
-**Fix.** Copy a commit that has stood still, once its own partition has reached it. Give the operator a command that moves one group and says when it may start. The guide must name that step.
+**The fix.** Every commit is [copied at once](../two-commits.md). A broker holds a consumer's request for its commits until the mirror has copied all that the source had by then.
 
-No fix has been tried.
+**The tests.** The cases, and `crates/api/tests/api/mirrored.rs`.
+
+**The cost.** Such a request takes about a second while a mirror runs. One that comes just after the mirror's death takes about seven.

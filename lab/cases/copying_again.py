@@ -194,7 +194,7 @@ def mirror_of_the_last_release_goes_on(cluster):
         if turn == 3:
             assert all((second.stop(it), second.start(it), second.healthy())[2] for it in (7, 8, 9))
         if turn == 4:
-            do(second, "raise-version 11 --yes")
+            do(second, "raise-version 11")
         work(cluster, turn)
         if not until(40, lambda: state(second) == state(cluster)):
             return f"in turn {turn} the standby has {state(second)}"
