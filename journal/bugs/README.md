@@ -3,24 +3,29 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (395)
+## Fixed (425)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-from-when-alone](backup-from-when-alone.md), [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md),
-  [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
+  [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
+  [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
   [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [comma-shortens-retention](comma-shortens-retention.md),
-  [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md), [commit-to-old-topic](commit-to-old-topic.md),
+  [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
+  [commit-beside-pending-offsets-is-confirmed-and-dropped](commit-beside-pending-offsets-is-confirmed-and-dropped.md),
+  [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md), [commit-to-old-topic](commit-to-old-topic.md),
   [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md), [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md),
   [crossed-list-changes](crossed-list-changes.md), [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md),
   [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
   [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
   [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
   [drill-joins-production](drill-joins-production.md), [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md),
-  [election-while-widening](election-while-widening.md), [file-system-reports-corruption](file-system-reports-corruption.md),
-  [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md), [force-takes-the-shorter](force-takes-the-shorter.md),
+  [election-while-widening](election-while-widening.md), [failed-restore-spoils-a-standby](failed-restore-spoils-a-standby.md),
+  [file-system-reports-corruption](file-system-reports-corruption.md), [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md),
+  [force-takes-the-shorter](force-takes-the-shorter.md),
+  [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
   [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
   [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
   [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
@@ -32,16 +37,19 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lingering-candidate](lingering-candidate.md), [live-copy-is-not-asked](live-copy-is-not-asked.md), [lone-take-over](lone-take-over.md),
   [lone-voter-passes-damage](lone-voter-passes-damage.md), [lost-object-is-called-healthy](lost-object-is-called-healthy.md),
   [lost-segments-unreadable](lost-segments-unreadable.md), [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md),
-  [metadata-goes-back](metadata-goes-back.md), [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md),
-  [missing-journal](missing-journal.md), [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
-  [old-replica-after-take-over](old-replica-after-take-over.md), [old-start-after-force](old-start-after-force.md),
-  [old-voters-come-back](old-voters-come-back.md), [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md),
-  [one-delete-takes-two-topics](one-delete-takes-two-topics.md), [one-logs-folder-for-two](one-logs-folder-for-two.md),
-  [one-machines-clock](one-machines-clock.md), [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
-  [override-trusts-another-history](override-trusts-another-history.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
-  [producer-id-after-take-over](producer-id-after-take-over.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
-  [read-errors-for-a-moment](read-errors-for-a-moment.md), [recreated-topic](recreated-topic.md),
-  [refused-bytes-expire-records](refused-bytes-expire-records.md),
+  [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
+  [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
+  [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
+  [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md), [old-replica-after-take-over](old-replica-after-take-over.md),
+  [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
+  [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md), [one-delete-takes-two-topics](one-delete-takes-two-topics.md),
+  [one-logs-folder-for-two](one-logs-folder-for-two.md), [one-machines-clock](one-machines-clock.md),
+  [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md), [override-trusts-another-history](override-trusts-another-history.md),
+  [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
+  [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
+  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
+  [recreated-topic](recreated-topic.md), [refused-bytes-expire-records](refused-bytes-expire-records.md),
+  [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
@@ -49,14 +57,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
   [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md),
   [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
-  [start-deletes-an-operators-file](start-deletes-an-operators-file.md), [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
+  [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [start-deletes-an-operators-file](start-deletes-an-operators-file.md),
+  [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
+  [static-member-that-moves-during-the-first-copy-misses-records](static-member-that-moves-during-the-first-copy-misses-records.md),
   [successor-forgets-the-blackout](successor-forgets-the-blackout.md), [survivor-is-not-asked](survivor-is-not-asked.md),
-  [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md), [three-seeds-lose-records](three-seeds-lose-records.md),
-  [tiers-after-disasters](tiers-after-disasters.md),
+  [three-seeds-lose-records](three-seeds-lose-records.md), [tiers-after-disasters](tiers-after-disasters.md),
   [timed-out-retention-of-librdkafka-undoes-a-later-one](timed-out-retention-of-librdkafka-undoes-a-later-one.md),
   [timestamps-stand-still](timestamps-stand-still.md), [tombstone-goes-within-the-lag](tombstone-goes-within-the-lag.md),
-  [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md), [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md),
-  [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md),
+  [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md), [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md),
+  [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md),
+  [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md),
   [uploaded-records-are-given-up](uploaded-records-are-given-up.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](cancel-keeps-a-copy.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
@@ -64,6 +74,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),
   [consume-stale-end](consume-stale-end.md), [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
   [delete-all-at-old-leader](delete-all-at-old-leader.md), [deleted-acls-misreported](deleted-acls-misreported.md),
+  [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
@@ -83,40 +94,50 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md), [long-key-refused](long-key-refused.md),
-  [lost-assignment](lost-assignment.md), [moves-keep-old-records](moves-keep-old-records.md), [new-disk-false-alarm](new-disk-false-alarm.md),
-  [no-such-group](no-such-group.md), [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
+  [lost-assignment](lost-assignment.md), [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
+  [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
+  [moves-keep-old-records](moves-keep-old-records.md), [new-disk-false-alarm](new-disk-false-alarm.md), [no-such-group](no-such-group.md),
+  [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
   [old-folder-restamped](old-folder-restamped.md), [overdue-write-blames-replicas](overdue-write-blames-replicas.md),
   [own-epoch-ends-too-late](own-epoch-ends-too-late.md), [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
-  [quota-refuses-writes](quota-refuses-writes.md), [recreated-for-producer](recreated-for-producer.md),
-  [removed-file-raises-alarm](removed-file-raises-alarm.md), [restart-forgets-damage](restart-forgets-damage.md),
+  [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
+  [recreated-for-producer](recreated-for-producer.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
+  [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
+  [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
   [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
   [right-password-called-wrong](right-password-called-wrong.md), [seed-is-replaced](seed-is-replaced.md), [shut-out-yet-healthy](shut-out-yet-healthy.md),
   [slow-answers-stamp-early](slow-answers-stamp-early.md), [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md),
-  [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md), [static-member-stays](static-member-stays.md),
+  [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md),
+  [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md), [static-member-stays](static-member-stays.md),
   [status-misjudges-damage](status-misjudges-damage.md), [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
   [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
-  [unset-unknown-name](unset-unknown-name.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
+  [unset-unknown-name](unset-unknown-name.md), [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md),
+  [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md),
+  [whole-restore-after-one-topic-drops-access](whole-restore-after-one-topic-drops-access.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
   [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
   [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
   [compaction-never-fits](compaction-never-fits.md), [compaction-of-large-keys](compaction-of-large-keys.md),
-  [consume-waits-for-ever](consume-waits-for-ever.md), [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md),
-  [costly-start](costly-start.md), [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md),
-  [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md), [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
-  [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
-  [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
-  [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md),
-  [drain-waits-for-ever](drain-waits-for-ever.md), [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md),
-  [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
+  [consume-waits-for-ever](consume-waits-for-ever.md),
+  [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
+  [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
+  [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md), [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md),
+  [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md), [dead-member-outlives-moves](dead-member-outlives-moves.md),
+  [delay-finer-than-the-clock](delay-finer-than-the-clock.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
+  [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
+  [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
+  [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
+  [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
   [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md), [full-then-retention](full-then-retention.md),
   [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md), [hung-leader-elected-again](hung-leader-elected-again.md),
   [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
-  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
+  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
+  [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
   [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
@@ -142,15 +163,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-onlooker](deleted-onlooker.md),
   [deleted-user-stays-in](deleted-user-stays-in.md),
   [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md), [free-answers](free-answers.md),
-  [hook-sees-secrets](hook-sees-secrets.md), [login-outlasts-password](login-outlasts-password.md), [nobody-demotes](nobody-demotes.md),
+  [hook-sees-secrets](hook-sees-secrets.md), [login-outlasts-password](login-outlasts-password.md),
+  [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
+  [mirror-removes-a-deny-and-keeps-its-allow](mirror-removes-a-deny-and-keeps-its-allow.md), [nobody-demotes](nobody-demotes.md),
   [old-password-stays](old-password-stays.md), [one-open-broker](one-open-broker.md),
   [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
   [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
   [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md),
-  [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md), [stranger-demotes](stranger-demotes.md),
+  [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md),
+  [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [stranger-demotes](stranger-demotes.md),
   [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
-- **Other broken promises:** [anchors-window](anchors-window.md), [blind-witness](blind-witness.md),
-  [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
+- **Other broken promises:** [anchors-window](anchors-window.md), [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md),
+  [blind-witness](blind-witness.md), [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
   [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
   [closed-window-resets](closed-window-resets.md), [crash-beside-silent-voter](crash-beside-silent-voter.md), [damage-not-read-again](damage-not-read-again.md),
   [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
@@ -167,8 +191,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-consumers-wake-each-other](idle-consumers-wake-each-other.md),
   [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md), [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
   [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
-  [large-group-cannot-be-restored](large-group-cannot-be-restored.md), [large-packets-lost](large-packets-lost.md),
-  [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md),
+  [large-group-cannot-be-restored](large-group-cannot-be-restored.md), [large-groups-stop-every-backup](large-groups-stop-every-backup.md),
+  [large-packets-lost](large-packets-lost.md), [late-add-of-fenced-heir](late-add-of-fenced-heir.md),
+  [late-join-fences-a-static-members-successor](late-join-fences-a-static-members-successor.md),
+  [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md), [late-start-fences-a-standby](late-start-fences-a-standby.md),
   [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md), [limping-leader](limping-leader.md),
   [locked-status-after-blackout](locked-status-after-blackout.md), [login-test-is-weaker](login-test-is-weaker.md),
   [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
@@ -196,20 +222,17 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-never-run](upgrade-never-run.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (24)
+## Partly fixed (20)
 
-- **Lost data:** [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
-  [drill-deletes-production-objects](drill-deletes-production-objects.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
+- **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
+  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md),
-  [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md),
-  [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
-  [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md).
+  [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md).
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
 - **Security holes:** [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
-  [many-users-stop-writes](many-users-stop-writes.md), [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
-  [nobody-locks-out](nobody-locks-out.md), [peer-flood-replaces-controller](peer-flood-replaces-controller.md),
-  [shared-limits-used-up](shared-limits-used-up.md).
+  [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md),
+  [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
 - **Other broken promises:** [flood-refuses-writes](flood-refuses-writes.md), [other-clients-wait](other-clients-wait.md),
   [proposed-without-controller](proposed-without-controller.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
@@ -228,22 +251,17 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (80)
+## There was no time for these (66)
 
-- **Lost data:** [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md),
-  [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
+- **Lost data:** [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
   [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
-  [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md),
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
-  [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md),
-  [static-member-that-moves-during-the-first-copy-misses-records](static-member-that-moves-during-the-first-copy-misses-records.md),
-  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
+  [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
+  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
-  [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md),
   [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
@@ -251,17 +269,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
   [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
-  [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
-  [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
   [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md),
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
   [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md), [replay-revives-aborted-records](replay-revives-aborted-records.md),
-  [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
-  [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md), [two-survivors-take-over](two-survivors-take-over.md),
-  [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md).
+  [two-survivors-take-over](two-survivors-take-over.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
-  [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
@@ -274,25 +287,23 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
   [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
-  [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md),
-  [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md).
-- **Other broken promises:** [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md),
-  [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
+  [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md).
+- **Other broken promises:** [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md), [erasure-skips-objects](erasure-skips-objects.md),
   [fatal-error-is-no-json](fatal-error-is-no-json.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
-  [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-groups-stop-every-backup](large-groups-stop-every-backup.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
-  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md).
 
-## No test shows these yet (32)
+## No test shows these yet (34)
 
-- **Lost data:** [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
+- **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
+  [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [given-up-transaction-state](given-up-transaction-state.md), [other-false-alarms](other-false-alarms.md),
