@@ -1,15 +1,17 @@
 # denial-by-kafkas-name-for-a-certificate-does-not-bind
 
-**Status:** fixed. **Kind:** D.
+**Status:** open, tried. **Kind:** D.
+
+**What is left:** A DENY does not bind a certificate whose e-mail address is named as Java names it.
+
+**Met:** in rare faults.
+
+**Test:** `denial-by-kafkas-name-for-a-certificate-does-not-bind`.
 
 **Found by:** an independent check of 0.3.0.
 
-**How it showed.** A DENY named a subject with an e-mail address as Kafka does, and that client still wrote.
+- `denial-by-kafkas-name-for-a-certificate-does-not-bind`: Everybody may write to t, but for one certificate whose subject has an e-mail address. The denial names it as RFC 2253 and Kafka do. On 0.3.0 it says: "the denied client's write was stored"
 
-**The cause.** The library has short names for many attributes, and RFC 2253 for nine.
+**Cause, and a fix to try:** `subject` in `tls/src/lib.rs` uses the library's short names. Keep only RFC 2253's nine.
 
-**The fix.** Every other attribute is written as its number and its bytes.
-
-**The tests.** The case `denial-by-kafkas-name-for-a-certificate-does-not-bind`, which failed before.
-
-**The cost.** ACLs and super users that name such a subject in the old way must be written anew, as the changelog says.
+**What failed.** Subjects were named as Kafka names them. An independent check then showed that a DENY which 0.3.0 had stored under the old name no longer bound, so that was undone. Either both spellings must match, or an ACL that can never match must be refused.

@@ -15,8 +15,7 @@ use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::SingleCertAndKey;
 use rustls::{CipherSuite, ClientConfig, ConfigBuilder, ServerConfig, WantsVerifier, version};
 use x509_cert::Certificate;
-use x509_cert::attr::AttributeTypeAndValue;
-use x509_cert::der::{Decode, Encode};
+use x509_cert::der::Decode;
 
 pub use files::{Authorities, Error, Identity};
 pub use rustls;
@@ -78,23 +77,7 @@ pub fn for_peers(identity: &Identity, authorities: Option<&Authorities>) -> (Cli
 pub fn subject(certificate: &CertificateDer) -> Option<String> {
     let certificate = Certificate::from_der(certificate).ok()?;
     let subject = certificate.tbs_certificate().subject();
-    let mut names = Vec::new();
-    for name in subject.iter_rdn() {
-        names.push(name.iter().map(attribute).collect::<Option<Vec<_>>>()?.join("+"));
-    }
-    names.reverse();
-    (!names.is_empty()).then(|| names.join(","))
-}
-
-/// RFC 2253 has words for only these. Any other is written as its number and its bytes.
-fn attribute(attribute: &AttributeTypeAndValue) -> Option<String> {
-    const WORDS: [&str; 9] = ["CN", "L", "ST", "O", "OU", "C", "STREET", "DC", "UID"];
-    let text = attribute.to_string();
-    if WORDS.contains(&text.split_once('=')?.0) {
-        return Some(text);
-    }
-    let hex = String::from_iter(attribute.value.to_der().ok()?.iter().map(|byte| format!("{byte:02x}")));
-    Some(format!("{}=#{hex}", attribute.oid))
+    (!subject.is_empty()).then(|| subject.to_string())
 }
 
 fn serve(
