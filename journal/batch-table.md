@@ -16,7 +16,7 @@ A late write of an aborted transaction, in the same epoch, meets one of two guar
 | It comes | What stops it | Kept in |
 |---|---|---|
 | after its producer's next write | Its connection is older than that write's (`api/src/data/transactions/writers.rs`). | the leader's memory |
-| before that write | The producer has wound back, so its own batch has a used sequence, is refused, and both are aborted. | the log |
+| before that write | The producer has wound back, so its own batch has a used sequence, is refused, and both are aborted. If it is the same batch, [it is refused](bugs/redone-write-lets-an-aborted-one-in.md) only if another lies behind that. | the log |
 
 Memory is enough for the first, since a connection ends with its broker's process. A broker that leads again may have missed a write at another, so it closes the producer's old connection once if a transaction is open.
 

@@ -16,5 +16,5 @@ refuses. The retry finds that all its partitions are at a broker that has answer
 **The client is at fault.** The only answer that any broker gave about those records was an error, and the new leader never saw them. Three rolling restarts lost 4, 6 and 6 confirmed records on Shoal, and 2, 4 and 4 on Kafka 4.4.
 One partition for each call lost nothing in eleven soaks.
 
-[A hand-over is now guarded](kafkajs-loses-records-in-a-rolling-restart.md), since the old leader can fail the `send()`. A dead one cannot, and its successor has answered its own part before anybody knows of the crash.
-With that guard in place, six kills lost 2 of 125,028 confirmed records.
+[A guard for hand-overs](kafkajs-loses-records-in-a-rolling-restart.md) was tried, and undone. It did nothing for a crash, since the successor has answered its own part before anybody knows of that.
+With it in place, six kills lost 2 of 125,028 confirmed records.

@@ -5,14 +5,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment, ProducerOwner, earliest, prefetch_value};
+use shoal_base::{Frame, Moment, ProducerOwner, Version, earliest, prefetch_value};
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_kafka_codec::{Encodable, Header, Writer};
 use shoal_metadata::{Issued, QuotaKey};
 
 use crate::admin::unconfirmed;
 use crate::alarms::Alarms;
-use crate::data::{Gaps, GivenUp, Reminders};
+use crate::data::{Gaps, GivenUp};
 use crate::failure::Failure;
 use crate::fence::{Fence, Point, Probe};
 use crate::quotas::{Limits, Throttle, Throttles};
@@ -88,7 +88,6 @@ struct Connection {
     limits: Option<Box<Limits>>,
     gaps: Gaps,
     given_up: GivenUp,
-    reminders: Reminders,
     fence: Box<Fence>,
     /// Of the next answer, as a probe.
     has_sent_first_byte: bool,
@@ -141,7 +140,6 @@ impl Connections {
             limits: None,
             gaps: Gaps::default(),
             given_up: GivenUp::default(),
-            reminders: Reminders::default(),
             fence: Box::new(Fence::new(now)),
             has_sent_first_byte: false,
             asked: 0,
@@ -292,14 +290,12 @@ impl Connections {
         self.open.get_mut(&id).map(|connection| &mut connection.given_up)
     }
 
-    pub fn reminders(&mut self, id: ConnectionId) -> Option<&mut Reminders> {
-        self.open.get_mut(&id).map(|connection| &mut connection.reminders)
-    }
-
-    pub fn producer_owner(&self, id: ConnectionId) -> ProducerOwner {
+    pub fn producer_owner(&self, id: ConnectionId, version: Version) -> ProducerOwner {
         let Some(it) = self.open.get(&id) else { return ProducerOwner::NOBODY };
-        // Where ACLs hold for it, a client without a login is a user like any other.
-        let anonymous = || it.rights.as_ref().filter(|it| !it.is_unbound()).map(|_| ANONYMOUS);
+        // Where ACLs hold for it, a client without a login is a user like any other. Older brokers would refuse its ids.
+        let anonymous = || {
+            it.rights.as_ref().filter(|it| version >= Version::THIRD && !it.is_unbound()).map(|_| ANONYMOUS)
+        };
         let user = it.logged_in_as.as_deref().or(it.origin.certificate.as_deref()).or_else(anonymous);
         user.map_or(ProducerOwner::NOBODY, ProducerOwner::of_user)
     }

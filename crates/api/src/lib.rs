@@ -345,7 +345,6 @@ impl Api {
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut Replicas) {
         self.participant.permits.handle_image(now, replicas);
-        self.produces.handle_image(now.at, replicas);
         self.logins
             .handle_image(replicas.image(), &mut self.connections, |it| self.forwarded_requests.has(it));
         self.propose_decoy_key();
@@ -415,7 +414,6 @@ impl Api {
         }
         self.poll_participant(now, replicas);
         self.poll_arrivals(now, replicas);
-        self.release_refusals(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -457,7 +455,6 @@ impl Api {
             self.connections.deadline(),
             self.fetches.deadline(),
             self.participant.deadline(),
-            self.produces.deadline(),
             self.lookups.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),

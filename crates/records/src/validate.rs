@@ -18,7 +18,7 @@ pub struct Validated {
     pub all_keyed: bool,
     /// From the earliest to the latest of its records' timestamps. It is empty if no record has one.
     pub timestamps: RangeInclusive<i64>,
-    /// A checksum of the first record's key and value, which a retry keeps however it is dated, cut or compressed.
+    /// A checksum of the first record, which a retry keeps however it is dated, cut or compressed, or repeats its headers' names.
     pub first_record: u32,
     /// Of all its records, before any compression.
     pub plain_bytes: u32,
@@ -75,6 +75,19 @@ fn check_header(header: BatchHeader<'_>) -> Result<(), RecordError> {
 }
 
 /// See [`Validated`].
+fn checksum_of(record: &crate::Record<'_>) -> u32 {
+    const MOST_HEADERS: usize = 16;
+    let mut sum = record.key.map_or(0, crc32c).rotate_left(1) ^ record.value.map_or(0, crc32c);
+    let mut names = [None; MOST_HEADERS];
+    for (place, (name, value)) in record.headers().take(MOST_HEADERS).enumerate() {
+        if !names.contains(&Some(name)) {
+            names[place] = Some(name);
+            sum = sum.rotate_left(1) ^ value.map_or(0, crc32c);
+        }
+    }
+    sum
+}
+
 struct Survey {
     timestamps: RangeInclusive<i64>,
     all_keyed: bool,
@@ -90,7 +103,7 @@ fn survey(header: BatchHeader<'_>, records: &mut Records<'_>) -> Result<Survey, 
             return Err(BatchError::Offsets.into());
         }
         if expected == header.base_offset() && header.sequence().is_some() {
-            first_record = record.key.map_or(0, crc32c).rotate_left(1) ^ record.value.map_or(0, crc32c);
+            first_record = checksum_of(&record);
         }
         expected += 1;
         if record.timestamp != NO_TIMESTAMP {

@@ -22,7 +22,7 @@ pub(crate) use gaps::Gaps;
 pub(crate) use given_up::GivenUp;
 pub(crate) use list_offsets::Lookups;
 pub(crate) use pace::Pace;
-pub(crate) use produce::{Produce, Produces, Reminders};
+pub(crate) use produce::{Produce, Produces};
 pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
 use shoal_replication::Isolation;

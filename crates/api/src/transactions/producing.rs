@@ -27,7 +27,7 @@ impl Handler for InitProducerIdRequest {
 
     /// A producer without transactions that already has an id gets a new one, as it does from Kafka.
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let owner = api.connections.producer_owner(call.to.connection);
+        let owner = api.connections.producer_owner(call.to.connection, call.replicas.image().version);
         let response = |code, ProducerEpoch { id, epoch }| {
             InitProducerIdResponse::default()
                 .with_error_code(code)

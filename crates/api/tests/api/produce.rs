@@ -326,38 +326,3 @@ fn a_retry_with_a_new_date_is_stored_once_although_its_refusal_was_not_read() {
     assert_eq!(next_outcome(), (ErrorCode::UnknownServerError.code(), -1));
     assert_ne!(next_outcome(), (0, 200), "a retry that was sent twice on one connection is stored again");
 }
-
-/// Gives the error, and for how many tenths of a second the answer was held.
-fn write_as_kafkajs(cluster: &mut Cluster, client: Client, index: i32) -> (i16, u32) {
-    let mut bytes =
-        batch(&[1], 5, Codec::None, Some(Sequence { producer: -1, epoch: 0, first: 0, last: 0 })).to_vec();
-    bytes[12..16].fill(0); // the leader's epoch
-    cluster.send(client, 7, &produce(&[(index, &bytes)]));
-    for tenths in 0..10 {
-        if let Some(answer) = cluster.receive::<ProduceRequest>(client, 7) {
-            return (outcomes(&answer)[0].0, tenths);
-        }
-        cluster.wait(100);
-    }
-    panic!("it is not answered");
-}
-
-#[test]
-fn kafkajs_is_not_told_to_retry_one_part_of_a_send_while_the_new_leader_takes_another() {
-    let [retried, failed] =
-        [ErrorCode::NotLeaderOrFollower, ErrorCode::UnknownServerError].map(|it| it.code());
-    let mut cluster = Cluster::new(2);
-    cluster.elect(1, 1);
-    cluster.wait(1000);
-    let [at_old, at_new] = [0, 1].map(|broker| cluster.connect(broker));
-    assert_eq!(write_as_kafkajs(&mut cluster, at_new, 1), (0, 0), "it knows of the last move");
-    cluster.elect(0, 1);
-    assert_eq!(write_as_kafkajs(&mut cluster, at_old, 0), (failed, 2));
-    assert_eq!(write_as_kafkajs(&mut cluster, at_old, 0), (retried, 0));
-    assert_eq!(outcomes(&cluster.ask(1, 7, &produce(&[(1, &small())])))[0].0, 0, "another client");
-    assert_eq!(write_as_kafkajs(&mut cluster, at_new, 1), (retried, 2));
-    for outcome in [retried, 0, 0] {
-        cluster.wait(3000);
-        assert_eq!(write_as_kafkajs(&mut cluster, at_new, 1), (outcome, 0));
-    }
-}

@@ -58,6 +58,17 @@ fn a_retry_may_repeat_its_headers_and_with_others_it_is_refused() {
 }
 
 #[test]
+fn a_client_that_has_heard_that_refusal_may_go_on_with_yet_other_headers() {
+    let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
+    let offsets = [1, 2, 2, 3].map(|id| {
+        let response = cluster.call(client, 9, &produce(&[(0, &with_headers(&[(b't', id)]))]));
+        response.responses[0].partition_responses[0].base_offset
+    });
+    assert_eq!(offsets, [0, -1, -1, 1]);
+}
+
+#[test]
 fn a_new_leader_tells_them_apart_once_the_original_has_left_memory() {
     for (value, offset) in [("a", 0), ("b", 3002)] {
         let mut cluster = Cluster::with_limits(1, Limits::tiny);

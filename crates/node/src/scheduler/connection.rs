@@ -100,8 +100,8 @@ pub struct Connection<S> {
     pub counted_input: usize,
     /// It had a place in the intake, and did not send its request in time.
     pub is_slow: bool,
-    /// Present once it is dismissed: how much more may be read before it is closed.
-    pub last_bytes: Option<usize>,
+    /// Present once it is dismissed: when it is closed, whatever is unread.
+    pub closes_by: Option<Moment>,
     /// The cost of each unanswered produce request and when it went in, oldest first.
     producing: VecDeque<(usize, Moment)>,
     producing_bytes: usize,
@@ -132,7 +132,7 @@ impl<S: Socket> Connection<S> {
             counted_bytes: 0,
             counted_input: 0,
             is_slow: false,
-            last_bytes: None,
+            closes_by: None,
             producing: VecDeque::new(),
             producing_bytes: 0,
             alone: None,
@@ -185,8 +185,7 @@ impl<S: Socket> Connection<S> {
 
     /// Whether it is dismissed, and all that had arrived has gone in.
     pub fn is_drained(&self) -> bool {
-        self.last_bytes.is_some_and(|left| left == 0 || !self.socket.is_away() && !self.socket.has_input())
-            && self.next.is_none()
+        self.closes_by.is_some() && self.next.is_none() && !self.socket.is_away() && !self.socket.has_input()
     }
 
     pub fn wants_visit(&self) -> bool {
@@ -198,13 +197,6 @@ impl<S: Socket> Connection<S> {
         if let Incoming::Request(request) = &incoming {
             (self.last_cost, self.awaits_writes) =
                 (request.memory(), request.is_awaited_write() || request.awaits_read_index());
-        }
-        if let Some(left) = &mut self.last_bytes {
-            *left = left.saturating_sub(match &incoming {
-                Incoming::Request(request) if !request.was_costly => request.frame_bytes(),
-                Incoming::Costly(frame) => frame.len(),
-                _ => 0,
-            });
         }
         assert!(self.next.replace(Ok(incoming)).is_none(), "requests leave the socket one at a time");
     }

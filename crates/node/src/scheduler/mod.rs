@@ -54,8 +54,8 @@ pub use self::tenants::{Tenant, TenantId, line_of};
 
 /// The cost of a request with one small record.
 const SMALL_REQUEST: usize = 1536;
-/// More than a kernel holds for a socket, so all that had arrived of a client that never pauses.
-const READ_AFTER_DISMISSAL: usize = 32 << 20;
+/// Until the hang-up, its client goes on writing to the wrong broker.
+const READ_AFTER_DISMISSAL: Duration = Duration::from_secs(1);
 const PRODUCING_BYTES: Threshold<usize> = threshold!("node: bytes of unanswered writes", 64 << 20, 8192);
 
 #[derive(Clone, Copy)]
@@ -203,10 +203,10 @@ impl<S: Socket> Scheduler<S> {
         }
     }
 
-    /// It is closed once nothing more has arrived. Until then only its writes that want no answer go in.
+    /// It is closed once nothing more has arrived, or its time is up. Until then only its writes that want no answer go in.
     pub fn dismiss(&mut self, now: Moment, id: ConnectionId) {
         let Some(&slot) = self.slots.get(&id) else { return };
-        self.connections[slot].last_bytes.get_or_insert(READ_AFTER_DISMISSAL);
+        self.connections[slot].closes_by.get_or_insert(now + READ_AFTER_DISMISSAL);
         self.abandon(slot);
         self.settle(now, slot);
     }

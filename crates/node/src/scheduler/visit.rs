@@ -136,7 +136,9 @@ impl<S: Socket> Scheduler<S> {
             if bytes_left == 0 || connection.state == State::Closing || connection.is_blocked() {
                 return Ok(());
             }
-            if connection.is_drained() {
+            if connection.is_drained()
+                || connection.closes_by.is_some_and(|by| by <= now.max(connection.muted_until))
+            {
                 return Err(io::Error::other("a write with acks=0 has failed"));
             }
             if now < connection.muted_until {

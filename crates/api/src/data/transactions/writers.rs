@@ -30,6 +30,8 @@ struct Writer {
     epoch_began: Option<Offset>,
     /// The first sequence of its last batch whose request failed for good, and where the log ended then.
     failed: Option<(i32, Offset)>,
+    /// Where its batches ended when it last left a connection, if its transaction before was aborted.
+    doubted_end: Option<Offset>,
     /// It has written since the last sweep, so its first batch may still await a permit.
     is_recent: bool,
 }
@@ -48,8 +50,15 @@ impl Writers {
         }
         let (Sequence { producer, epoch, .. }, leading) = (batch, replicas.leading(id).ok());
         let leader_epoch = leading.as_ref().map(|it| it.epoch);
-        let new =
-            || Writer { epoch, connection, leader_epoch, epoch_began: None, failed: None, is_recent: true };
+        let new = || Writer {
+            epoch,
+            connection,
+            leader_epoch,
+            epoch_began: None,
+            failed: None,
+            doubted_end: None,
+            is_recent: true,
+        };
         let writer = self.newest.entry((id, producer)).or_insert_with(new);
         let has_seen_all = writer.leader_epoch == leader_epoch;
         if epoch != writer.epoch {
@@ -67,16 +76,33 @@ impl Writers {
         };
         if connection == writer.connection
             && !has_seen_all
-            && leading.is_some_and(|it| may_have_gone_on(it.log))
+            && leading.as_ref().is_some_and(|it| may_have_gone_on(it.log))
         {
             writer.connection.0 += 1;
+            (writer.leader_epoch, writer.failed) = (leader_epoch, None);
         }
         if connection < writer.connection {
             return false;
         }
         let failed = writer.failed.filter(|_| has_seen_all && connection == writer.connection);
-        *writer = Writer { epoch_began: writer.epoch_began, failed, ..new() };
+        let has_aborted = |log: &&Log| {
+            let known = log.transactions();
+            known
+                .last_markers()
+                .get(&producer)
+                .is_some_and(|it| it.epoch == epoch && !known.may_have_committed(it))
+        };
+        let doubted =
+            leading.map(|it| it.log).filter(|_| connection != writer.connection).filter(has_aborted);
+        let doubted_end = doubted.map_or(writer.doubted_end, |log| log.end_of_producer(producer));
+        *writer = Writer { epoch_began: writer.epoch_began, failed, doubted_end, ..new() };
         true
+    }
+
+    /// Whether its original may be a late write, and have another behind it that its producer will not send again.
+    pub fn doubts(&self, id: PartitionId, batch: Sequence, log: &Log) -> bool {
+        let end = self.newest.get(&(id, batch.producer)).and_then(|it| it.doubted_end);
+        end.is_some_and(|end| log.originals(batch).next().is_some_and(|it| it.end_offset < end))
     }
 
     /// The batch's request is answered with an error that no client retries. KafkaJS then winds back the sequences of all

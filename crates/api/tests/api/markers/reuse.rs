@@ -86,16 +86,25 @@ fn nothing_is_taken_over_a_connection_that_the_producer_has_left() {
 
 #[test]
 fn nor_over_one_that_it_may_have_left_while_another_broker_led() {
-    let (mut cluster, old) = after_an_abort();
+    let (mut cluster, _) = after_an_abort();
+    let [elsewhere, old] = [1, 0].map(|broker| cluster.connect(broker));
+    assert_eq!(cluster.write_in(2, old, 0, 5), REUSED);
     cluster.elect(0, 1);
     cluster.wait(200);
-    let elsewhere = cluster.connect(1);
     assert_eq!(cluster.write_in(2, elsewhere, 1, 5), Some(Ok(2)));
     cluster.elect(0, 0);
     cluster.wait(200);
     assert_eq!((cluster.write_in(2, old, 2, 6), cluster.has_closed(old)), (None, true));
     let new = cluster.connect(0);
     assert_eq!(cluster.write_in(2, new, 2, 5), Some(Ok(3)));
+}
+
+#[test]
+fn a_redone_write_does_not_vouch_for_a_late_one_behind_its_twin() {
+    let (mut cluster, old) = after_an_abort();
+    assert_eq!([1, 2].map(|first| cluster.write_in(2, old, first, 5)), [Some(Ok(2)), Some(Ok(3))]);
+    let new = cluster.connect(0);
+    assert_eq!([1, 1].map(|first| cluster.write_in(2, new, first, 5)), [REUSED; 2]);
 }
 
 #[test]

@@ -3,10 +3,6 @@
 //!
 //! Every `acks` waits for the same thing, a write synced on every in-sync replica.
 
-mod kafkajs;
-mod moved_leaders;
-
-use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
@@ -22,8 +18,6 @@ use shoal_storage::Log;
 use slab::Slab;
 use smallvec::SmallVec;
 
-pub(crate) use self::moved_leaders::Reminders;
-use self::moved_leaders::{MovedLeaders, is_of_kafkajs};
 use super::copies::{Copied, admit_copy};
 use super::leadership::Hints;
 use super::recompression::Target;
@@ -56,7 +50,6 @@ const PREFETCHED_BYTES: usize = 512;
 pub(crate) struct Produce {
     transactional_id: Option<Box<str>>,
     acks: i16,
-    is_of_kafkajs: bool,
     timeout: Duration,
     /// Of the whole request, which is what a quota counts.
     bytes: usize,
@@ -100,7 +93,6 @@ impl Produce {
         let mut request = Box::new(Self {
             transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
-            is_of_kafkajs: false,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
             bytes: frame.len(),
             quota: None,
@@ -129,10 +121,8 @@ impl Produce {
                     None => check(records, acks, header.version, &mut allowance).map(Stage::Checked),
                 };
                 let stage = stage.unwrap_or_else(Stage::Failed);
-                let batch = if let Stage::Checked(it) = &stage { Some(it.batch.header()) } else { None };
-                let sequence = batch.and_then(BatchHeader::sequence);
-                request.is_of_kafkajs |=
-                    acks != 0 && batch.is_some_and(|it| is_of_kafkajs(header.version, it));
+                let sequence =
+                    if let Stage::Checked(it) = &stage { it.batch.header().sequence() } else { None };
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -188,9 +178,6 @@ fn check(
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         api.pace.note_request(now.at, to.connection, replicas);
-        if let Some(at) = self.remind_at(now.at, &to, replicas, api) {
-            return api.produces.refuse_at(at, to, self, ErrorCode::NotLeaderOrFollower);
-        }
         let quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout());
         let vacancy = api.produces.waiting.vacant_entry();
         let mut unwritten = 0;
@@ -223,16 +210,8 @@ impl Handler for Produce {
             self.quota = Some(Box::new(quota));
         }
         match unwritten {
-            0 => self.conclude(to, now, false, replicas, api),
-            _ => {
-                _ = vacancy.insert(Waiting {
-                    to,
-                    request: self,
-                    unwritten,
-                    since: now.at,
-                    was_deposed: false,
-                })
-            }
+            0 => self.answer(to, now, replicas, api),
+            _ => _ = vacancy.insert(Waiting { to, request: self, unwritten, since: now.at }),
         }
     }
 
@@ -247,9 +226,8 @@ impl Handler for Produce {
         for entry in &self.entries {
             let Stage::Checked(Validated { batch, .. }) = &entry.stage else { continue };
             prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
-            appends.extend(
-                entry.find(replicas).and_then(|id| replicas.expect(id)).map(|log| (log, batch.header())),
-            );
+            let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
+            appends.extend(id.ok().and_then(|id| replicas.expect(id)).map(|log| (log, batch.header())));
         }
     }
 
@@ -263,10 +241,6 @@ impl Handler for Produce {
 }
 
 impl Entry {
-    fn find(&self, replicas: &Replicas) -> Option<PartitionId> {
-        self.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, self.index)).ok()
-    }
-
     fn checked(&self) -> Option<&Validated> {
         if let Stage::Checked(checked) = &self.stage
             && !self.has_outgrown
@@ -336,7 +310,7 @@ impl Entry {
         self.stage = Stage::Appended { broker_time, records, first_record };
         if let Some(sequence) = self.sequence
             && !to.rights.is_unbound()
-            && !connections.producer_owner(to.connection).may_use(sequence.producer)
+            && !connections.producer_owner(to.connection, Version::THIRD).may_use(sequence.producer)
         {
             return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
         }
@@ -379,6 +353,13 @@ impl Entry {
         if !is_implicit && self.sequence.is_some_and(is_left) {
             return Err(Failure::new(ErrorCode::NetworkException, LEFT_CONNECTION));
         }
+        if self
+            .sequence
+            .zip(replicas.log(id))
+            .is_some_and(|(it, log)| participant.writers.doubts(id, it, log))
+        {
+            return Err(Refusal::ReusedSequence.into());
+        }
         participant.permits.admit(now, key, about, write, replicas)
     }
 
@@ -420,9 +401,6 @@ impl Entry {
 pub(crate) struct Produces {
     /// A waiter is a key of this and a position in that request's entries.
     waiting: Slab<Waiting>,
-    moved_leaders: MovedLeaders,
-    /// Refusals that wait for their time, soonest first.
-    held: VecDeque<(Moment, Responder, Box<Produce>)>,
     pub refused_after_eviction: u64,
 }
 
@@ -431,8 +409,6 @@ struct Waiting {
     request: Box<Produce>,
     unwritten: usize,
     since: Moment,
-    /// We ceased to lead one of its partitions meanwhile.
-    was_deposed: bool,
 }
 
 fn place_of(Waiter(waiter): Waiter) -> (usize, usize) {
@@ -462,7 +438,6 @@ impl Api {
         let (key, position) = place_of(waiter);
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
-        waiting.was_deposed |= outcome == Err(Refusal::NotLeader);
         let Produce { entries, quota, .. } = &mut *waiting.request;
         let Entry { id, sequence, stage, bytes, .. } = &mut entries[position];
         let Stage::Appended { broker_time, records, first_record } = *stage else {
@@ -541,13 +516,13 @@ impl Api {
         let waiting = &mut self.produces.waiting[key];
         waiting.unwritten -= 1;
         if waiting.unwritten == 0 {
-            let Waiting { to, request, since, was_deposed, .. } = self.produces.waiting.remove(key);
+            let Waiting { to, request, since, .. } = self.produces.waiting.remove(key);
             self.meter.note_wait(now.unix_ms, now.at - since);
             // A refusal or a recognised retry takes no time, and says nothing about how quick a write can be.
             if is_written && since < now.at {
                 self.pace.note_wait(now.at - since);
             }
-            request.conclude(to, now, was_deposed, replicas, self);
+            request.answer(to, now, replicas, self);
         }
     }
 }
