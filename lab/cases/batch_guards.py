@@ -24,7 +24,12 @@ PASSWORD = "nothing-in-a-test-is-secret"
 def kafkajs(cluster, script):
     """The lines that the body of an async function prints."""
     head = "const kafka = new (require('kafkajs').Kafka)({ brokers: process.argv[1].split(','), logLevel: 0 });"
-    line = ["node", "-e", f"{head} const FAULT = {int(FAULT)}; (async () => {{ {script}; process.exit(0) }})()", servers(cluster)]
+    line = [
+        "node",
+        "-e",
+        f"{head} const FAULT = {int(FAULT)}; (async () => {{ {script}; process.exit(0) }})()",
+        servers(cluster),
+    ]
     environment = os.environ | {"NODE_PATH": f"{TARGET}/node-client/node_modules"}
     return subprocess.check_output(line, env=environment, text=True, timeout=200).splitlines()
 
@@ -45,7 +50,12 @@ def returning_leader_hangs_up_for_ever(cluster):
     cluster.grow(3), place(cluster, "t", [1, 2, 3])
     name = next(name for name in map("b{}".format, range(99)) if coordinator(cluster, name, 1) != 1)
     biller = Producer({"bootstrap.servers": servers(cluster), "transactional.id": name, "log_level": 0})
-    biller.init_transactions(20), biller.begin_transaction(), biller.produce("t", "first"), biller.commit_transaction(20)
+    (
+        biller.init_transactions(20),
+        biller.begin_transaction(),
+        biller.produce("t", "first"),
+        biller.commit_transaction(20),
+    )
     biller.begin_transaction(), biller.produce("t", "second")
     assert biller.flush(20) == 0
     FAULT or ask(1, 18, 0, b"")
@@ -77,7 +87,10 @@ def upgrade_ends_anonymous_producers(cluster):
     for _ in range(12):
         producer = Producer({"bootstrap.servers": servers(cluster), "enable.idempotence": True, "log_level": 0})
         try:
-            producer.produce("t", "v", on_delivery=lambda error, _: error and errors.append(error.name())), producer.flush(20)
+            (
+                producer.produce("t", "v", on_delivery=lambda error, _: error and errors.append(error.name())),
+                producer.flush(20),
+            )
         except (KafkaException, SystemError) as error:
             errors.append(str(error.__cause__ or error))
     stored = len(cluster.read("t"))
@@ -106,7 +119,12 @@ def redone_write_lets_an_aborted_one_in(cluster):
     cluster.mend()
     assert until(30, lambda: not is_under_way())
     if not commits(biller):
-        biller.abort_transaction(20), biller.begin_transaction(), biller.produce("t", "invoice"), biller.commit_transaction(20)
+        (
+            biller.abort_transaction(20),
+            biller.begin_transaction(),
+            biller.produce("t", "invoice"),
+            biller.commit_transaction(20),
+        )
     assert until(10, lambda: "invoice" in cluster.read("t"))
     return cluster.read("t") != ["first", "invoice"] and f"a committed reader gets {cluster.read('t')}"
 
