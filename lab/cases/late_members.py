@@ -140,3 +140,41 @@ def late_start_fences_a_standby(cluster):
     standby.do("init", "begin", "send t x", "commit", "begin", "send t x")
     deliver_late(cluster, broker)
     return (told := standby.attempt("commit")) != "ok" and f"the only producer is told {told[:120]}"
+
+
+STEPS = """const { Kafka, logLevel } = require('kafkajs');
+(async () => { let t
+  const p = new Kafka({ brokers: process.argv[1].split(','), logLevel: logLevel.NOTHING }).producer({ transactionalId: 'biller', maxInFlightRequests: 1 })
+  for await (const line of require('readline').createInterface({ input: process.stdin })) try {
+    const [step, group, offset] = line.split(' ')
+    if (step == 'connect') await p.connect()
+    else if (step == 'begin') t = await p.transaction()
+    else if (step == 'send') await t.send({ topic: 't', messages: [{ value: 'x' }] })
+    else if (step == 'offset') await t.sendOffsets({ consumerGroupId: group, topics: [{ topic: 't', partitions: [{ partition: 0, offset }] }] })
+    else await t[step]()
+    console.log('ok')
+  } catch (error) { console.log(error.message) } })()"""
+
+
+class KafkaJS(Java):
+    def __init__(self, cluster):
+        self.process = subprocess.Popen(
+            ["node", "-e", STEPS, servers(cluster)],
+            text=True,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=os.environ | {"NODE_PATH": f"{TARGET}/node-client/node_modules"},
+            stderr=subprocess.DEVNULL,
+        )
+        self.do("connect")
+
+
+@case
+def kafkajs_standby_cannot_send_offsets(cluster):
+    """P59, X4. No fault. A standby connects before the producer that it later replaces. In the control it connects afterwards."""
+    cluster.grow(3), cluster.create("t"), coordinator(cluster, "biller", 1)
+    group = next(name for name in map("g{}".format, range(50)) if coordinator(cluster, name, 0) == 1)
+    standby = FAULT and KafkaJS(cluster)
+    KafkaJS(cluster).do("begin", "send", f"offset {group} 1", "commit")
+    (standby := standby or KafkaJS(cluster)).do("begin", "send")
+    return (told := standby.attempt(f"offset {group} 2")) != "ok" and f"its offsets fail with `{told}`"

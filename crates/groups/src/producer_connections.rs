@@ -20,8 +20,9 @@ pub struct ProducerConnections {
 
 #[derive(Clone, Copy, Default)]
 struct Known {
-    /// When the newest connection was opened that the producer has used here.
+    /// When the newest connection was opened that the producer has used here, in the latest epoch that we know of.
     newest: Tick,
+    epoch: i16,
     /// When its last abort arrived.
     aborted: Tick,
     /// Until then it may have sent offsets of which we know nothing.
@@ -55,6 +56,10 @@ impl ProducerConnections {
     /// The client was asked about any doubt when its request arrived. One that is left has arisen since.
     pub fn admit(&mut self, transaction: Transaction, sender: Sender) -> Result<(), Refusal> {
         let (producer, known) = (transaction.producer.id, self.of(transaction.producer.id));
+        // A later epoch may be another process's, whose connections are older.
+        let epoch = transaction.producer.epoch;
+        let known =
+            if epoch > known.epoch { Known { newest: Tick::default(), epoch, ..known } } else { known };
         if sender.opened < known.newest {
             mark!("groups: a transaction's offsets come over a connection that was left");
             return Err(Refusal::LeftConnection);

@@ -156,3 +156,16 @@ fn a_plain_commit_that_lay_behind_another_does_not_go_back_behind_a_transaction_
         assert_eq!((outcome(code), cluster.stable_offset()), (Err(InvalidRequest), Ok(7)));
     }
 }
+
+#[test]
+fn a_new_producer_sends_offsets_over_a_connection_that_is_older_than_its_predecessors() {
+    in_both_flows(|cluster, mut first| {
+        let older = cluster.connect(0);
+        first.commit_offset(cluster, 1).unwrap();
+        first.end(cluster, true).unwrap();
+        let standby = Producer::new(cluster, first.flow);
+        cluster.ask(0, 3, &standby.adding_offsets());
+        let answer = cluster.call(older, standby.version(), &standby.committing(2));
+        assert_eq!(answer.topics[0].partitions[0].error_code, 0);
+    });
+}
