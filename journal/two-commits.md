@@ -27,3 +27,5 @@ The wait ends when the mirror falls silent, since a standby must serve without i
 
 A forced promotion at first refused a group that had just stopped. Its goodbye probably lay behind its held request, and the mirror was dead.
 The promotion now ends all waiting first.
+
+A consumer that had waited in vain at first got the newest commit too, and so [skipped work](bugs/early-consumer-skips-work-at-a-forced-promotion.md) if it failed over before the promotion. It now gets the safe one.

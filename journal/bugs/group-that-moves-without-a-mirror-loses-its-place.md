@@ -2,7 +2,7 @@
 
 **Status:** open, not reproduced. **Kind:** A.
 
-**What is left:** A group that moves while no mirror runs finds the commit that was copied last, or none.
+**What is left:** A group that moves while no mirror runs finds its last safe commit, or none.
 
 **Met:** in one fault.
 

@@ -3,18 +3,19 @@
 import os
 import signal
 import time
+from contextlib import suppress
 
-from confluent_kafka import Consumer
+from confluent_kafka import Consumer, KafkaException
 from confluent_kafka.admin import AclBinding
 from copies import second_cluster
-from copying import EAGER, as_user, last_values, locked_kafka, may_write, put, said, take
+from copying import EAGER, as_user, last_values, locked_kafka, may_write, member, put, said, take
 from doors import PASSWORD, do
 from mirrors import KAFKA, addresses, commit, committed, everything, mirror
 from quorums import look_through, place
-from rig import FAULT, case
+from rig import FAULT, ask, case, host
 from rolling import LAST_RELEASE
 from shoal_rig.codec import batch
-from shoal_rig.shell import until
+from shoal_rig.shell import sh, until
 from transactions import begin, committed_values, producer, servers
 
 
@@ -158,8 +159,14 @@ def work(cluster, turn):
     begin(writer, f"kept-{turn}", "t", "c"), writer.commit_transaction(20), commit(servers(cluster), 4 * turn + 3)
 
 
+def try_committed(cluster):
+    """librdkafka does not ask again if the coordinator has just moved."""
+    with suppress(KafkaException):
+        return committed(servers(cluster))
+
+
 def state(cluster):
-    return committed_values(cluster, "t"), last_values(cluster, "c"), committed(servers(cluster))
+    return committed_values(cluster, "t"), last_values(cluster, "c"), until(20, lambda: try_committed(cluster))
 
 
 def on_the_last_release(cluster):
@@ -233,3 +240,29 @@ def running_mirror_misses_a_tombstone_in_silence(cluster):
     cluster.end(1, 2, 3)
     found = is_told, second.cli("mirror promote --force --yes").returncode != 0, b"order" in last_values(second, "t")
     return len(set(found)) > 1 and f"that the status tells, the promotion tells, and the key is left are {found}"
+
+
+@case
+def early_consumer_skips_work_at_a_forced_promotion(cluster):
+    """M6. The copy of a running group's output lags, and the site is lost. The group fails over before the operator promotes, and in the control after."""
+    cluster.grow(4), place(cluster, "t", [1, 2, 3]), commit(servers(cluster), 0)
+    far = next(broker for broker in (4, 3) if broker != ask(1, 10, 0, string("g")).take("hi")[1])
+    place(cluster, "out", [far, 1, 2]), put(cluster, "t", range(100))
+    running = mirror(addresses(cluster), second := second_cluster(cluster))
+    assert len(take(worker := member(servers(cluster), **{"enable.auto.commit": False}), 100)) == 100
+    assert until(30, lambda: len(second.read("t")) == 100 and committed(servers(second))[0] == 0)
+    time.sleep(3)
+    chain = "add table ip far; add chain ip far in { type filter hook input priority 0; }"
+    sh(f"nft '{chain}; add rule ip far in ip saddr {host(far)} tcp sport 9092 meta length > 20000 drop'")
+    assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
+    worker.commit(asynchronous=False), time.sleep(4), running.kill(), cluster.end(1, 2, 3, 4)
+    FAULT or do(second, "mirror promote --force --yes")
+    redone = take(moved := member(servers(second)), 100)
+    if second.cli("mirror promote --force --yes").returncode:
+        moved.close(), do(second, "mirror promote --force --yes")
+        moved = member(servers(second))
+    put(second, "t", [100])
+    redone += take(moved, 101)
+    moved.close()
+    if len(redone) + (invoices := len(second.read("out"))) < 101:
+        return f"the standby has {invoices} of 100 invoices, and its group read only {redone} and committed {committed(servers(second))[0]}"

@@ -161,6 +161,13 @@ impl Group {
                 self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
                 self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
             }
+            Question::SafeOffsets(caller, wanted) => {
+                let mut answer = self.decide(cx, ticket, sender, Question::Offsets(caller, wanted))?;
+                if let Some(Answer::Offsets(committed, _)) = &mut answer {
+                    self.offsets.make_safe(committed);
+                }
+                return Ok(answer);
+            }
             Question::Offsets(caller, wanted) => {
                 if self.kind() == Kind::Consumer && caller.epoch.is_some() {
                     self.consumer.check_reader(&caller)?;

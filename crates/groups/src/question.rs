@@ -45,6 +45,8 @@ pub enum Question {
     Copy(Vec<(PartitionId, Position, CommitCopy)>),
     /// Of these partitions, or of all.
     Offsets(Caller, Option<Partitions>),
+    /// The same for a consumer that no mirror has shown to have moved from a live source. It gets the safe ones of copied commits.
+    SafeOffsets(Caller, Option<Partitions>),
     DeleteOffsets(Partitions),
     Describe,
     Delete,

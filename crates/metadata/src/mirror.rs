@@ -97,27 +97,28 @@ impl Promotions {
 /// one, whose output has been copied. So the coordinator keeps both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommitCopy {
-    /// It is the source's newest, or -1 if the source has none. Without a safe one, that stays what it was.
-    Newest { safe: Option<Offset> },
+    /// It is the source's newest, or -1 if the source has none. Without a safe one, that stays what it was,
+    /// but not before the log's `start`.
+    Newest { safe: Option<Offset>, start: Offset },
     /// A group that is still at `from` goes back to this commit, or to its safe one, but not before the log's `start`.
     TakeBack { from: Offset, start: Offset },
 }
 
 impl CommitCopy {
     pub fn to_bytes(self) -> Vec<u8> {
-        let offsets = match self {
-            Self::Newest { safe } => Vec::from_iter(safe),
-            Self::TakeBack { from, start } => vec![from, start],
+        let (kind, offset, start) = match self {
+            Self::Newest { safe, start } => (0, safe.unwrap_or(-1), start),
+            Self::TakeBack { from, start } => (1, from, start),
         };
-        offsets.into_iter().flat_map(Offset::to_be_bytes).collect()
+        [offset, start].into_iter().flat_map(Offset::to_be_bytes).chain([kind]).collect()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let offset = Offset::from_be_bytes;
-        match bytes.as_chunks() {
-            ([], []) => Some(Self::Newest { safe: None }),
-            (&[safe], []) => Some(Self::Newest { safe: Some(offset(safe)) }),
-            (&[from, start], []) => Some(Self::TakeBack { from: offset(from), start: offset(start) }),
+        let (&[offset, start], &[kind]) = bytes.as_chunks() else { return None };
+        let [offset, start] = [offset, start].map(Offset::from_be_bytes);
+        match kind {
+            0 => Some(Self::Newest { safe: (offset >= 0).then_some(offset), start }),
+            1 => Some(Self::TakeBack { from: offset, start }),
             _ => None,
         }
     }

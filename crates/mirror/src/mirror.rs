@@ -105,10 +105,11 @@ impl Mirror {
         let wanted =
             commits::select(&commits::wanted(&groups, &present, &without_ends(&keys)), |_, _, _, it| {
                 Some(Commit {
-                    how: Some(CommitCopy::Newest { safe: are_safe.then_some(it.offset) }),
+                    how: Some(CommitCopy::Newest { safe: are_safe.then_some(it.offset), start: 0 }),
                     ..it.clone()
                 })
             });
+        let wanted = source.with_starts(wanted, &keys).await;
         let mut left =
             Vec::from_iter(target.commit(&wanted, true).await?.iter().map(|it| has_members_here(it)));
         target.commit(&source.deleted_commits(&groups, &present, &keys).await, true).await?;

@@ -143,7 +143,7 @@ impl<'a> Trailing<'a> {
             // Where only one is kept, a group that has stopped may be about to move, and any other needs the safe one.
             let commit = if followed.keeps_both || stopped.contains(name) { newest } else { safe? };
             Some(Commit {
-                how: Some(CommitCopy::Newest { safe: safe.map(|it| it.offset) }),
+                how: Some(CommitCopy::Newest { safe: safe.map(|it| it.offset), start: 0 }),
                 ..commit.clone()
             })
         });
@@ -152,7 +152,7 @@ impl<'a> Trailing<'a> {
                 .is_some_and(|it| (it.offset, &it.note) == (commit.offset, &commit.note));
             (!is_there || find(&self.told, name, topic, index) != Some(commit)).then(|| commit.clone())
         });
-        let occupied = self.target.commit(&news, true).await?;
+        let occupied = self.target.commit(&self.source.with_starts(news, &followed.keys).await, true).await?;
         self.told = wanted;
         Ok(occupied.iter().map(|group| has_members_here(group)).collect())
     }

@@ -1,7 +1,7 @@
 //! A consumer that moves here may be quicker than its last commit. So while a mirror copies a topic's commits, a request for
 //! them waits until it has copied all that the source had when the request came.
 //!
-//! Nobody waits for a mirror that has fallen silent, since it or its source may be gone for good.
+//! Nobody waits for a mirror that has fallen silent, since it or its source may be gone for good. Such a consumer gets its safe commit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -77,6 +77,11 @@ impl Arrivals {
         self.due
     }
 
+    fn is_any_behind(&self, image: &Image, topics: &[TopicId], since: Moment) -> bool {
+        let mut mirrored = topics.iter().filter(|&&id| image.topic(id).is_some_and(Topic::is_mirrored));
+        mirrored.any(|id| self.followed.get(id).is_none_or(|it| it.as_of < since))
+    }
+
     /// `None` if there is nothing to wait for.
     fn waits_until(&self, now: Moment, topics: &[TopicId], since: Moment) -> Option<Moment> {
         let behind = topics.iter().filter_map(|id| self.followed.get(id)).filter(|it| it.as_of < since);
@@ -87,20 +92,18 @@ impl Arrivals {
 impl Api {
     pub(super) fn fetch_offsets_once_copied(&mut self, request: Box<OffsetFetchRequest>, call: Call<'_>) {
         let (arrivals, since) = (&mut self.arrivals, call.now.at);
-        if !arrivals.followed.is_empty() {
-            let of_many = request.groups.iter().flat_map(|it| it.topics.iter().flatten()).map(|it| &it.name);
-            let names = request.topics.iter().flatten().map(|it| &it.name).chain(of_many);
-            let topics =
-                Vec::from_iter(names.filter_map(|name| Some(call.replicas.image().topic_named(name)?.id)));
-            if arrivals.waits_until(since, &topics, since).is_some()
-                && arrivals.waiting.values().map(|it| it.to.memory).sum::<usize>() + call.to.memory
-                    <= MOST_MEMORY
-            {
-                arrivals.waiting.insert(call.to.connection, Waiting { request, to: call.to, topics, since });
-                return arrivals.review_soon();
-            }
+        let of_many = request.groups.iter().flat_map(|it| it.topics.iter().flatten()).map(|it| &it.name);
+        let names = request.topics.iter().flatten().map(|it| &it.name).chain(of_many);
+        let topics =
+            Vec::from_iter(names.filter_map(|name| Some(call.replicas.image().topic_named(name)?.id)));
+        if arrivals.waits_until(since, &topics, since).is_some()
+            && arrivals.waiting.values().map(|it| it.to.memory).sum::<usize>() + call.to.memory <= MOST_MEMORY
+        {
+            arrivals.waiting.insert(call.to.connection, Waiting { request, to: call.to, topics, since });
+            return arrivals.review_soon();
         }
-        offset_fetch::answer(*request, self, call);
+        let wants_safe = arrivals.is_any_behind(call.replicas.image(), &topics, since);
+        offset_fetch::answer(*request, wants_safe, self, call);
     }
 
     pub(crate) fn poll_arrivals(&mut self, now: Now, replicas: &mut Replicas) {
@@ -114,7 +117,14 @@ impl Api {
                 self.arrivals.waiting.insert(connection, waiting);
             } else if let Some(fence) = self.connections.fence(connection) {
                 self.groups.sender = fence.sender(connection);
-                offset_fetch::answer(*waiting.request, self, Call { now, replicas, to: waiting.to });
+                let wants_safe =
+                    self.arrivals.is_any_behind(replicas.image(), &waiting.topics, waiting.since);
+                offset_fetch::answer(
+                    *waiting.request,
+                    wants_safe,
+                    self,
+                    Call { now, replicas, to: waiting.to },
+                );
             }
         }
     }

@@ -72,7 +72,7 @@ impl Handler for OffsetCommitRequest {
 
 /// The mirror of release 0.3.0 does not say, and its commits pass for safe.
 fn copy_of(asked: &OffsetCommitRequestPartition) -> Option<CommitCopy> {
-    let plain = CommitCopy::Newest { safe: Some(asked.committed_offset) };
+    let plain = CommitCopy::Newest { safe: Some(asked.committed_offset), start: 0 };
     asked.unknown_tagged_fields.get(&MIRROR_TAG).map_or(Some(plain), |it| CommitCopy::from_bytes(it))
 }
 

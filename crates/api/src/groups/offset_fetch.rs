@@ -26,7 +26,7 @@ impl Handler for OffsetFetchRequest {
     }
 }
 
-pub(super) fn answer(request: OffsetFetchRequest, api: &mut Api, call: Call<'_>) {
+pub(super) fn answer(request: OffsetFetchRequest, wants_safe: bool, api: &mut Api, call: Call<'_>) {
     let (version, is_stable) = (call.to.header.version, request.require_stable);
     let mut groups = if version >= 8 { request.groups } else { vec![only_group(request)] };
     let mut seen = BTreeSet::new();
@@ -36,7 +36,8 @@ pub(super) fn answer(request: OffsetFetchRequest, api: &mut Api, call: Call<'_>)
     if unknown.sum::<usize>() > MOST_UNKNOWN {
         return api.connections.close(call.to, "it asks for the offsets of too many unknown partitions");
     }
-    let questions = Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked)));
+    let questions =
+        Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked, wants_safe)));
     let ids = Vec::from_iter(groups.iter().map(|asked| asked.group_id.clone()));
     let parts = ids.iter().map(|id| id.as_str()).zip(questions).map(Ok);
     let rights = call.to.rights.clone();
@@ -59,12 +60,12 @@ fn count_unknown(image: &Image, rights: &Rights, asked: &OffsetFetchRequestTopic
     asked.partition_indexes.iter().filter(is_unknown).count()
 }
 
-fn question(image: &Image, asked: &OffsetFetchRequestGroup) -> Question {
+fn question(image: &Image, asked: &OffsetFetchRequestGroup, wants_safe: bool) -> Question {
     let caller = caller(asked.member_id.as_deref().unwrap_or_default(), &None, asked.member_epoch);
     let wanted = asked.topics.as_ref().map(|named| {
         topics::find_all(image, named.iter().map(|topic| (&topic.name, &topic.partition_indexes)))
     });
-    Question::Offsets(caller, wanted)
+    if wants_safe { Question::SafeOffsets(caller, wanted) } else { Question::Offsets(caller, wanted) }
 }
 
 fn group(

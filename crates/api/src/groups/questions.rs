@@ -131,7 +131,7 @@ impl Groups {
 /// On the group.
 fn need(question: &Question) -> Operation {
     match question {
-        Question::Describe | Question::Offsets(..) => Operation::Describe,
+        Question::Describe | Question::Offsets(..) | Question::SafeOffsets(..) => Operation::Describe,
         Question::Delete | Question::DeleteOffsets(_) => Operation::Delete,
         Question::Join(_)
         | Question::Sync(_)

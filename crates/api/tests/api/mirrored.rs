@@ -186,9 +186,11 @@ fn a_group_is_taken_back_to_its_safe_commit_even_by_another_coordinator() {
     {
         let cluster = &mut groups::cluster(1).upgraded();
         cluster.commit([mirrored(false)]);
-        copy_commit(cluster, 7, CommitCopy::Newest { safe });
-        copy_commit(cluster, 9, CommitCopy::Newest { safe: None });
-        assert_eq!(committed(cluster), 9);
+        copy_commit(cluster, 7, CommitCopy::Newest { safe, start: 0 });
+        copy_commit(cluster, 9, CommitCopy::Newest { safe: None, start: 0 });
+        assert_eq!(committed(cluster), safe.unwrap_or(0));
+        let listed = cluster.ask(0, 7, &offset_fetch().with_topics(None));
+        assert_eq!(listed.topics[0].partitions[0].committed_offset, 9);
         for coordinator in [1, 0] {
             cluster.commit([groups::succession(cluster, coordinator)]);
             cluster.wait(100);
@@ -204,11 +206,11 @@ fn a_mirror_removes_a_copied_commit_and_no_other() {
     let cluster = &mut groups::cluster(1).upgraded();
     cluster.commit([mirrored(false)]);
     for offset in [7, -1] {
-        copy_commit(cluster, offset, CommitCopy::Newest { safe: None });
+        copy_commit(cluster, offset, CommitCopy::Newest { safe: None, start: 0 });
     }
     assert!(cluster.ask(0, 7, &offset_fetch().with_topics(None)).topics.is_empty());
     cluster.ask(0, 9, &groups::commit(&[(0, 5)]));
-    copy_commit(cluster, -1, CommitCopy::Newest { safe: None });
+    copy_commit(cluster, -1, CommitCopy::Newest { safe: None, start: 0 });
     assert_eq!(committed(cluster), 5);
 }
 
@@ -238,7 +240,7 @@ fn a_consumer_waits_for_the_commits_from_before_its_arrival_but_not_for_a_silent
     cluster.send(consumer, 7, &offset_fetch());
     let after = tell(cluster, before);
     assert_eq!(answer(cluster), None);
-    copy_commit(cluster, 7, CommitCopy::Newest { safe: None });
+    copy_commit(cluster, 7, CommitCopy::Newest { safe: None, start: 0 });
     tell(cluster, after);
     assert_eq!(answer(cluster), Some(7));
 

@@ -5,7 +5,7 @@ use shoal_metadata::{CommitCopy, Mirror, Topic};
 
 use super::Offsets;
 use crate::context::Context;
-use crate::{Position, Refusal, Sender};
+use crate::{Committed, Position, Refusal, Sender};
 
 impl Offsets {
     pub fn copy(
@@ -22,6 +22,13 @@ impl Offsets {
         Ok(())
     }
 
+    /// Gives each its safe offset.
+    pub fn make_safe(&self, committed: &mut Committed) {
+        for (id, position) in committed {
+            position.offset = self.entries.get(id).and_then(|it| it.safe).unwrap_or(position.offset);
+        }
+    }
+
     fn copy_one(
         &mut self,
         cx: &mut Context,
@@ -33,7 +40,7 @@ impl Offsets {
         let (old, image) = (self.entries.get(&id), cx.world.image);
         let was_safe = old.map_or(0, |old| old.safe.unwrap_or(old.position.offset));
         let (position, safe) = match how {
-            CommitCopy::Newest { safe } => {
+            CommitCopy::Newest { safe, start } => {
                 let is_own = old.is_some_and(|old| old.position.leader_epoch != Mirror::COPIED_COMMIT);
                 if is_own || !image.topic(id.topic).is_some_and(Topic::is_mirrored) {
                     return;
@@ -41,7 +48,7 @@ impl Offsets {
                 if new.offset < 0 {
                     return self.delete(cx, id);
                 }
-                let safe = Some(safe.unwrap_or(was_safe))
+                let safe = Some(safe.unwrap_or(was_safe).max(start))
                     .filter(|&it| it < new.offset && image.version >= Version::THIRD);
                 (Position { leader_epoch: Mirror::COPIED_COMMIT, ..new }, safe)
             }
