@@ -14,7 +14,7 @@ from mirrors import KAFKA, addresses, commit, committed, everything, mirror
 from quorums import look_through, place
 from rig import FAULT, ask, case, host
 from rolling import LAST_RELEASE
-from shoal_rig.codec import batch
+from shoal_rig.codec import batch, string
 from shoal_rig.shell import sh, until
 from transactions import begin, committed_values, producer, servers
 

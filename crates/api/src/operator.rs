@@ -87,7 +87,7 @@ impl Handler for EnvelopeRequest {
                 all_credentials(image, &call.to.rights).map_or_else(refuse, |users| answer(&users))
             }
             Ok(Question::SetCredential { user, hash, credential, promotions }) => {
-                let planned = topics::check_promotions(image, promotions.as_ref().map(|it| it.0.as_bytes()));
+                let planned = topics::check_promotions(image, promotions.as_ref());
                 match planned.and_then(|()| copied_credential(api, user, hash, credential)) {
                     Ok(step) => return change(api, call, vec![step]),
                     Err(failure) => refuse(failure),

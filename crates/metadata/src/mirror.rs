@@ -83,7 +83,7 @@ impl CopyNote {
 }
 
 /// Stands for the set of promoted topics. A change that was planned under another set is refused.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Promotions(pub Uuid);
 
 impl Promotions {

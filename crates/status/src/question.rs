@@ -73,8 +73,9 @@ pub enum Question {
         user: String,
         hash: Hash,
         credential: Option<Credential>,
+        /// The [`Promotions`](shoal_metadata::Promotions) under which it was planned.
         #[serde(default)]
-        promotions: Option<shoal_metadata::Promotions>,
+        promotions: Option<uuid::Uuid>,
     },
     /// Gives every [`CopyNote`](shoal_metadata::CopyNote). It is refused before cluster version 11.
     CopyNotes,

@@ -247,7 +247,7 @@ fn a_consumer_waits_for_the_commits_from_before_its_arrival_but_not_for_a_silent
     cluster.send(consumer, 7, &offset_fetch());
     assert_eq!(answer(cluster), None);
     cluster.wait(1000);
-    assert_eq!(answer(cluster), Some(7));
+    assert_eq!(answer(cluster), Some(0), "without a mirror it gets the safe commit");
 }
 
 #[test]
@@ -269,7 +269,7 @@ fn no_change_that_was_planned_before_a_promotion_is_made_after_it() {
         user: "billing".into(),
         hash: shoal_auth::Hash::Sha256,
         credential: None,
-        promotions: Some(planned),
+        promotions: Some(planned.0),
     };
     let mut codes = vec![
         cluster.call(admin, 3, &create.with_unknown_tagged_fields(tags())).results[0].error_code,

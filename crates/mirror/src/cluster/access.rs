@@ -133,8 +133,12 @@ impl Cluster {
         credential: Option<Credential>,
         promotions: Promotions,
     ) -> Result<()> {
-        let question =
-            Question::SetCredential { user: user.to_owned(), hash, credential, promotions: Some(promotions) };
+        let question = Question::SetCredential {
+            user: user.to_owned(),
+            hash,
+            credential,
+            promotions: Some(promotions.0),
+        };
         self.needed(&format!("copy the user {user:?}"), self.client.ask(&question).await)
     }
 
