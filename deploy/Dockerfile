@@ -7,6 +7,7 @@ ARG SHOAL_COMMIT
 RUN cargo build --profile packaged --locked --package shoal
 
 FROM debian:bookworm-slim
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates && rm -rf /var/lib/apt/lists/*
 RUN useradd --uid 10001 shoal && install -d -o shoal -g shoal /var/lib/shoal
 COPY --from=build /src/target/packaged/shoal /usr/local/bin/
 USER 10001

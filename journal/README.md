@@ -26,6 +26,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [tiered-storage](tiered-storage.md): old records live in an object store, whose listing is the index.
 - [tiered-speed](tiered-speed.md): many readers of a store, and writers beside its backlog.
 - [objects-set-aside](objects-set-aside.md): objects that a log lacks raise an alarm, and are copied before any sweep.
+- [object-scrub](object-scrub.md): leaders read their objects by the tier's clock, so that a change of leader skips none.
 - [store-owner](store-owner.md): cards in the object store show which copy of a cluster may change it, and that its brokers share it.
 - [syncs-first](syncs-first.md): old data stands back for a sync, at a fixed depth; and why a follower returns slowly on a busy disk.
 - [backlog-table](backlog-table.md): every row of old data beside Kafka, how it ran, and what bounds the rows that miss their goals.

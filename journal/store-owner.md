@@ -18,12 +18,18 @@ Only the last was built, so the others have no numbers.
 
 ## Cards
 
-The three live brokers with the lowest ids write a card for every live run, and each run writes its own. A card's name has the run, its author, a checksum of the author's machine id and address, and the cluster's lineage,
-which changes with each take-over and each adoption of backups. A store is a cluster's own if it has no cards, or one of this lineage, or one that was written at this site. A run is new at each start, so no copy of the store has its cards.
+The three live brokers with the lowest ids write a card for every live run, and each run writes its own. A card's name has the run, its author and the cluster's lineage,
+which changes with each take-over and each adoption of backups. A store is a cluster's own if it has a card of this lineage, or a *deed* in which an operator names it. One without cards belongs to a cluster that has not branched. A run is new at each start, so no copy of the store has its cards.
 
 That costs four puts for each start of a broker, and a few listings. An idle cluster asks nothing. Below cluster version 11 no card is written, but those that are there are heeded.
 
 At first the deleted topics were looked at before the cards in each poll. A controller that got its last card then emptied nothing until something else woke it, which `deleted-topic-leaves-no-objects` showed.
+
+## Wrong guesses
+
+- That a card from the same machine id and address shows a recovery in place, which could so keep its store unasked. [A drill in containers](bugs/drill-in-containers-deletes-production-objects.md) has both.
+- That deleting the cards could hand the store over. [A drill that still ran](bugs/drill-takes-the-store-from-a-real-recovery.md) took it first.
+- That deleting should wait for a run's cards as uploading does. [A full store](bugs/full-store-is-never-emptied-after-a-restart.md) takes none. A run may now delete in a copy of the store, for the 12 s until it reports that. What it deletes is dead in either.
 
 ## What is left
 

@@ -1,17 +1,19 @@
 # deleted-key-stays-in-a-huge-mirrored-batch
 
-**Status:** open, no time. **Kind:** B.
+**Status:** partly fixed. **Kind:** E.
 
-**What is left:** A deleted key keeps its value in a mirrored batch that inflates beyond 64 MiB.
+**What is left:** A mirrored batch that inflates beyond 64 MiB is never compacted, and the tombstones behind it stay.
 
 **Met:** in rare faults.
 
-**Test:** `deleted-key-stays-in-a-huge-mirrored-batch`.
+**Test:** `a_huge_batch_loses_a_deleted_value`.
 
 **Found by:** an independent check of 0.3.0.
 
-- `deleted-key-stays-in-a-huge-mirrored-batch`: P53, P50. Kafka has a batch that inflates to 70 MB. It is mirrored and promoted by force, and one of its keys is deleted. The control's has 50 MB. On 0.3.0 it says: "the tombstone is gone, and the deleted key has its value: Healthy. Every partition takes writes, and has all its copies."
+**How it showed.** In `deleted-key-stays-in-a-huge-mirrored-batch` a key of a mirrored batch that inflates to 70 MB was deleted. The tombstone went, and the value stayed.
 
-**Cause, and a fix to try:** `sift` in `storage/src/compaction/mod.rs`. Refuse the batch, or purge nothing behind it.
+**The cause.** A broker inflates at most 64 MiB of a batch. Compaction kept such a batch whole, and purged tombstones all the same.
 
-No fix has been tried.
+**The fix.** No tombstone behind a batch that cannot be decoded is removed, so every reader learns of the deletion.
+
+**The tests.** The case, and `a_key_stays_deleted_although_its_batch_inflates_beyond_what_a_producer_may_send`.

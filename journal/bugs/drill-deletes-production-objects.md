@@ -16,4 +16,4 @@ In `drill-deletes-production-objects`, backups are adopted on other machines wit
 
 **Fix.** [The store has an owner](../store-owner.md). The drill reads it, and changes nothing.
 
-**Cost.** After a real recovery onto other machines, uploads wait until an operator deletes `CLUSTER/owner`.
+**Cost.** After a real recovery or a take-over, uploads wait until an operator puts the object that the status names.

@@ -1,12 +1,6 @@
 # erasure-misses-a-shared-file
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** In one simulated run, a broker's write-ahead log hung while its replica was moved away. One batch of that log, which this broker had never acknowledged, then stayed in a `journal-shared-*` file beyond `erasure.deadline.ms`. The cause is not known, and it has no test.
-
-**Met:** in rare faults.
-
-**Test:** `hung-log-keeps-a-deleted-batch`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** seed 210061558 at `11325419`.
 
@@ -14,3 +8,5 @@ The WAL hung for the broker's first 24.7 s. It led a single copy from 3.9 s, and
 The store had no log, and from its start it knew of nothing to erase. Yet `journal-shared-1` held one batch, and no sweep removed it.
 
 A sweep removes only the shared files before the one in which the replay begins. So we suppose that the erasure ended with the replay still in that file, as checkpoints overtook the frames that had waited. That was not shown.
+
+[hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md) later showed it on processes, and has the true cause, the fix and the tests.

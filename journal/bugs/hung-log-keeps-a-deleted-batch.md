@@ -1,17 +1,13 @@
 # hung-log-keeps-a-deleted-batch
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** After a write-ahead log has hung, a deleted batch can stay in a `journal-shared-*` file beyond `erasure.deadline.ms`.
-
-**Met:** in rare faults.
-
-**Test:** `hung-log-keeps-a-deleted-batch`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `hung-log-keeps-a-deleted-batch`: P116, N66. The write-ahead log hangs for 50 s with five large batches, whose topic is deleted meanwhile. The power fails 4 s after the hang. The control has no hang. On 0.3.0 it says: "after twice the deadline the record is in ['journal-shared-0'], and unerased_seconds is 0.0"
+**How it showed.** In `hung-log-keeps-a-deleted-batch` a deleted record was in a `journal-shared-*` file after twice the deadline, and the metric said 0.
 
-**Cause, and a fix to try:** `review_erasure` in `storage/src/store/erasure.rs` ends at the checkpoint. End once the files are gone.
+**The cause.** An erasure that began while the WAL hung closed the shared file. Entries that had no frame yet then went to the next one, which it did not cover. We had first blamed the moment at which an erasure ends.
 
-No fix has been tried.
+**The fix.** The erasure closes the frame first.
+
+**The tests.** The case, and `an_erasure_that_begins_while_the_wal_hangs_covers_what_has_no_frame_yet`.

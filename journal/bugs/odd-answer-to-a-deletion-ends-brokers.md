@@ -1,18 +1,15 @@
 # odd-answer-to-a-deletion-ends-brokers
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** A broker aborts if the store reports an error for a key that it did not ask to delete.
-
-**Met:** in rare faults.
-
-**Test:** `odd-answer-to-a-deletion-ends-brokers`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `odd-answer-to-a-deletion-ends-brokers`: The store's answer to DeleteObjects has an error with an empty key. On 0.3.0 it says: "brokers [1] have ended with a panic"
+**How it showed.** In `odd-answer-to-a-deletion-ends-brokers` the answer to DeleteObjects named an empty key, and the leader aborted.
 
-- **Cause.** `bulk_delete_request` in `object_store` unwraps the key's position, and any panic ends the process.
-- **Fix.** Let a panic in a call to the store be that call's error.
+**The cause.** The S3 client panics on a key that it has not sent. A release aborts on any panic, so that cannot be caught.
 
-No fix has been tried.
+**The fix.** Objects in S3 are deleted one at a time, and the time limit is for each answer.
+
+**The tests.** The case.
+
+**The cost.** A request for each deleted object.

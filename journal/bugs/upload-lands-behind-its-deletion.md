@@ -1,18 +1,15 @@
 # upload-lands-behind-its-deletion
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** An upload that DeleteRecords overtakes stays in the store while its partition is idle.
-
-**Met:** in one fault.
-
-**Test:** `upload-lands-behind-its-deletion`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `upload-lands-behind-its-deletion`: Each put takes 4 s. DeleteRecords takes all records while one is on its way, and the partition then is idle. On 0.3.0 it says: "90 s after the start passed it, the store has the object 00000000000000000100-0"
+**How it showed.** In `upload-lands-behind-its-deletion` an object of deleted records was there 90 s after the start had passed it.
 
-- **Cause.** The sweep runs before the put lands. `Led::needs_sweep` in `tier/src/leading/expiry.rs` is then false until the tier moves or the leader changes.
-- **Fix.** Sweep again whenever an upload ends at or before the start. Sweep once more some minutes later, for a deposed leader's.
+**The cause.** The sweep ran before the put landed, and an idle partition had no other.
 
-No fix has been tried.
+**The fix.** A leader sweeps again when such an upload ends. For a deposed leader's, it repeats its last sweep after ten minutes.
+
+**The tests.** The case, and `an_upload_that_lands_behind_its_deletion_goes_although_the_partition_is_idle`.
+
+**The cost.** A second sweep where the start moves less often than that.

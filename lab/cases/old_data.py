@@ -4,6 +4,7 @@ import ctypes
 import hashlib
 import hmac
 import http.client
+import json
 import select
 import shutil
 import signal
@@ -302,6 +303,22 @@ def compaction_never_fits(cluster):
 
 
 @case
+def compaction_without_room_is_shown(cluster):
+    """The same log in one segment, of which no copy fits. The disk then grows."""
+    cluster.data(1).mkdir(), sh(f"mount -t tmpfs -o size={300 if FAULT else 700}M none {cluster.data(1)}")
+    cluster.grow(1), place(cluster, "t", [1]), do(cluster, "topic set t segment.bytes=200000000")
+    pour(cluster, "t", 15_000, 10_000)
+    assert put(cluster, "t", batch(b"0", None))
+    do(cluster, "topic set t cleanup.policy=compact max.compaction.lag.ms=5000")
+    if FAULT and not until(60, lambda: "no room to compact" in cluster.cli("status").stdout):
+        return "the status does not say that compaction lacks room"
+    sh(f"mount -o remount,size=700M {cluster.data(1)}")
+    fetch = pack("iiiib", -1, 100, 1, 1 << 20, 0) + about("t", pack("qi", 0, 1 << 20))
+    is_deleted = until(180, lambda: b"secret-0 " not in ask(1, 1, 4, fetch).data)
+    return not (is_deleted and cluster.healthy()) and "it does not go on when there is room"
+
+
+@case
 def folder_object_stops_all_emptying(cluster):
     """One partition's folder in S3 has an empty object whose key ends with a slash, as copying tools make. Four tiered topics
     are deleted."""
@@ -353,9 +370,8 @@ def replay_of_mixed_batches_takes_twice_the_memory(cluster):
 
 @case
 def broker_without_authorities_cannot_use_s3(cluster):
-    """The machine has no file of certificate authorities, as in the container image. It holds too if the image gets one."""
-    if "ca-certificates" in (HERE.parents[1] / "deploy/Dockerfile").read_text().rsplit("FROM", 1)[1]:
-        return
+    """The machine has no file of certificate authorities, which a store without TLS does not need. The image must have one."""
+    assert "ca-certificates" in (HERE.parents[1] / "deploy/Dockerfile").read_text().rsplit("FROM", 1)[1]
     Relay(cluster)
     cluster.environment = {name: it for name, it in cluster.environment.items() if not name.startswith("SSL_CERT")}
     FAULT and sh("mount -t tmpfs none /etc/ssl/certs")
@@ -409,4 +425,7 @@ def gateway_page_passes_for_an_empty_store(cluster):
     store.edit = lambda piece: head + page if piece.startswith(b"HTTP/1.1 ") else b""
     committed_values(cluster, "t")
     status = cluster.cli("status").stdout
-    return "are missing" in status and f"nothing is lost, and the status says: {status.splitlines()[0]}"
+    if json.loads(cluster.cli("status --json").stdout)["object_store"]["bad_objects"] or "is away" not in status:
+        return f"nothing is lost, and the status says: {status.splitlines()[0]}"
+    store.edit = lambda piece: piece
+    return not until(30, lambda: len(committed_values(cluster, "t")) == 10) and "the records do not come back"

@@ -6,9 +6,10 @@
 mod open;
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
-use std::{fmt, io};
+use std::{fmt, fs, io};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -34,8 +35,8 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 #[derive(Clone)]
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
-    /// The clouds list keys in order, and a folder does not.
-    lists_in_order: bool,
+    /// `None` for a cloud.
+    root: Option<PathBuf>,
     url: String,
 }
 
@@ -75,8 +76,8 @@ impl Bucket {
             true => self.store.list(Some(&folder)),
             false => self.store.list_with_offset(Some(&folder), &after),
         };
-        let mut entries = Vec::new();
-        while !(self.lists_in_order && entries.len() == most)
+        let (mut entries, lists_in_order) = (Vec::new(), self.root.is_none());
+        while !(lists_in_order && entries.len() == most)
             && let Some(found) = wait(0, listing.try_next())?
         {
             // Some compatible servers always list from the beginning.
@@ -84,7 +85,7 @@ impl Bucket {
                 entries.push(Entry { key: found.location.into(), bytes: found.size });
             }
         }
-        if self.lists_in_order && !entries.is_sorted() {
+        if lists_in_order && !entries.is_sorted() {
             return Err(io::Error::other("the store does not list its keys in order"));
         }
         entries.sort_unstable();
@@ -97,8 +98,32 @@ impl Bucket {
         let paths = keys.iter().map(|key| path(key)).collect::<io::Result<Vec<_>>>()?;
         let outcomes = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
         let is_absent = |it: &_| matches!(it, Err(object_store::Error::NotFound { .. }));
-        let outcomes = outcomes.filter(|it| std::future::ready(!is_absent(it)));
-        wait(keys.len() as u64 * ENTRY_BYTES, outcomes.try_collect::<Vec<_>>()).map(drop)
+        let mut outcomes = outcomes.map(|it| if is_absent(&it) { Ok(()) } else { it.map(drop) });
+        while wait(keys.len() as u64 * ENTRY_BYTES, outcomes.try_next())?.is_some() {}
+        Ok(())
+    }
+
+    /// A put to a folder writes `KEY#NUMBER` and renames it, and no listing shows that. This removes such files at any depth, for
+    /// the keys that sort before `before`. A put that is still under way then fails.
+    pub fn discard_unfinished(&self, folder: &str, before: Option<&str>) -> io::Result<()> {
+        let unless_gone =
+            |error: io::Error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) };
+        let discard = |entry: io::Result<fs::DirEntry>| {
+            let entry = entry?;
+            let key = format!("{folder}/{}", entry.file_name().display());
+            let is_unfinished = key.rsplit_once('#').is_some_and(|(_, number)| number.parse::<u64>().is_ok());
+            if entry.file_type()?.is_dir() {
+                self.discard_unfinished(&key, before)
+            } else if is_unfinished && before.is_none_or(|before| *key < *before) {
+                fs::remove_file(entry.path()).or_else(unless_gone)
+            } else {
+                Ok(())
+            }
+        };
+        let Some(root) = &self.root else { return Ok(()) };
+        fs::read_dir(root.join(folder))
+            .and_then(|mut entries| entries.try_for_each(discard))
+            .or_else(unless_gone)
     }
 }
 

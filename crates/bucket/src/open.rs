@@ -19,19 +19,25 @@ const EXPECTED: &str = "s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/P
 
 /// The three builders have the same methods, but no trait.
 macro_rules! cloud {
-    ($builder:ty, $url:expr, $variables:expr, $prefix:literal) => {{
+    ($builder:expr, $url:expr, $variables:expr, $prefix:literal) => {{
         // Callers retry for themselves, and each call has its own time limit.
         let retry =
             RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
         let options = ClientOptions::new().with_timeout_disabled();
-        let mut builder =
-            <$builder>::new().with_client_options(options).with_retry(retry).with_url($url.as_str());
+        let mut builder = $builder.with_client_options(options).with_retry(retry).with_url($url.as_str());
         for (name, value) in $variables.into_iter().filter(|(name, _)| name.starts_with($prefix)) {
             if let Ok(key) = name.to_ascii_lowercase().parse() {
                 builder = builder.with_config(key, value.trim());
             }
         }
-        Box::new(builder.build().map_err(io::Error::other)?)
+        // A machine without certificate authorities can still reach a server that has no TLS.
+        let key = |name: &str| name.parse().expect("every cloud has the client's options");
+        let allows_http = builder.get_config_value(&key("allow_http")).is_some_and(|it| it != "false");
+        let without_authorities = builder.clone().with_config(key("disable_system_certificates"), "true");
+        let built = builder
+            .build()
+            .or_else(|error| if allows_http { without_authorities.build() } else { Err(error) });
+        Box::new(built.map_err(io::Error::other)?)
     }};
 }
 
@@ -51,14 +57,21 @@ impl Bucket {
         _ = Arc::unwrap_or_clone(shoal_tls::provider()).install_default();
         let store: Box<dyn ObjectStore> = match (url.scheme(), url.host_str()) {
             ("file", None) => Box::new(LocalFileSystem::new().with_fsync(true)),
-            ("s3", Some(_)) => cloud!(AmazonS3Builder, url, variables, "AWS_"),
-            ("gs", Some(_)) => cloud!(GoogleCloudStorageBuilder, url, variables, "GOOGLE_"),
-            ("az", Some(_)) => cloud!(MicrosoftAzureBuilder, url, variables, "AZURE_"),
+            // The client panics if the answer to a bulk deletion names a key that it has not sent.
+            ("s3", Some(_)) => {
+                cloud!(AmazonS3Builder::new().with_disable_bulk_delete(true), url, variables, "AWS_")
+            }
+            ("gs", Some(_)) => cloud!(GoogleCloudStorageBuilder::new(), url, variables, "GOOGLE_"),
+            ("az", Some(_)) => cloud!(MicrosoftAzureBuilder::new(), url, variables, "AZURE_"),
             _ => return Err(unexpected()),
         };
         let prefix = Path::from_url_path(url.path()).map_err(io::Error::other)?;
         let store = Arc::new(PrefixStore::new(store, prefix));
-        Ok(Self { store, lists_in_order: url.scheme() != "file", url: given.to_owned() })
+        Ok(Self {
+            store,
+            root: url.to_file_path().ok().filter(|_| url.scheme() == "file"),
+            url: given.to_owned(),
+        })
     }
 }
 

@@ -36,6 +36,24 @@ fn a_folder_keeps_lists_and_deletes_objects() {
     assert!(dir.path().join("old data/ab/other").exists());
 }
 
+/// `journal/bugs/killed-upload-outlasts-its-topic.md`
+#[test]
+fn a_folder_discards_what_killed_puts_have_left() {
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+    let bucket = Bucket::open_with(&dir.path().display().to_string(), []).unwrap();
+    bucket.put("a/0/1", "whole".into()).unwrap();
+    let files = ["a/0/1", "a/0/2#1", "a/0/4#1"].map(|name| dir.path().join(name));
+    files.iter().for_each(|file| std::fs::write(file, "records").unwrap());
+    for (folder, before, left) in [
+        ("b", None, [true; 3]),
+        ("a/0", Some("a/0/3"), [true, false, true]),
+        ("a", None, [true, false, false]),
+    ] {
+        bucket.discard_unfinished(folder, before).unwrap();
+        assert_eq!(files.each_ref().map(|file| file.exists()), left);
+    }
+}
+
 #[test]
 fn an_s3_server_keeps_lists_and_deletes_objects() {
     let s3 = S3::start();

@@ -214,3 +214,10 @@ fn missing_disk(image: &Image, replica: &Replica, last_disk: Option<DiskId>) -> 
     let present = image.broker(replica.broker)?.registration.disk_id();
     replica.missing_disk.or(last_disk).filter(|&vouched| Some(vouched) != present)
 }
+
+pub fn note_cramped_log(draft: &mut Draft, id: BrokerId, log: Option<shoal_base::PartitionId>) {
+    let (image, record) = (draft.image(), Record::CrampedLogReported(id, log));
+    if image.version >= record.since() && image.cramped_logs.get(&id) != log.as_ref() {
+        draft.push(record);
+    }
+}

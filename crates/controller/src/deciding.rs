@@ -113,6 +113,7 @@ impl Parts {
             Request::ReportDeletions(report) => deletions.push((from.id, report)),
             Request::ReportMissingTopic(name) => missing_topics::hear(draft, &name),
             Request::ReportSetAside(files) => losses::hear_set_aside(draft, from.id, files),
+            Request::ReportCrampedLog(log) => brokers::note_cramped_log(draft, from.id, log),
             Request::ReportRefusals(refusals) => brokers::note_refusals(draft, from.id, refusals),
             Request::ReportClock(_)
             | Request::ReportHealth(_)

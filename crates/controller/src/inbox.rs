@@ -114,6 +114,7 @@ impl Inbox {
             | Request::ReportHealth(_)
             | Request::Tiering(_)
             | Request::ReportFrames(_)
+            | Request::ReportCrampedLog(_)
             | Request::ReportUnreadable { .. }
             | Request::ReportSetAside(_) => 0,
         };

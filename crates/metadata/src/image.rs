@@ -51,6 +51,8 @@ pub struct Image {
     next_topic: TopicId,
     partition_count: usize,
     drained_disks: OrdMap<BrokerId, DiskId>,
+    /// For each broker, one log that its present run has no room to compact.
+    pub cramped_logs: OrdMap<BrokerId, PartitionId>,
     /// The absent brokers for which no election waits. A snapshot has them at its end.
     pub gone: BTreeSet<BrokerId>,
     /// The active cluster version.
@@ -89,7 +91,7 @@ shoal_base::stored_form! {
         next_topic: TopicId,
         partition_count: usize,
     }
-    without drained_disks, gone, version, fences, first_epochs, tiers, copy_notes
+    without drained_disks, cramped_logs, gone, version, fences, first_epochs, tiers, copy_notes
 }
 
 impl Image {
@@ -110,6 +112,7 @@ impl Image {
         records.extend(self.gone.iter().copied().map(Record::BrokerGone));
         records.extend(self.topics().filter(|it| it.began_narrow).map(|it| Record::TopicBeganNarrow(it.id)));
         records.extend(self.drained_disks.iter().map(|(&id, &disk)| Record::DiskDrained(id, Some(disk))));
+        records.extend(self.cramped_logs.iter().map(|(&id, &log)| Record::CrampedLogReported(id, Some(log))));
         records.push(Record::FencesRestated(Box::new(self.fences.clone())));
         records.extend(self.first_epochs.records());
         records.extend(self.tiers.changes().map(|change| Record::Tiering(change.into())));
@@ -300,7 +303,7 @@ impl Image {
     /// record may be outdated too, so no log from before is cut without being set aside.
     pub fn leap_past_lost_decisions(&mut self, unix_ms: i64) {
         self.registrations += LEAP;
-        self.tiers.branched_ms = (self.version >= Version::THIRD).then_some(unix_ms);
+        self.tiers.branched_ms = self.tiers.store.filter(|_| self.version >= Version::THIRD).map(|_| unix_ms);
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = partition.epoch.leap(LEAP, unix_ms);
             let version = partition.version.wrapping_add(LEAP);
@@ -340,6 +343,7 @@ impl Image {
                 self.brokers.insert(id, Arc::new(broker));
                 self.gone.remove(&id);
                 self.tiers.troubles.remove(&id);
+                self.cramped_logs.remove(&id);
                 delta.brokers.push(id);
             }
             Record::HealthChanged(id, health) => {
@@ -400,6 +404,8 @@ impl Image {
             }
             Record::DiskDrained(id, Some(disk)) => _ = self.drained_disks.insert(id, disk),
             Record::DiskDrained(id, None) => _ = self.drained_disks.remove(&id),
+            Record::CrampedLogReported(id, Some(log)) => _ = self.cramped_logs.insert(id, log),
+            Record::CrampedLogReported(id, None) => _ = self.cramped_logs.remove(&id),
             Record::TopicBeganNarrow(id) => self.edit_topic(id, |topic| topic.began_narrow = true),
             Record::TopicCreated { id, uuid, name } => {
                 self.topics_by_name.insert(name.clone(), id);

@@ -107,12 +107,14 @@ pub enum Record {
     /// One edit for each partition of a topic from this one on.
     PartitionsEdited(PartitionId, Vec<crate::PartitionEdit>),
     CopyNoted(Box<crate::CopyNote>),
+    CrampedLogReported(BrokerId, Option<PartitionId>),
 }
 
 impl Record {
     /// The cluster version from which it may be written. An older broker could not read it.
     pub fn since(&self) -> Version {
         match self {
+            Self::CrampedLogReported(..) => Version::THIRD,
             Self::Tiering(change) => change.since(),
             Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::SECOND,
             Self::CopyNoted(_) => crate::CopyNote::SINCE,

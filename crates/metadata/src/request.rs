@@ -85,6 +85,8 @@ pub enum Request {
     /// The sender could not serve these from their starts until it has compacted them.
     ReportOwedCompactions(Vec<PartitionId>),
     Tiering(crate::TierRequest),
+    /// One that the sender has no room to compact, if there is any.
+    ReportCrampedLog(Option<PartitionId>),
 }
 
 impl Request {

@@ -122,8 +122,15 @@ impl StoreId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lineage {
     pub leaps: u32,
-    /// The date of the last, or 0 if that was before cluster version 11.
+    /// The date of the last, or 0 if that was before cluster version 11, or before there was a store.
     pub unix_ms: i64,
+}
+
+impl Lineage {
+    /// The name, in the folder `CLUSTER/owner`, of the object by which an operator gives it the store.
+    pub fn deed(self) -> String {
+        format!("given-to-{}-{}", self.leaps, self.unix_ms)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

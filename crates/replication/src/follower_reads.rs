@@ -37,6 +37,6 @@ impl Follower {
 
     /// Whether the log may still have a value that the leader has removed for its tombstone.
     pub fn is_yet_to_compact(&self, log: &Log, from: Offset) -> bool {
-        log.retention.is_some_and(|it| it.compact) && from.max(log.clean_before()) < self.asked_clean
+        from.max(log.clean_before()) < self.asked_clean
     }
 }

@@ -37,6 +37,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Degraded, "Every partition takes writes, but the brokers' clocks disagree.".to_owned())
     } else if brokers.iter().any(|broker| broker.hook_fails) {
         (Health::Degraded, "Every partition takes writes, but floating addresses may not move.".to_owned())
+    } else if cramped_logs(from.image).next().is_some() {
+        (Health::Degraded, "Every partition takes writes, but compaction lacks room.".to_owned())
     } else if !from.without_udp.is_empty() {
         (Health::Degraded, "Every partition takes writes, but UDP is blocked between brokers.".to_owned())
     } else {
@@ -48,6 +50,12 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
 fn undemoted_stall(from: Viewpoint<'_>) -> Option<Stall> {
     let is_demoted = matches!(from.image.broker_state(from.me), Some(BrokerState::Demoted(_)));
     from.stall.filter(|stall| stall.is_serious() && !is_demoted)
+}
+
+fn cramped_logs(image: &Image) -> impl Iterator<Item = String> {
+    let logs =
+        image.cramped_logs.iter().filter(|&(&id, &log)| image.is_live(id) && image.partition(log).is_some());
+    logs.map(|(id, &log)| format!("broker {id} has no room to compact {}", words::partitions(image, &[log])))
 }
 
 fn with_overdue_writes(image: &Image) -> Vec<BrokerId> {
@@ -107,6 +115,9 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         );
     }
     ObjectStore::of(from.image).into_iter().for_each(|store| store.list_findings(from.image, &mut found));
+    for log in cramped_logs(from.image) {
+        found(log, "Replaced and deleted values stay until its disk has room for a copy of one segment.");
+    }
     let damaged = with_damage(from.image);
     if !damaged.is_empty() {
         let copies = damaged.iter().map(|broker| broker.unreadable.copies as usize).sum();

@@ -64,8 +64,9 @@ impl ObjectStore {
                     self.marker
                 ),
                 StoreTrouble::NotOwned => format!(
-                    "This cluster reads it, but uploads and deletes nothing, which is right for a drill. If the other cluster will never run again, or this store is a copy of its store, delete the folder {}/owner in it.",
-                    image.cluster.0
+                    "This cluster reads it, but uploads and deletes nothing, which is right for a drill. If the other cluster will never run again, or this store is a copy of its store, put any object at {}/owner/{}.",
+                    image.cluster.0,
+                    image.lineage().deed()
                 ),
                 StoreTrouble::Unshared => "Give every broker the same --object-store: some have a copy of the others'. Until then no broker uploads or deletes, and the disks keep new records.".to_owned(),
                 StoreTrouble::Away(_) => {

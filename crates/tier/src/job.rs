@@ -14,7 +14,7 @@ use crate::leading::Step;
 use crate::listing::{Listed, Listing, PAGE};
 use crate::name::{Name, key_after};
 use crate::object::{Block, Index, open, seal};
-use crate::owner::RollCall;
+use crate::owner::{Right, RollCall};
 use crate::reads::Finding;
 use crate::{leading, owner, reads, upkeep};
 
@@ -33,9 +33,9 @@ pub trait ObjectStore {
     /// The first keys in the folder that sort behind `after`, in order, each with its size.
     fn list(&self, folder: &str, after: &str, most: usize) -> io::Result<Vec<(String, u64)>>;
     fn delete(&self, keys: &[String]) -> io::Result<()>;
-    /// Tells the calling machine from another with the same address, if anything does.
-    fn machine(&self) -> String {
-        String::new()
+    /// Removes what puts have left that never ended, and that no listing shows, for keys in the folder that sort before this.
+    fn discard_unfinished(&self, _folder: &str, _before: Option<&str>) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -86,11 +86,11 @@ pub(crate) enum Work {
 }
 
 impl Work {
-    pub fn changes_objects(&self) -> bool {
+    pub fn right(&self) -> Right {
         match self {
-            Self::Upload(..) | Self::Sweep { .. } | Self::Displace(_) | Self::Empty(_) => true,
-            Self::Survey { may_copy, .. } => *may_copy,
-            _ => false,
+            Self::Upload(..) | Self::Displace(_) | Self::Survey { may_copy: true, .. } => Right::Upload,
+            Self::Sweep { .. } | Self::Empty(_) => Right::Delete,
+            _ => Right::Read,
         }
     }
 }
@@ -199,11 +199,12 @@ impl Place<'_> {
             Work::Peek => return Ok(Outcome::Lacking(0)),
             Work::Empty(after) => {
                 let found = self.store.list(self.folder, &after, MOST_KEYS)?;
-                let mut keys = Vec::from_iter(found.into_iter().map(|(key, _)| key));
-                self.store.delete(&keys)?;
-                if let Some(last) = keys.pop() {
-                    return Ok(Outcome::Surveyed(last));
+                let keys = Vec::from_iter(found.into_iter().map(|(key, _)| key));
+                if let Some(last) = keys.last() {
+                    self.store.delete(&keys)?;
+                    return Ok(Outcome::Surveyed(last.clone()));
                 }
+                self.store.discard_unfinished(self.folder, None)?;
             }
         }
         Ok(Outcome::Finished)
@@ -402,6 +403,7 @@ impl Place<'_> {
             mark!("tier: objects are deleted");
             self.store.delete(&dead)?;
         }
+        self.store.discard_unfinished(self.folder, Some(&key_after(self.folder, start)))?;
         let has_enough = page.is_enough_for(PAGE.get());
         Ok(if has_enough { Outcome::Listing(Listing { after: start, ..page }) } else { Outcome::Unfinished })
     }

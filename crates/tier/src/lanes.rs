@@ -11,6 +11,7 @@ use shoal_base::{Moment, earliest, mark};
 use shoal_metadata::StoreTrouble;
 
 use crate::job::{Failure, Job, Work};
+use crate::owner::Right;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -34,8 +35,7 @@ pub enum Lane {
 #[derive(Default)]
 pub struct Lanes {
     pub marker: Arc<str>,
-    /// Whether a job [may upload or delete](crate::owner) objects.
-    pub may_change: bool,
+    pub right: Right,
     pub jobs: Vec<Job>,
     handed_out: u64,
     /// By their numbers, so the oldest is the first.
@@ -57,7 +57,7 @@ impl Lanes {
 
     /// Returns the job's number.
     pub fn begin(&mut self, now: Moment, lane: Lane, folder: &Arc<str>, work: Work) -> u64 {
-        assert!(self.may_change || !work.changes_objects(), "only the owner of a shared store changes it");
+        assert!(work.right() <= self.right, "only the owner of a shared store changes it");
         self.handed_out += 1;
         let (number, marker, folder) = (self.handed_out, Arc::clone(&self.marker), Arc::clone(folder));
         self.under_way.insert(number, (lane, now));

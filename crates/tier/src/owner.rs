@@ -1,17 +1,17 @@
-//! Who may change the store. A run uploads and deletes nothing until it knows that its cluster owns the store, and that the
+//! Who may change the store. A run deletes nothing until it knows that its cluster owns the store, and uploads nothing until the
 //! other brokers have the same one. The marker shows neither, since it is copied along with a cluster or a store.
 //!
 //! Both are shown by *cards* in the folder `CLUSTER/owner`. A card's name says that its author knows of one run of one broker.
 //!
-//! - **The store is ours** if it has no cards, or one of our [`Lineage`], or one that was written on this machine at this
-//!   address. So backups that are adopted on other machines do not own it, until an operator has deleted the cards.
+//! - **The store is ours** if it has a card of our [`Lineage`], or the *deed* by which an operator gives it to that. A store
+//!   without cards belongs to a cluster that has not branched. Machines and addresses prove nothing: a drill may have the same.
 //! - **The store is shared** once a few *sponsors* have each put a card of this run in it. No copy of the store has those.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Incarnation, Moment, Sender, Version, crc32c, decode, encode};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender, Version, decode, encode};
 use shoal_metadata::{Broker, Image, Lineage, StoreTrouble};
 
 use crate::job::{Failure, MOST_KEYS, Outcome, Place, Work};
@@ -31,8 +31,6 @@ pub struct Card {
     ordinal: u32,
     run: Incarnation,
     author: BrokerId,
-    /// A checksum of the author's machine and address.
-    site: u32,
     lineage: Lineage,
 }
 
@@ -45,8 +43,19 @@ pub struct RollCall {
     runs: Vec<(BrokerId, u32, Incarnation, bool)>,
 }
 
+/// Each includes those before it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Right {
+    #[default]
+    Read,
+    /// It takes no card, since deleting may be what lets a full store take one.
+    Delete,
+    Upload,
+}
+
 #[derive(Default)]
 pub struct Owner {
+    has_failed: bool,
     under_way: Option<RollCall>,
     /// The last job that ended well, and when.
     last: Option<(RollCall, Moment)>,
@@ -71,9 +80,14 @@ fn is_reported(image: &Image, trouble: &StoreTrouble) -> bool {
 
 impl Owner {
     /// While two brokers have different stores, nothing tells which is the right one.
-    pub fn may_change(&self, image: &Image) -> bool {
-        let is_shared = self.is_shared || image.version < Version::THIRD;
-        self.authors.is_some() && is_shared && !is_reported(image, &StoreTrouble::Unshared)
+    pub fn right(&self, image: &Image) -> Right {
+        if self.authors.is_none() || is_reported(image, &StoreTrouble::Unshared) {
+            Right::Read
+        } else if self.is_shared || image.version < Version::THIRD {
+            Right::Upload
+        } else {
+            Right::Delete
+        }
     }
 
     pub fn poll(&mut self, now: Moment, image: &Image, me: Sender, lanes: &mut Lanes) {
@@ -97,8 +111,10 @@ impl Owner {
         let waited = self.waiting_since.zip(looked).map(|(since, at)| at.max(since) - since);
         self.trouble = lack.filter(|_| waited >= Some(PATIENCE));
 
+        // A store that takes no card can still show whose it is.
+        let writes = has_cards && (self.authors.is_some() || !self.has_failed);
         let gets_card =
-            |it: &Broker| has_cards && (it.id() == me.id || it.is_live() && sponsors.contains(&me.id));
+            |it: &Broker| writes && (it.id() == me.id || it.is_live() && sponsors.contains(&me.id));
         let runs = image.brokers().map(|it| (it.id(), it.ordinal, it.incarnation(), gets_card(it)));
         let call = RollCall { me, lineage: image.lineage(), runs: runs.collect() };
         let is_awaited = sponsors.contains(&me.id) && is_reported(image, &StoreTrouble::Unshared);
@@ -121,7 +137,7 @@ impl Owner {
         let call = self.under_way.take().expect("the lane has one job");
         let Some(Outcome::Authors(found)) = outcome else {
             // The sponsors may have failed too, and get their time again.
-            return self.waiting_since = None;
+            return (self.waiting_since, self.has_failed) = (None, true);
         };
         self.last = Some((call, now));
         self.authors = found.map(|found| &found | &self.authors.take().unwrap_or_default());
@@ -141,7 +157,7 @@ impl RollCall {
     fn is_outdated(&self, card: &Card) -> bool {
         let of_broker = self.runs.iter().find(|it| it.0 == card.broker).map(|it| it.1);
         let newest = of_broker.or_else(|| self.runs.iter().map(|it| it.1).max());
-        card.lineage < self.lineage || Some(card.ordinal) < newest
+        (card.lineage, Some(card.ordinal)) < (self.lineage, newest)
     }
 }
 
@@ -160,13 +176,15 @@ impl Place<'_> {
     /// Returns the authors of this run's cards, or `None` if the store is another cluster's.
     pub fn call_roll(&self, call: &RollCall) -> Result<Option<BTreeSet<BrokerId>>, Failure> {
         let &RollCall { me, lineage, .. } = call;
-        let site = crc32c(format!("{} {}", self.store.machine(), me.address).as_bytes());
-        let mut cards = self.with_marker(|| self.cards())?;
-        if !cards.is_empty() && cards.iter().all(|it| it.lineage != lineage && it.site != site) {
+        let keys = self.with_marker(|| self.keys())?;
+        let mut cards = BTreeSet::from_iter(keys.iter().filter_map(|key| Card::parse(self.folder, key)));
+        let deed = Some(format!("{}/{}", self.folder, lineage.deed())).filter(|it| keys.contains(it));
+        let is_first = cards.is_empty() && lineage.unix_ms == 0;
+        if !is_first && deed.is_none() && cards.iter().all(|it| it.lineage != lineage) {
             return Ok(None);
         }
         for (broker, ordinal, run) in call.to_write() {
-            let card = Card { broker, ordinal, run, author: me.id, site, lineage };
+            let card = Card { broker, ordinal, run, author: me.id, lineage };
             if cards.insert(card) {
                 self.store.put(&card.key(self.folder), CARD_TEXT.into())?;
             }
@@ -174,22 +192,27 @@ impl Place<'_> {
         // Only behind the new ones, so that the store is never without an owner.
         if call.to_write().next().is_some() {
             self.find_marker()?;
-            let outdated = cards.iter().filter(|it| call.is_outdated(it)).take(MOST_KEYS);
-            self.store.delete(&Vec::from_iter(outdated.map(|it| it.key(self.folder))))?;
+            let outdated =
+                cards.iter().filter(|it| call.is_outdated(it) || deed.is_some() && it.lineage != lineage);
+            let outdated = Vec::from_iter(outdated.map(|it| it.key(self.folder)));
+            outdated
+                .chunks(MOST_KEYS)
+                .chain(deed.as_slice().chunks(1))
+                .try_for_each(|keys| self.store.delete(keys))?;
         }
         let own = cards.iter().filter(|it| (it.broker, it.run) == (me.id, me.incarnation));
         Ok(Some(own.map(|it| it.author).collect()))
     }
 
-    fn cards(&self) -> Result<BTreeSet<Card>, Failure> {
-        let (mut cards, mut after) = (BTreeSet::new(), String::new());
+    fn keys(&self) -> Result<Vec<String>, Failure> {
+        let mut keys = Vec::new();
         loop {
-            let mut found = self.store.list(self.folder, &after, MOST_KEYS)?;
-            cards.extend(found.iter().filter_map(|(key, _)| Card::parse(self.folder, key)));
-            if found.len() < MOST_KEYS {
-                return Ok(cards);
+            let found = self.store.list(self.folder, keys.last().map_or("", String::as_str), MOST_KEYS)?;
+            let is_last = found.len() < MOST_KEYS;
+            keys.extend(found.into_iter().map(|(key, _)| key));
+            if is_last {
+                return Ok(keys);
             }
-            after = found.pop().expect("the page is full").0;
         }
     }
 }

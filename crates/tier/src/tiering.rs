@@ -220,7 +220,7 @@ impl Tiering {
             let own = StoreId(self.me.incarnation.0);
             self.lanes.marker = image.tiers.store.unwrap_or(own).marker(image.cluster).into();
             self.owner.poll(now.at, image, self.me, &mut self.lanes);
-            if !mem::replace(&mut self.lanes.may_change, self.owner.may_change(image)) {
+            if mem::replace(&mut self.lanes.right, self.owner.right(image)) < self.lanes.right {
                 self.leading.review_soon(now.at);
             }
             self.upkeep.poll(now.at, image, own, self.is_controller, &mut self.lanes);

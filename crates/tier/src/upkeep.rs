@@ -12,10 +12,11 @@ use uuid::Uuid;
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
 use crate::name::topic_folder;
+use crate::owner::Right;
 
 pub const MOST_JOBS: usize = 1;
 /// A leader that has missed a topic's deletion may still be uploading, so the folder is emptied again after so long.
-const SECOND_PASS_S: Threshold<u64> =
+pub const SECOND_PASS_S: Threshold<u64> =
     threshold!("tier: seconds until a deleted topic is emptied again", 600, 20);
 
 #[derive(Default)]
@@ -74,7 +75,7 @@ impl Upkeep {
             let work = if image.tiers.store.is_some() { Work::FindMarker } else { Work::PutMarker };
             lanes.begin(now, Lane::Upkeep, &Arc::default(), work);
             self.under_way = Some(Task::Marker(store));
-        } else if let Some(uuid) = next.filter(|_| lanes.may_change) {
+        } else if let Some(uuid) = next.filter(|_| lanes.right >= Right::Delete) {
             let after = self.emptied.take().filter(|it| it.0 == uuid).and_then(|it| it.1).unwrap_or_default();
             lanes.begin(now, Lane::Upkeep, &topic_folder(image.cluster, uuid).into(), Work::Empty(after));
             self.under_way = Some(Task::Empty(uuid));

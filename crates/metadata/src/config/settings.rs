@@ -330,7 +330,7 @@ impl Settings {
             name: "scrub.period.ms",
             kind: Long,
             default: "259200000",
-            doc: "Within what time a broker reads all its segments to look for damage. It reads at least 2 MB a second.",
+            doc: "Within what time a broker reads all its segments, and the objects of the partitions that it leads, to look for damage. It reads at least 2 MB of segments a second.",
             set: |settings, value| millis(value, 1000).map(|period| settings.scrub_period = period),
         },
         ConfigKey {

@@ -33,7 +33,7 @@ impl SettledStart {
         let start = cx.log(id).start();
         // A tier's start is in the metadata, unless that has yet to hear of what was deleted before the topic was tiered.
         if let Some(remote) = cx.log(id).remote() {
-            return !remote.is_empty() || start <= remote.end;
+            return !remote.is_empty() || start <= remote.end.max(self.offset);
         }
         let floors = || cx.image.topic(id.topic).map_or(&[][..], |topic| topic.floors_of(id.index));
         start <= self.offset

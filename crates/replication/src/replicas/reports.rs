@@ -1,7 +1,7 @@
 //! What the data plane looks at about twice a second, and passes on to the controller.
 
 use rustc_hash::FxHashSet;
-use shoal_base::{BrokerId, Now};
+use shoal_base::{BrokerId, Now, Version};
 use shoal_metadata::{DiskUsage, Request, SetAside, UsageReport};
 use shoal_storage::Certainty;
 use std::time::Duration;
@@ -28,6 +28,13 @@ impl Replicas {
         let compacted = FxHashSet::from_iter(compacted.map(|topic| topic.id));
         let ids = self.roles.keys().filter(|id| compacted.contains(&id.topic));
         ids.for_each(|&id| self.cx.report_if_compaction_is_owed(id));
+    }
+
+    /// What to tell the controller, if the metadata does not show whether a compaction waits for room.
+    pub fn unreported_cramped_log(&self) -> Option<Request> {
+        let (image, first) = (&self.cx.image, self.cx.store.cramped_logs().next());
+        (image.version >= Version::THIRD && image.cramped_logs.get(&self.cx.me.id) != first.as_ref())
+            .then_some(Request::ReportCrampedLog(first))
     }
 
     pub(super) fn take_owed_compactions(&mut self) -> Option<Request> {

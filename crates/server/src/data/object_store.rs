@@ -54,7 +54,7 @@ impl ObjectStore for Store {
         self.0.delete(keys)
     }
 
-    fn machine(&self) -> String {
-        std::fs::read_to_string("/etc/machine-id").unwrap_or_default()
+    fn discard_unfinished(&self, folder: &str, before: Option<&str>) -> io::Result<()> {
+        self.0.discard_unfinished(folder, before)
     }
 }

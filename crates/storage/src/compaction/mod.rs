@@ -81,6 +81,8 @@ pub(crate) struct Pass {
     /// Where the noting of keys stopped, once it has. The log is then clean up to here.
     pub noted_until: Option<Offset>,
     pub kept_new_tombstone: bool,
+    /// Where the first batch begins that cannot be decoded. It may have any key, so no later tombstone goes.
+    opaque_from: Offset,
     /// The last batch so far, if it was left out.
     left_out: Option<Batch>,
     pub outputs: Vec<Segment>,
@@ -113,6 +115,7 @@ impl Pass {
             plan,
             limits,
             kept_new_tombstone: false,
+            opaque_from: Offset::MAX,
             left_out: None,
             outputs: Vec::new(),
             spare_file: None,
@@ -300,10 +303,11 @@ impl Pass {
         {
             seen.empty_bytes += batch.len() as u64;
         }
-        let mut inflated = 0;
+        let (mut inflated, mut unread) = (0, header.record_count());
         if let Ok(mut records) = Records::of(batch) {
             while let Ok(Some(record)) = records.next_record() {
                 let place = self.place.take();
+                unread -= 1;
                 inflated += record.size() as u64 + KEY_BYTES;
                 seen.has_new_tombstone |= self.plan.is_new_tombstone(header, &record) && !is_aborted;
                 if is_aborted || is_spent {
@@ -320,6 +324,9 @@ impl Pass {
                     self.keys.dropped.insert(place);
                 }
             }
+        }
+        if unread > 0 {
+            self.opaque_from = self.opaque_from.min(header.base_offset());
         }
         seen.end = seen.end.max(Some((header.end_offset(), self.place)));
         Ok(ControlFlow::Continue(inflated))
@@ -376,7 +383,11 @@ impl Pass {
         let (seen, mut inflated) = (self.seen[self.place.input()], 0);
         let sifted = retain(&batch, |record| {
             inflated += record.size() as u64;
-            let keeps = !self.keys.dropped.contains(self.place.take()) && record.offset >= self.plan.start;
+            let is_needed = record.offset > self.opaque_from
+                && record.value.is_none()
+                && !self.plan.aborted.contains(batch.header());
+            let keeps = (!self.keys.dropped.contains(self.place.take()) || is_needed)
+                && record.offset >= self.plan.start;
             self.kept_new_tombstone |= keeps && self.plan.is_new_tombstone(batch.header(), record);
             keeps
         });

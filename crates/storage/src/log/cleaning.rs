@@ -131,8 +131,12 @@ impl Log {
 
     /// Whether to read from this offset on could break the log's promise. It is then about to be compacted.
     pub fn must_compact_first(&self, from: Offset) -> bool {
-        self.retention.is_some_and(|retention| retention.compact)
-            && from.max(self.clean_before()) < self.promised()
+        self.retention.is_some() && from.max(self.clean_before()) < self.promised()
+    }
+
+    /// What another replica has compacted is owed whatever the policy has become, since its tombstones may be gone there.
+    pub(crate) fn is_compacted(&self) -> bool {
+        self.retention.is_some_and(|retention| retention.compact || self.owed_until().is_some())
     }
 
     /// The life of the tombstones before this offset has begun.
@@ -210,7 +214,7 @@ impl Log {
     /// Also closes the last segment if it is due. Copying `few_bytes` is always worth it.
     pub(crate) fn compaction_need(&mut self, time: ClusterTime, few_bytes: u64) -> Need {
         let Some(retention) =
-            self.retention.filter(|retention| retention.compact && !self.is_damaged() && !self.is_outdated())
+            self.retention.filter(|_| self.is_compacted() && !self.is_damaged() && !self.is_outdated())
         else {
             return Need::Wait(None);
         };
@@ -237,8 +241,8 @@ impl Log {
         let longest_dirty =
             retention.compaction_lag.saturating_add(LONGEST_DIRTY).min(retention.longest_compaction_lag);
         let due_in = dirty.first().map(|oldest| longest_dirty.saturating_sub(time.since(oldest.created)));
-        let is_worth_it =
-            due_in.is_some_and(|it| it.is_zero() || is_dirty_enough || size(clean) <= few_bytes);
+        let is_worth_it = retention.compact
+            && due_in.is_some_and(|it| it.is_zero() || is_dirty_enough || size(clean) <= few_bytes);
         if let Some(last) = ripe.last().filter(|last| is_worth_it || overdue.is_some_and(|it| it <= last.end))
         {
             return Need::Pass { until: last.end };
@@ -298,7 +302,7 @@ impl Log {
         let inputs = &ripe[..ripe.partition_point(|segment| segment.end <= until)];
         let is_any_young = inputs.iter().any(|input| !time_until_ripe(input, &retention, time).is_zero());
         (!inputs.is_empty() && self.generation().knows(&skips)).then(|| Plan {
-            note_before: self.owed_until().filter(|_| is_any_young),
+            note_before: self.owed_until().filter(|_| is_any_young || !retention.compact),
             inputs: inputs.to_vec(),
             done: Vec::new(),
             start: self.start(),
@@ -412,7 +416,8 @@ impl Log {
         let (earlier, held) = self.segments().split_at(self.position_of(plan));
         let is_rest_as_left = || plan.done.ends_with(&Vec::from_iter(earlier.iter().map(|it| it.file)));
         // A repair changes how far the log is clean, so no pass runs beside one.
-        let is_compacted = self.retention.is_some_and(|retention| retention.compact);
+        let is_owed = plan.note_before.is_some_and(|before| before <= self.promised().max(self.asked_clean));
+        let is_compacted = self.retention.is_some_and(|retention| retention.compact || is_owed);
         !self.is_damaged()
             && !self.is_outdated()
             && (plan.keeps_all || is_compacted && self.generation().knows(&plan.skips) && is_rest_as_left())

@@ -30,6 +30,19 @@ impl Log {
         segment.map_or_else(|| self.state.arrivals.of(offset + 1), |it| it.arrived)
     }
 
+    /// Where the batches begin that arrived so much later than the one with this offset. A segment is not divided.
+    pub fn first_younger_by(&self, age: Duration, from: Offset) -> Option<Offset> {
+        let (segments, arrivals) = (self.segments(), self.state.arrivals.entries());
+        let in_segments =
+            segments[segments.partition_point(|it| it.end <= from)..].iter().map(|it| (it.end, it.arrived));
+        let mut parts =
+            in_segments.chain(arrivals[arrivals.partition_point(|it| it.0 <= from)..].iter().copied());
+        let (mut end, first) = parts.next()?;
+        parts.find_map(|(next, arrived)| {
+            Some(std::mem::replace(&mut end, next)).filter(|_| arrived.since(first) >= age)
+        })
+    }
+
     pub fn estimated_bytes_after(&self, from: Offset) -> u64 {
         self.bytes_on_disk_after(from) + self.tail.bytes_ending_after(from)
     }

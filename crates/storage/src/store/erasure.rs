@@ -135,7 +135,7 @@ impl Store {
             stage: Stage::Wiping { wiped: None },
         };
         left_of(self.wait_for(&erasure).min(third)).or_else(|| {
-            self.wal.close_shared_file();
+            let erasure = Erasure { shared_before: self.wal.close_shared_file(), ..erasure };
             (self.erasures.running, self.erasures.next_since_ms) = (Some(erasure), None);
             None
         })

@@ -107,6 +107,8 @@ impl Store {
                 // What waits for a transaction goes as soon as that is doomed.
                 wait((log.last_stable() < start).then_some(Duration::ZERO));
             }
+            // A tiered log may be kept until an object has been put back.
+            wait(expiry.cutoffs.and(log.remote()).map(|_| Duration::ZERO));
             match log.compaction_need(time, self.limits.slice) {
                 Need::Wait(time_left) => wait(time_left),
                 Need::Flush | Need::Split(_) => {
@@ -138,9 +140,7 @@ impl Store {
             lap_ends.map(|at| now.at + (at - uptime).max(DELAY)),
         ]);
         self.recount_producers();
-        self.sweep
-            .cramped
-            .retain(|id, _| self.logs.get(id).and_then(|it| it.retention).is_some_and(|it| it.compact));
+        self.sweep.cramped.retain(|id, _| self.logs.get(id).is_some_and(|log| log.is_compacted()));
         self.sweep.wasteful = self.sweep_shared_files().or(wasted);
         self.wal_high_watermarks();
         self.plan_scrub(now.at);

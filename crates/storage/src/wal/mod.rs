@@ -342,9 +342,11 @@ impl Wal {
         self.in_unused_shared_file().shared_file()
     }
 
-    /// No later frame goes to a shared file that has any now.
-    pub fn close_shared_file(&mut self) {
+    /// Returns the first shared file that gets no entry so far. No later entry goes to an earlier one.
+    pub fn close_shared_file(&mut self) -> SharedFile {
+        self.close_frame();
         self.next = self.in_unused_shared_file();
+        self.next.shared_file()
     }
 
     /// A replay looks no further than the next file, so none is left empty.

@@ -516,3 +516,43 @@ fn a_pass_without_room_for_one_segment_pauses_until_there_is_more() {
     rig.wait(60);
     assert_eq!((rig.store.cramped_logs().count(), records(&rig.read_all(P)).len()), (0, 160));
 }
+
+/// `journal/bugs/policy-change-brings-a-deleted-key-back.md`
+#[test]
+fn a_promise_is_kept_under_another_policy_and_nothing_behind_it_is_compacted() {
+    let mut rig = Rig::new(keep_all());
+    for pair in [(1, Some(1)), (2, Some(1)), (1, None), (2, Some(2)), (2, Some(3))] {
+        put(&mut rig, &[pair], Codec::None, None);
+    }
+    rig.commit_all();
+    rig.store.promise(P, 3);
+    assert!(rig.log().must_compact_first(0));
+    rig.wait(60);
+    assert!(!rig.log().must_compact_first(0));
+    assert!(records(&rig.read_all(P)).iter().map(|it| it.0).eq(1..5));
+}
+
+/// How many records are left of a batch of 70 MB, and of the next, which deletes one of its keys.
+fn counts_after_a_deletion_from_a_huge_batch() -> Vec<i32> {
+    let (mut rig, mut builder) =
+        (Rig::new(Retention { least_dirty_ppm: 0, ..compacted() }), BatchBuilder::default());
+    (0..70).for_each(|key| builder.push(0, Some(&[key]), Some(&vec![1; 1 << 20])));
+    rig.store.append(rig.now, P, builder.finish(Codec::Zstd, None).place(0, LeaderEpoch(0)));
+    put(&mut rig, &[(0, None), (99, Some(1))], Codec::None, None);
+    rig.commit_all();
+    rig.wait(100);
+    assert_eq!(rig.log().purged(), 72);
+    Vec::from_iter(rig.read_all(P).iter().map(|it| it.header().record_count()))
+}
+
+/// `journal/bugs/deleted-key-stays-in-a-huge-mirrored-batch.md`
+#[test]
+fn a_key_stays_deleted_although_its_batch_inflates_beyond_what_a_producer_may_send() {
+    assert!(matches!(counts_after_a_deletion_from_a_huge_batch()[..], [70, 2] | [69, 1]));
+}
+
+#[test]
+#[should_panic(expected = "the huge batch keeps the deleted value")]
+fn a_huge_batch_loses_a_deleted_value() {
+    assert_eq!(counts_after_a_deletion_from_a_huge_batch()[0], 69, "the huge batch keeps the deleted value");
+}

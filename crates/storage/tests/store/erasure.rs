@@ -190,3 +190,23 @@ fn a_new_copy_erases_the_deleted_records_of_its_first_batch() {
     assert_eq!(files_with_deleted(&mut rig), [""; 0]);
     assert_eq!(served(&mut rig).len(), 3);
 }
+
+/// `journal/bugs/hung-log-keeps-a-deleted-batch.md`
+#[test]
+fn an_erasure_that_begins_while_the_wal_hangs_covers_what_has_no_frame_yet() {
+    let mut rig = open(Rig::new(keep_all()));
+    rig.settle();
+    for offset in 0..5 {
+        let mut builder = BatchBuilder::default();
+        builder.push(0, None, Some(&TAG.repeat(300)));
+        rig.store.append(rig.now, P, builder.finish(Codec::None, None).place(offset, LeaderEpoch(0)));
+        rig.poll();
+    }
+    rig.store.raise_start(P, 5);
+    for _ in 0..10 {
+        rig.tick(Duration::from_secs(1));
+        rig.poll();
+    }
+    rig.wait(DEADLINE_S);
+    assert_eq!((files_with_deleted(&mut rig), rig.store.unerased_for()), (Vec::new(), None));
+}

@@ -14,6 +14,7 @@ use shoal_storage::{Log, Vintage};
 
 use super::Led;
 use crate::listing::{Listed, Listing};
+use crate::upkeep::SECOND_PASS_S;
 
 /// What a change of leader may add to the life of an idle partition's objects: this part of it, within these bounds.
 const UNRECORDED_SHARE: u32 = 32;
@@ -25,6 +26,8 @@ type Count = (Offset, u64);
 pub struct Expiry {
     /// The offsets on record when the last sweep began. No object before them is left.
     swept: (Offset, Offset),
+    /// When a sweep last followed the start. An upload that was given up, or a deposed leader's, may land after it.
+    passed: Option<(Offset, Option<ClusterTime>)>,
     oldest: Option<Listed>,
     /// The tier's end, and when this leader first saw it there. Every object is older.
     newest: Option<(Offset, ClusterTime)>,
@@ -37,6 +40,20 @@ pub struct Expiry {
 impl Expiry {
     pub fn call_off(&mut self) {
         self.found = None;
+    }
+
+    pub fn sweep_again(&mut self) {
+        self.swept.0 = 0;
+    }
+
+    /// Returns how long it is until the last sweep is repeated.
+    pub fn review_sweep(&mut self, time: ClusterTime) -> Option<Duration> {
+        let (_, at) = self.passed.as_mut()?;
+        let time_left = Duration::from_secs(SECOND_PASS_S.get()).saturating_sub(time.since((*at)?));
+        if at.take_if(|_| time_left.is_zero()).is_some() {
+            self.sweep_again();
+        }
+        Some(time_left)
     }
 
     pub fn is_found(&self) -> bool {
@@ -112,6 +129,9 @@ impl Led {
 
     pub(super) fn handle_sweep(&mut self, log: &Log, time: ClusterTime, recorded: Tier, listing: &Listing) {
         (self.expiry.swept, self.expiry.oldest) = ((recorded.start, recorded.end), None);
+        if self.expiry.passed.map_or(0, |it| it.0) < recorded.start {
+            self.expiry.passed = Some((recorded.start, Some(time)));
+        }
         let (mut offset, mut expired, mut count) =
             (self.wanted.start, self.wanted.start, self.expiry.counted);
         while offset < recorded.end.min(listing.reach()) {

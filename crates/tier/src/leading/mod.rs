@@ -258,7 +258,7 @@ impl Leading {
                 continue;
             };
             let Some((purpose, work)) = led.next_listing(log) else { continue };
-            if work.changes_objects() && !lanes.may_change {
+            if work.right() > lanes.right {
                 continue;
             }
             led.is_listing = true;
@@ -285,10 +285,18 @@ impl Leading {
         for (&id, led) in &mut self.led {
             let log = store.log(id).expect("a leader's log is open");
             led.survey.handle_recorded(&led.folder, image, id);
+            rest = led.expiry.review_sweep(time).map_or(rest, |it| it.min(rest));
             if !led.is_listing && led.needs_listing(log) {
                 self.to_list.insert(id);
             }
             if led.has_gap(log) {
+                // Whatever a store that is away may hold of the gap is older than the local records.
+                let me = image.partition(id).and_then(|it| it.leader);
+                if led.wanted.is_empty() && me.is_some_and(|me| image.tiers.troubles.contains_key(&me)) {
+                    led.review_expiry(log, time);
+                    self.unconfirmed.extend(led.expiry.is_found().then_some(id));
+                }
+                rest = REVIEW;
                 continue;
             }
             self.bytes_not_uploaded += log.estimated_bytes_after(led.wanted.end);

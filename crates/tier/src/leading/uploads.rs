@@ -16,6 +16,7 @@ use super::Led;
 use crate::job::Work;
 use crate::lanes::{Lane, Lanes};
 use crate::name::Name;
+use crate::owner::Right;
 
 /// Stores charge for each request. With these, 40,000 slow partitions make about a dozen uploads a second.
 const OBJECT_BYTES: Threshold<u64> = threshold!("tier: bytes of an object", 32 << 20, 256);
@@ -59,6 +60,8 @@ struct Gathering {
     id: PartitionId,
     tenure: u64,
     base: Offset,
+    /// An object goes with its newest record, so it takes none from here on, which came a segment's age after its first.
+    too_young: Offset,
     pieces: Vec<Batches>,
     bytes: u64,
     max_timestamp: i64,
@@ -135,7 +138,7 @@ impl Uploads {
         store: &mut Store,
         lanes: &mut Lanes,
     ) {
-        if !lanes.may_change {
+        if lanes.right < Right::Upload {
             return self.go_on_at = None;
         }
         self.go_on_at = self.rests_until.filter(|_| !self.due.is_empty() || !self.gathering.is_empty());
@@ -146,10 +149,13 @@ impl Uploads {
             let (id, tenure) = self.due.pop_front().expect("it is not empty");
             let Some(led) = led.get(&id).filter(|it| it.tenure == tenure) else { continue };
             let (base, pieces) = (led.after_uploads().end, Vec::new());
+            let log = store.log(id).filter(|_| led.retention.max_age.is_some());
+            let too_young = log.and_then(|log| log.first_younger_by(led.retention.segment_age, base));
             self.gathering.push(Gathering {
                 id,
                 tenure,
                 base,
+                too_young: too_young.unwrap_or(Offset::MAX),
                 pieces,
                 bytes: 0,
                 max_timestamp: -1,
@@ -215,7 +221,10 @@ impl Uploads {
         mark!("tier: an upload is sent behind another", if !led.uploads.sent.is_empty());
         led.uploads.sent.push_back((number, name, false));
         led.uploads.waiting_since = None;
-        led.uploads.is_due = stable_bytes_after(log, end) >= OBJECT_BYTES.get();
+        let is_backlog =
+            || log.first_younger_by(led.retention.segment_age, end).is_some_and(|it| it <= log.last_stable());
+        led.uploads.is_due =
+            stable_bytes_after(log, end) >= OBJECT_BYTES.get() || end == gathered.too_young && is_backlog();
         self.due.extend(led.uploads.is_due.then_some((id, led.tenure)));
     }
 
@@ -234,7 +243,11 @@ impl Uploads {
     ) -> (PartitionId, u64) {
         let (id, _) = self.under_way.remove(&number).expect("the job is of this lane");
         let Some((led, log)) = led.get_mut(&id).zip(store.log(id)) else { return (id, 0) };
-        let Some(at) = led.uploads.sent.iter().position(|it| it.0 == number) else { return (id, 0) };
+        let at = led.uploads.sent.iter().position(|it| it.0 == number);
+        if at.is_none_or(|at| led.uploads.sent[at].1.base < led.wanted.start) {
+            led.expiry.sweep_again();
+        }
+        let Some(at) = at else { return (id, 0) };
         if !is_checked {
             // Those behind it are sent again too, so that whatever it has left is outranked at every offset.
             led.uploads.sent.truncate(at);
@@ -264,7 +277,8 @@ impl Gathering {
     fn go_on(&mut self, image: &Image, store: &mut Store) -> Gathered {
         let is_fit =
             |log: &&Log| log.start() <= self.base && !log.is_outdated() && !log.must_compact_first(self.base);
-        let Some(stable) = store.log(self.id).filter(is_fit).map(Log::last_stable) else {
+        let Some(stable) = store.log(self.id).filter(is_fit).map(|log| log.last_stable().min(self.too_young))
+        else {
             return Gathered::Nothing;
         };
         let pick = Pick::Bytes(BYTES_A_TURN.min((OBJECT_BYTES.get() - self.bytes) as usize));
@@ -289,7 +303,10 @@ impl Gathering {
             self.max_timestamp = self.max_timestamp.max(header.max_timestamp());
             self.has_undated |= Vintage::is_undated(header);
         }
-        if self.pieces.is_empty() {
+        // A mirror or an earlier compaction may have left nothing before that.
+        if self.pieces.is_empty() && std::mem::replace(&mut self.too_young, Offset::MAX) == stable {
+            Gathered::More
+        } else if self.pieces.is_empty() {
             Gathered::Nothing
         } else if self.pieces.len() == known || self.end() >= stable || self.bytes >= OBJECT_BYTES.get() {
             Gathered::Enough

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::{Batch, BrokerId};
+use shoal_metadata::{Lineage, StoreTrouble};
 use shoal_node::DataInput;
 use shoal_node::tier::{Done, Job, ObjectStore};
 
@@ -42,6 +43,7 @@ pub(crate) struct Bucket {
     pub has_rivals: bool,
     /// When a job last met anything but a sound store.
     pub last_trouble: Option<Duration>,
+    given_to: Option<Lineage>,
 }
 
 pub(super) enum Step {
@@ -129,9 +131,21 @@ impl World {
         self.after(wait, Event::ObjectStore(broker, start, Box::new(step)));
     }
 
+    /// As the runbook says to, after a take-over or an adoption, and whenever the status asks for it.
+    fn hand_store_over(&mut self) {
+        let image = &self.checks.order.newest;
+        let has_branched =
+            self.bucket.given_to.replace(image.lineage()).is_some_and(|it| it != image.lineage());
+        if has_branched || image.tiers.troubles.values().any(|it| *it == StoreTrouble::NotOwned) {
+            let deed = format!("{}/owner/{}", image.cluster.0, image.lineage().deed());
+            self.bucket.objects.insert(deed, Bytes::new());
+        }
+    }
+
     pub(super) fn take_step_at_store(&mut self, broker: BrokerId, start: u64, step: Step) {
         match step {
             Step::Run(job) => {
+                self.hand_store_over();
                 let (other, is_misled) = (&mut BTreeMap::new(), self.bucket.misled.contains(&broker));
                 let objects = RefCell::new(if is_misled { other } else { &mut self.bucket.objects });
                 let (weather, dice) = (self.bucket.weather, RefCell::new(&mut self.dice));

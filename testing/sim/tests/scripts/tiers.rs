@@ -551,3 +551,43 @@ fn local_copies_stay_while_their_object_is_known_to_be_bad() {
         await_trimming(sim, &partition, 100).await;
     });
 }
+
+/// `journal/bugs/upload-lands-behind-its-deletion.md`
+#[test]
+fn an_upload_that_lands_behind_its_deletion_goes_although_the_partition_is_idle() {
+    for is_deposed in [false, true] {
+        let lowered = [("tier: seconds until a deleted topic is emptied again", 8)].into();
+        apart_on(Setup { lowered, ..with_store(8) }, async move |sim| {
+            let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+            write_and_trim(sim, &partition, &mut producer, 10).await;
+            sim.set_store_weather(StoreWeather { delay: secs(60), ..StoreWeather::default() });
+            producer.write().await;
+            sim.sleep(secs(2)).await;
+            sim.heal_store();
+            sim.delete_records(A, &partition, 11).await.unwrap();
+            if is_deposed {
+                sim.crash(A);
+                sim.start(A);
+            }
+            sim.sleep(secs(if is_deposed { 300 } else { 125 })).await;
+            assert_eq!(sim.objects(), [""; 0]);
+        });
+    }
+}
+
+/// `journal/bugs/tiering-begins-while-the-store-is-away.md`
+#[test]
+fn a_topic_that_is_tiered_while_the_store_is_away_keeps_its_start_and_its_retention() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        while producer.write().await < 19 {}
+        sim.delete_records(A, &partition, 10).await.unwrap();
+        sim.sleep(secs(5)).await;
+        sim.set_store_weather(StoreWeather { failing: 1.0, ..StoreWeather::default() });
+        sim.configure_topic("t", &TIERED.map(|(key, value)| (key, value.to_owned()))).await;
+        sim.sleep(secs(5)).await;
+        assert_eq!(sim.earliest_offset(A, &partition).await.unwrap(), 10);
+        sim.configure_topic("t", &[("retention.ms", "1000".to_owned())]).await;
+        await_trimming(sim, &partition, 20).await;
+    });
+}
