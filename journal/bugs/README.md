@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (424)
+## Fixed (444)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -21,10 +21,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
   [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
   [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
-  [drill-joins-production](drill-joins-production.md), [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md),
-  [election-while-widening](election-while-widening.md), [failed-restore-spoils-a-standby](failed-restore-spoils-a-standby.md),
-  [file-system-reports-corruption](file-system-reports-corruption.md), [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md),
-  [force-takes-the-shorter](force-takes-the-shorter.md),
+  [drill-in-containers-deletes-production-objects](drill-in-containers-deletes-production-objects.md), [drill-joins-production](drill-joins-production.md),
+  [drill-takes-the-store-from-a-real-recovery](drill-takes-the-store-from-a-real-recovery.md),
+  [early-consumer-skips-work-at-a-forced-promotion](early-consumer-skips-work-at-a-forced-promotion.md),
+  [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md), [election-while-widening](election-while-widening.md),
+  [failed-restore-spoils-a-standby](failed-restore-spoils-a-standby.md), [file-system-reports-corruption](file-system-reports-corruption.md),
+  [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md), [force-takes-the-shorter](force-takes-the-shorter.md),
   [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
   [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
   [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
@@ -50,6 +52,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
   [recreated-topic](recreated-topic.md), [refused-bytes-expire-records](refused-bytes-expire-records.md),
   [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
+  [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
@@ -100,9 +103,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
   [old-folder-restamped](old-folder-restamped.md), [overdue-write-blames-replicas](overdue-write-blames-replicas.md),
   [own-epoch-ends-too-late](own-epoch-ends-too-late.md), [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
+  [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
-  [recreated-for-producer](recreated-for-producer.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
-  [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
+  [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
+  [removed-file-raises-alarm](removed-file-raises-alarm.md), [restart-forgets-damage](restart-forgets-damage.md),
+  [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
   [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
@@ -120,8 +125,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
   [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
-  [compaction-never-fits](compaction-never-fits.md), [compaction-of-large-keys](compaction-of-large-keys.md),
-  [consume-waits-for-ever](consume-waits-for-ever.md),
+  [compaction-of-large-keys](compaction-of-large-keys.md), [consume-waits-for-ever](consume-waits-for-ever.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
   [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md), [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md),
@@ -132,7 +136,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
   [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
   [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
-  [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md), [full-then-retention](full-then-retention.md),
+  [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
+  [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
   [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md), [hung-leader-elected-again](hung-leader-elected-again.md),
   [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
@@ -145,18 +150,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-voter-is-not-answered](new-voter-is-not-answered.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
-  [nobody-freezes](nobody-freezes.md), [odd-session-hangs-broker](odd-session-hangs-broker.md),
-  [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md), [own-name-is-loopback](own-name-is-loopback.md),
-  [pair-swaps-addresses](pair-swaps-addresses.md), [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md),
-  [promise-displaces-follow](promise-displaces-follow.md), [rebuild-fills-all](rebuild-fills-all.md),
-  [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
+  [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
+  [odd-session-hangs-broker](odd-session-hangs-broker.md), [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
+  [own-name-is-loopback](own-name-is-loopback.md), [pair-swaps-addresses](pair-swaps-addresses.md),
+  [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
+  [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
   [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
-  [sync-while-loading](sync-while-loading.md), [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md),
-  [unheard-partition-stays-taken](unheard-partition-stays-taken.md), [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md),
-  [unreadable-unused-block](unreadable-unused-block.md), [unvouched-leader-stays](unvouched-leader-stays.md),
-  [way-back-pins-kafkajs-to-a-dead-leader](way-back-pins-kafkajs-to-a-dead-leader.md).
+  [sync-while-loading](sync-while-loading.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
+  [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
+  [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
+  [unvouched-leader-stays](unvouched-leader-stays.md), [way-back-pins-kafkajs-to-a-dead-leader](way-back-pins-kafkajs-to-a-dead-leader.md).
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md),
   [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md), [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md),
   [crowded-dashboard](crowded-dashboard.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
@@ -172,23 +177,29 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [stranger-demotes](stranger-demotes.md),
   [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [anchors-window](anchors-window.md), [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md),
-  [blind-witness](blind-witness.md), [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
+  [blind-witness](blind-witness.md), [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
+  [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
   [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
-  [closed-window-resets](closed-window-resets.md), [crash-beside-silent-voter](crash-beside-silent-voter.md), [damage-not-read-again](damage-not-read-again.md),
-  [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
-  [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
-  [deleted-value-never-compacted](deleted-value-never-compacted.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
-  [demoted-leader-comes-back](demoted-leader-comes-back.md), [drained-broker-rejoins](drained-broker-rejoins.md),
+  [closed-window-resets](closed-window-resets.md), [compaction-never-fits](compaction-never-fits.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
+  [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
+  [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
+  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
+  [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
+  [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md), [drained-broker-rejoins](drained-broker-rejoins.md),
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
+  [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
   [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
   [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
   [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
   [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
-  [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-consumers-wake-each-other](idle-consumers-wake-each-other.md),
-  [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md), [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
+  [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md), [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md),
+  [idle-consumers-wake-each-other](idle-consumers-wake-each-other.md), [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md),
+  [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
   [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
+  [kafkajs-is-refused-for-good-over-a-header](kafkajs-is-refused-for-good-over-a-header.md),
+  [kafkajs-standby-cannot-send-offsets](kafkajs-standby-cannot-send-offsets.md), [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md),
   [large-group-cannot-be-restored](large-group-cannot-be-restored.md), [large-groups-stop-every-backup](large-groups-stop-every-backup.md),
   [large-packets-lost](large-packets-lost.md), [late-add-of-fenced-heir](late-add-of-fenced-heir.md),
   [late-join-fences-a-static-members-successor](late-join-fences-a-static-members-successor.md),
@@ -203,11 +214,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md),
   [overloaded-proxy](overloaded-proxy.md), [pattern-dialect](pattern-dialect.md), [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md),
   [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md),
-  [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md), [rare-hiccups](rare-hiccups.md),
-  [reassignment-undone](reassignment-undone.md), [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md),
-  [repeated-damage-voids-election](repeated-damage-voids-election.md), [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md),
-  [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
-  [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [retired-address-admitted](retired-address-admitted.md),
+  [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md),
+  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
+  [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
+  [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md),
+  [restarts-starve-scrub](restarts-starve-scrub.md), [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md),
+  [retired-address-admitted](retired-address-admitted.md), [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md),
   [revoked-fetch](revoked-fetch.md), [rivals-both-make-way](rivals-both-make-way.md), [runbook-waits-for-ever](runbook-waits-for-ever.md),
   [seed-name-is-gone](seed-name-is-gone.md), [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md),
   [slow-and-lossy-leader](slow-and-lossy-leader.md), [slow-broker-fails-readiness](slow-broker-fails-readiness.md),
@@ -217,27 +229,27 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md), [tickles-starve](tickles-starve.md),
   [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md), [two-clean-stops](two-clean-stops.md),
   [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
-  [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-never-run](upgrade-never-run.md),
+  [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-ends-anonymous-producers](upgrade-ends-anonymous-producers.md),
+  [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
 ## Partly fixed (20)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
-  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md),
-  [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md).
+  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md), [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md).
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
 - **Security holes:** [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
-- **Other broken promises:** [flood-refuses-writes](flood-refuses-writes.md), [other-clients-wait](other-clients-wait.md),
-  [proposed-without-controller](proposed-without-controller.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
-  [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
+- **Other broken promises:** [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md),
+  [flood-refuses-writes](flood-refuses-writes.md), [other-clients-wait](other-clients-wait.md), [proposed-without-controller](proposed-without-controller.md),
+  [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [starved-failover-is-late](starved-failover-is-late.md),
+  [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (6)
+## Tried without success (7)
 
-- **Lost data:** [kafkajs-skips-records](kafkajs-skips-records.md).
+- **Lost data:** [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
 - **Crashes and hangs:** [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md).
@@ -250,7 +262,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (66)
+## There was no time for these (56)
 
 - **Lost data:** [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
   [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
@@ -261,7 +273,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
-  [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md),
   [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
@@ -270,7 +281,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
   [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md),
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
-  [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
   [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md), [replay-revives-aborted-records](replay-revives-aborted-records.md),
   [two-survivors-take-over](two-survivors-take-over.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
@@ -279,36 +289,32 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
   [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [no-controller-unexplained](no-controller-unexplained.md),
-  [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
-  [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
   [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
   [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md).
 - **Other broken promises:** [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
-  [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
-  [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md), [erasure-skips-objects](erasure-skips-objects.md),
-  [fatal-error-is-no-json](fatal-error-is-no-json.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
-  [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [erasure-skips-objects](erasure-skips-objects.md), [fatal-error-is-no-json](fatal-error-is-no-json.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
-  [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md).
+  [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (34)
+## No test shows these yet (38)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [given-up-transaction-state](given-up-transaction-state.md), [other-false-alarms](other-false-alarms.md),
-  [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md), [ready-though-out-of-sync](ready-though-out-of-sync.md),
-  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
+  [given-up-transaction-state](given-up-transaction-state.md), [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
+  [other-false-alarms](other-false-alarms.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
+  [ready-though-out-of-sync](ready-though-out-of-sync.md), [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
 - **Crashes and hangs:** [half-deaf-voter](half-deaf-voter.md), [leader-must-compact-first](leader-must-compact-first.md),
+  [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
   [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
   [starved-writes-expire](starved-writes-expire.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md),
@@ -317,7 +323,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [certificates-go-by-one-clock](certificates-go-by-one-clock.md), [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
   [old-password-after-a-crash](old-password-after-a-crash.md), [seal-can-be-forged](seal-can-be-forged.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
-  [innocent-connections-are-closed](innocent-connections-are-closed.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
+  [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
+  [killed-backup-leaves-a-part-of-an-object](killed-backup-leaves-a-part-of-an-object.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
   [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [rare-seeds-stall](rare-seeds-stall.md),
   [right-timestamps-are-refused](right-timestamps-are-refused.md), [sometimes-in-time](sometimes-in-time.md), [wrong-advice](wrong-advice.md).
 
