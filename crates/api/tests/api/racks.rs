@@ -74,6 +74,11 @@ fn a_setting_brings_all_consumers_back_to_their_leaders() {
     cluster.commit([Record::SettingsChanged(Box::new(settings))]);
     let outcomes = [0, 1].map(|broker| first_read(&mut cluster, broker, "rack1", 0));
     assert_eq!(outcomes, [Outcome::Served, Outcome::Refused]);
+    let client = cluster.connect(1);
+    assert_eq!(
+        [(); 2].map(|()| read(&mut cluster, client, "rack1", 0)),
+        [Outcome::Refused, Outcome::SentTo(0)]
+    );
 }
 
 #[test]

@@ -35,8 +35,6 @@ pub(super) struct Cursor {
     pub part: Option<usize>,
     /// The disk has been asked for its next records.
     is_read_ahead: bool,
-    /// The read barrier has held it up, and has not woken it since.
-    pub is_at_barrier: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -172,7 +170,6 @@ impl Cursor {
             marked: false,
             part: None,
             is_read_ahead: false,
-            is_at_barrier: false,
         }
     }
 
@@ -193,7 +190,8 @@ impl Cursor {
 
     pub fn unwatch(&mut self, watch: &mut Watch) {
         if let Some(id) = self.id.take() {
-            watch.remove(&(id, self.place));
+            watch.all.remove(&(id, self.place));
+            watch.at_barrier.remove(&(id, self.place));
         }
     }
 
@@ -220,7 +218,7 @@ impl Cursor {
         claim: Claim,
     ) -> Result<Option<Moment>, ErrorCode> {
         let passage = pass_barrier(cx.now, cx.replicas, id, arrival, claim);
-        self.is_at_barrier |= passage != Ok(None);
+        cx.watch.at_barrier.extend((passage != Ok(None)).then_some((id, self.place)));
         passage
     }
 
@@ -405,7 +403,7 @@ impl Cursor {
             return Err(self.topic.unknown());
         }
         let id = topics::partition_of(self.topic.find(replicas.image())?, self.index)?;
-        watch.insert((id, self.place));
+        watch.all.insert((id, self.place));
         Ok(*self.id.insert(id))
     }
 

@@ -17,6 +17,7 @@ mod session;
 mod short_polls;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -64,7 +65,12 @@ const CLOSING_EPOCH: i32 = -1;
 type Place = (ConnectionId, usize);
 
 /// The way from a notice back to the cursors that it concerns.
-type Watch = BTreeSet<(PartitionId, Place)>;
+#[derive(Default)]
+struct Watch {
+    all: BTreeSet<(PartitionId, Place)>,
+    /// Those that the read barrier has held up, and has not woken since.
+    at_barrier: BTreeSet<(PartitionId, Place)>,
+}
 
 /// What all cursors work with.
 struct Context<'a> {
@@ -205,21 +211,13 @@ impl Fetches {
     }
 
     pub fn wake(&mut self, id: PartitionId) {
-        self.wake_if(id, |_, _| true);
+        let watchers = self.watch.all.range(watchers_of(id));
+        self.woken.extend(watchers.filter_map(|&(_, place)| mark_cursor(&mut self.sessions, place)));
     }
 
     pub fn wake_at_barrier(&mut self, id: PartitionId) {
-        self.wake_if(id, Session::leave_barrier);
-    }
-
-    fn wake_if(&mut self, id: PartitionId, is_concerned: impl Fn(&mut Session, usize) -> bool) {
-        let watchers = self.watch.range((id, (ConnectionId(0), 0))..);
-        for &(_, (connection, key)) in watchers.take_while(|&&(watched, _)| watched == id) {
-            let session = self.sessions.get_mut(&connection).expect("cursors stop watching when they go");
-            if is_concerned(session, key) && session.mark(key) {
-                self.woken.push_back(connection);
-            }
-        }
+        let watchers = self.watch.at_barrier.extract_if(watchers_of(id), |_| true);
+        self.woken.extend(watchers.filter_map(|(_, place)| mark_cursor(&mut self.sessions, place)));
     }
 
     pub fn handle_gone(&mut self, connection: ConnectionId) {
@@ -357,6 +355,18 @@ impl Fetches {
         }
         marked_bytes + response_bytes
     }
+}
+
+fn watchers_of(id: PartitionId) -> RangeInclusive<(PartitionId, Place)> {
+    (id, (ConnectionId(0), 0))..=(id, (ConnectionId(u64::MAX), usize::MAX))
+}
+
+/// Gives the connection if this is the first news for its waiting fetch.
+fn mark_cursor(
+    sessions: &mut FxHashMap<ConnectionId, Session>,
+    (connection, key): Place,
+) -> Option<ConnectionId> {
+    sessions.get_mut(&connection).expect("cursors stop watching when they go").mark(key).then_some(connection)
 }
 
 /// Sessions' ids and epochs are positive, and wrap to one.

@@ -235,11 +235,6 @@ impl Session {
         self.unchecked = self.marked.len();
     }
 
-    /// Whether the cursor was waiting there.
-    pub fn leave_barrier(&mut self, key: usize) -> bool {
-        mem::take(&mut self.cursors[key].is_at_barrier)
-    }
-
     /// Whether this is the first news for a waiting fetch since it last looked.
     pub fn mark(&mut self, key: usize) -> bool {
         let was_held_up = self.poll.as_mut().is_some_and(|poll| mem::take(&mut poll.is_held_up));
