@@ -1072,6 +1072,13 @@ An independent check read each change since `34771c17`.
 | `tiers::a_trimmed_log_speaks…` | Its reassignment goes to a broker that is known to listen. | As strict. Only its set-up changed. |
 | The storm's drill `take_over` | [It chose its survivors by voters that a drain was changing](check-of-every-promise.md#a-storm-lost-a-setting). It now asks for them after its pause. | Changed by the independent check. The drill was wrong, and is as strict, says another reader. Slower voters could still make it fail falsely. |
 
+## Lost decisions, and held names
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The seeds' last audit ([the bug](bugs/forgotten-retention-destroys-records.md)) | It acknowledges an alarm about lost decisions before it demands that records expire. It has checked the alarms by then. | Not yet checked |
+| A drained broker holds no name ([the bug](bugs/draining-frees-a-name-that-still-takes-writes.md)) | It demanded the bug of a crashed broker. That broker now stops cleanly, and a second script demands the hold behind a cut. | Not yet checked |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

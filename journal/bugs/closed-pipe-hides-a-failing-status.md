@@ -1,17 +1,15 @@
 # closed-pipe-hides-a-failing-status
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A command ends with 0 if its reader has gone, even `shoal status` of a failing cluster.
-
-**Met:** in one fault.
-
-**Test:** `closed-pipe-hides-a-failing-status`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `closed-pipe-hides-a-failing-status`: P75. The cluster is Failing, and the reader of `shoal status` has gone, as `head` or `grep -q` may have. On 0.3.0 it says: "it exited with 0"
+**How it showed.** In `closed-pipe-hides-a-failing-status`, a Failing status ended with 0, because its reader had gone.
 
-**Cause, and a fix to try:** `report` in `shoal/src/main.rs` calls every broken pipe a success. By the code, `gone` and `force-leader` then end with 0 before they act. Keep that for commands that only print records.
+**The cause.** Every broken pipe ended the command as a success, even before it had acted.
 
-No fix has been tried.
+**The fix.** A command whose reader has gone does its work, and ends with its own code. Only a stream of records or events ends there, with 0.
+
+**The tests.** The case.
+
+**The cost.** None.

@@ -1,17 +1,15 @@
 # copy-from-before-a-clean-stop-passes-for-a-move
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** A copy of a running broker's folder, from the last second before its clean stop, loses the last writes with no alarm.
-
-**Met:** in rare faults.
-
-**Test:** `copy-from-before-a-clean-stop-passes-for-a-move`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `copy-from-before-a-clean-stop-passes-for-a-move`: N13, P42. A running broker's folder is copied between two writes. It then stops cleanly, and starts on that copy. The control copies after the stop. On 0.3.0 it says: "it is Healthy, and 5 of 10 acknowledged records are there"
+**How it showed.** In `copy-from-before-a-clean-stop-passes-for-a-move`, a folder that was copied in the last second before a clean stop passed for a moved one. Five records were gone, and the status was Healthy.
 
-**Cause, and a fix to try:** `register` in `controller/src/disks.rs`. Report the frames with the stop, or write a seal.
+**The cause.** A broker reported the count of its synced frames once a second, and could exit before the last report.
 
-No fix has been tried.
+**The fix.** It reports as soon as it sees that it is stopped, and the controller records that at once. The older copy then counts as a disk that has gone back. [That report can be lost](last-count-of-frames-is-lost.md).
+
+**The tests.** The case, and `restores::a_copy_from_just_before_a_clean_stop_does_not_pass_for_a_move`.
+
+**The cost.** One more entry for each clean stop.

@@ -1,17 +1,15 @@
 # drain-overlooks-set-aside-records
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** `shoal drain` says that a broker holds nothing while it has records that were set aside.
-
-**Met:** in rare faults.
-
-**Test:** `drain-overlooks-set-aside-records`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `drain-overlooks-set-aside-records`: P68. The only copy of a record lies in a set-aside file of broker 7, which is drained. The command must tell of it. On 0.3.0 it says: "it said `Broker 7 holds nothing now. Once it is stopped, the cluster forgets it.`, and the broker has ['set-aside.1.t-0.0-1.committed']"
+**How it showed.** In `drain-overlooks-set-aside-records`, a broker "holds nothing now", with the only copy of a record in a set-aside file.
 
-**Cause, and a fix to try:** `run` in `drain.rs` should name those files.
+**The cause.** The command counted only copies.
 
-No fix has been tried.
+**The fix.** It counts those files too, and says to save them.
+
+**The tests.** The case.
+
+**The cost.** None.

@@ -1,18 +1,15 @@
 # draining-frees-a-name-that-still-takes-writes
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** Draining or replacing cut-off brokers frees a deleted topic's name, under which they still acknowledge writes that vanish.
-
-**Met:** in rare faults.
-
-**Test:** `draining-frees-a-name-that-still-takes-writes`, `replacement-frees-a-name-that-still-takes-writes`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `draining-frees-a-name-that-still-takes-writes`: P122, P2. A topic's three brokers are cut off. It is deleted, they are drained, and it is made again. The control does not drain. On 0.3.0 it says: "a write to t was acknowledged after its creation, and is not there: Healthy. Every partition takes writes, and has all its copies."
-- `replacement-frees-a-name-that-still-takes-writes`: P122, P2. The same, but one of the three is taken for dead, and a new machine is started with its id. On 0.3.0 it says: "a write to t was acknowledged after its creation, and is not there: Healthy. Every partition takes writes, and has all its copies."
+**How it showed.** In `draining-frees-a-name-that-still-takes-writes` and `replacement-frees-a-name-that-still-takes-writes`, brokers behind a cut acknowledged a write under a name that had been given to a new topic. It vanished, with no alarm.
 
-**Cause, and a fix to try:** `excuse_removed` and `hear` in `controller/src/names.rs`. Keep the hold, or demand the setting.
+**The cause.** A drain excused brokers that were only found dead, and any process with a member's id could speak for that member.
 
-No fix has been tried.
+**The fix.** A drain excuses only a broker that had stopped cleanly. A run with another disk at another address is struck from the holds, unless its predecessor had stopped cleanly. A replica that is blank at the deletion does not count, [if another is not](twins-of-every-replica-free-a-name.md).
+
+**The tests.** Both cases, and `namesakes::a_broker_that_was_drained_behind_a_cut_still_holds_a_name`. The script which demanded that the drain of a crashed broker frees the name now stops that broker cleanly, since a crash cannot be told from a cut.
+
+**The cost.** If every in-sync copy of a partition has died for good, reusing its name takes `unclean.topic.recreation.enable`.

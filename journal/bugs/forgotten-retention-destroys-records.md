@@ -1,23 +1,17 @@
 # forgotten-retention-destroys-records
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** After a take-over, a retention that had been lifted deletes records. Check the settings before the other brokers return.
-
-**Met:** in rare faults.
-
-**Test:** `forgotten-retention-destroys-records`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `forgotten-retention-destroys-records`: P7, P41. Retention is lifted while broker 1 is down. That broker takes over, and then the others return with their disks. While the alarm is open, each record must be served or set aside. On 0.3.0 it says: "100 of 100 records were deleted, and nothing was set aside"
+**How it showed.** In `forgotten-retention-destroys-records`, a voter that had missed the lifting of a retention took over. The old 20 s deleted all 100 records, while the alarm was open.
 
-- **Trigger:** retention is lifted while a voter is down. That voter takes over. The others then return with their disks.
-- **Seen:** the 100 records, which were written with `retention.ms=-1`, were deleted by the old 20 s. Nothing was set aside. The take-over's alarm was still open.
-- **Known in part:** the guarantees admit that settings go back. They also say that no override makes Shoal destroy a last copy.
-  Neither this alarm nor the runbook tells the operator to look at retention.
-- **Cause:** `Member::take_over` in `quorum/src/member/take_over.rs` leaves expiry on, under settings that it knows may be old.
-- **Fix:** expire and compact nothing while the alarm of a take-over is open. Say so in the alarm.
-- **The same elsewhere (read, not run):** `shoal adopt`, the alarm "the metadata has gone back", `cleanup.policy`, and `offsets.retention.minutes`.
+**The cause.** Expiry asked only whether the settings were the newest on record, and not whether the record had gone back.
 
-No fix has been tried.
+**The fix.** While an alarm about lost decisions is open, nothing expires or is compacted, on disks or in the object store, and no group's offsets expire. That is the alarm of a take-over, of adopted backups, or that the metadata has gone back. The alarm and the status say so. `Image::retention_of` is the one place that says what a topic may forget.
+
+The alarm's last words are its mark. A new field would have protected nothing below cluster version 11. The retention is made endless, and findings are not held back, since a compaction that a replica owes its readers must still run. Local copies of uploaded records are still trimmed, and the brokers' own topics compacted. Metadata that goes back [with no alarm](old-voters-go-on-without-a-later-one.md) is another bug.
+
+**The tests.** The case, `lost_decisions::a_retention_that_has_gone_back_deletes_nothing_until_the_alarm_is_acknowledged`, and those in `crates/metadata/src/loss.rs`.
+
+**The cost.** Disks fill, and deleted keys stay, until an operator acknowledges the alarm.

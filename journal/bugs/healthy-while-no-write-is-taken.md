@@ -1,17 +1,15 @@
 # healthy-while-no-write-is-taken
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** With `min.insync.replicas=3` and one cut, the status is Healthy for 16 s in which no write is taken.
-
-**Met:** in one fault.
-
-**Test:** `healthy-while-no-write-is-taken`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `healthy-while-no-write-is-taken`: P75. All three copies are needed, and a follower is cut off from the other two. The status is asked between failed writes. On 0.3.0 it says: "the status ends with 0 between two refused writes, 9 s after the last one was taken"
+**How it showed.** In `healthy-while-no-write-is-taken`, `shoal status` ended with 0 between two refused writes, 9 s into a cut. It also said Healthy while a take-over had left one voter.
 
-**Cause, and a fix to try:** Status waits for `LOST_FOR_GOOD` in `replication/src/timeouts.rs`. Ask for overdue writes.
+**The cause.** The status went by the record, which tells of refused writes only once they have lasted.
 
-No fix has been tried.
+**The fix.** A leader that refuses overdue writes says Failing in its own status at once. The command already asked each broker before it said Healthy, and now takes the worst current answer. Fewer than three voters, among three or more fit brokers, are Degraded.
+
+**The tests.** The case, and `what_only_the_answering_broker_knows_takes_healthy_back`.
+
+**The cost.** None in requests. Other brokers' dashboards and metrics still go by the record.

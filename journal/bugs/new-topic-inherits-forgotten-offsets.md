@@ -1,24 +1,17 @@
 # new-topic-inherits-forgotten-offsets
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** After a take-over, a new topic can inherit the commits of a forgotten one, so groups skip its records.
-
-**Met:** in rare faults.
-
-**Test:** `new-topic-inherits-forgotten-offsets`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `new-topic-inherits-forgotten-offsets`: P55, P72. A voter is down while a topic is made and read. Then the power fails, and the four other voters lose their disks. The runbook is followed. A topic of another name is made afterwards, and no group may have an offset in it. On 0.3.0 it says: "6 of 8 groups began to read the new topic at offset 100"
+**How it showed.** In `new-topic-inherits-forgotten-offsets`, six groups of eight began a new topic at offset 100, which they had committed in a topic that a take-over had forgotten.
 
-- **Trigger:** the runbook's "A lost majority", as written. The survivor had missed one topic's creation. Any topic is made within ten minutes of the recovery.
-- **Seen:** the cluster was Healthy again, and `invoices` was made and filled. Six groups of eight began it at offset 100, which they had committed in `orders`.
-  They missed 100 records that were acknowledged after the recovery, with no error.
-- **Cause:** offsets are kept by `PartitionId`, with no UUID (`groups/src/offsets.rs`). `Image::leap_past_lost_decisions` in `metadata/src/image.rs` does not leap
-  `next_topic`. `Group::sweep` drops the offsets of unknown topics only every 600 s.
-- **Fix:** keep the topic's UUID, or the partition's first epoch, with each offset. A leap of `next_topic` alone would make `has_deleted` take forgotten topics for deleted ones.
-- **The same elsewhere:** a forgotten `topic grow`. When the topic was grown again, its empty partition had a commit of 100 (one run). No sweep drops that one.
-  The state of transactions also names partitions by that id (not run).
+**The cause.** Commits and transactions name a topic by its number, and a take-over gave the forgotten numbers out again.
 
-No fix has been tried.
+**The fix.** From cluster version 11 those numbers leap, like the epochs. A topic now counts as deleted only if its deletion is on record, or it is older than the last 1,000 that are. So the logs of the skipped numbers are still set aside. An older broker would delete them, which is why the leap waits for the version.
+
+A forgotten `topic grow` leaves no number to skip. So a coordinator that takes office drops the commits of partitions that do not exist. While the alarm is open and some coordinator has no leader, no topic can be grown, and below version 11 none can be made. A topic's UUID beside each commit would have covered neither a growth nor old commits. [A narrow window](regrown-partition-inherits-a-commit.md) has its own entry.
+
+**The tests.** The case, and `a_forgotten_topic_keeps_its_id_and_does_not_pass_for_deleted`.
+
+**The cost.** After a take-over, the files of new topics have long numbers.

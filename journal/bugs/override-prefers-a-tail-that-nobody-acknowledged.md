@@ -1,17 +1,15 @@
 # override-prefers-a-tail-that-nobody-acknowledged
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** `shoal force-leader` can prefer a longer log that nobody acknowledged, and set acknowledged records aside.
-
-**Met:** in rare faults.
-
-**Test:** `override-prefers-a-tail-that-nobody-acknowledged`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `override-prefers-a-tail-that-nobody-acknowledged`: P38, P73. One copy died with 1,000 unacknowledged records. Another is half rebuilt, with acknowledged ones, when the third is lost. A leader is forced. In the control the first has no such tail. On 0.3.0 it says: "it serves 1000 unacknowledged records, and the acknowledged ones are in ['.committed']"
+**How it showed.** In `override-prefers-a-tail-that-nobody-acknowledged`, `shoal force-leader` chose a copy with 1,000 unacknowledged records over a half-rebuilt one with acknowledged records.
 
-**Cause, and a fix to try:** `overtaker` in `controller/src/recovery.rs`. Rank by the last record's epoch.
+**The cause.** A copy that is catching up has no stamp. It won only if it was committed as far as the other's end, which a stale tail prevented.
 
-No fix has been tried.
+**The fix.** From cluster version 11 each log also reports the last epoch of its history, in `ReportLogsAndEpochs`. A log that goes on into a later epoch, and has committed more, wins: it holds all that was committed in the earlier ones.
+
+**The tests.** The case.
+
+**The cost.** A new message. Below that version an override chooses as before, and sets the acknowledged records aside.

@@ -1,17 +1,15 @@
 # raise-keeps-a-users-transaction-topic
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** Raising the version to 10 beside a user's topic named `__transaction_state` leaves transactions unusable.
-
-**Met:** in rare faults.
-
-**Test:** `raise-keeps-a-users-transaction-topic`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `raise-keeps-a-users-transaction-topic`: X8. The last release has a topic named __transaction_state, which the operator forgets to delete before the upgrade. On 0.3.0 it says: "the version was raised, no transaction can begin (_TIMED_OUT), and the deletion gets `error: Only the brokers may change this topic.`"
+**How it showed.** In `raise-keeps-a-users-transaction-topic`, the version was raised beside a user's topic named `__transaction_state`. No transaction could begin, and the topic could not be deleted.
 
-**Cause, and a fix to try:** `raise` in `controller/src/admin/versions.rs` should refuse, and the topic should be deletable at version 9.
+**The cause.** Only the changelog asked for its deletion.
 
-No fix has been tried.
+**The fix.** The raise from version 9 is refused while that topic exists, and until then it can be deleted.
+
+**The tests.** The case.
+
+**The cost.** None.

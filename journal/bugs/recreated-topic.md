@@ -21,8 +21,7 @@ The planted bug is `name-is-not-held-for-replicas`.
 Where all is well, a creation right after a deletion waits for one review and one more commit; a script demands under 300 ms. There is a new
 record, a new request, a new message on links, and a new field in the image. Folders of a6a1108 are of format 5, and were refused already.
 
-**Limits.** Three acts of an operator end the wait without proof: `unclean.topic.recreation.enable`, which raises an alarm; draining all of
-a set until its brokers are removed; and starting another broker under the id of one that still runs behind the cut. Before the name is used
+**Limits.** `unclean.topic.recreation.enable` ends the wait without proof, and raises an alarm. A drain and a replacement [once did too](draining-frees-a-name-that-still-takes-writes.md). Before the name is used
 again, the old leader may still acknowledge writes to the deleted topic, which go with it. Until it hears, it may serve old records to a
 client that fetches by name.
 

@@ -1,21 +1,15 @@
 # two-survivors-take-over
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** Two survivors that are both started with `--take-over` can become two clusters.
-
-**Met:** in rare faults.
-
-**Test:** `two-survivors-take-over`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `two-survivors-take-over`: P72, P17, P19. Three voters of five are lost. Both survivors, 30 ms apart, are restarted together with --take-over. On 0.3.0 it says: "in attempt 3, both were controllers after 35 s, and each made a topic of one name: ['Created n: 1 partition, 1 copy of each.', 'Created n: 2 partitions, 1 copy of each.']"
+**How it showed.** In `two-survivors-take-over`, two survivors that were restarted together with `--take-over` both became controllers, and stayed so.
 
-- **Trigger:** a slip. The runbook says *one* survivor, but the flag goes into a shared file, and both are restarted together.
-- **Seen:** with 30 ms between them, both became controller of term 1000003. They could reach each other, and each called the other dead. After 35 s each made a topic of the same name.
-  Each status advised `shoal gone` for the other. With 2 ms between them, all 12 attempts ended in one cluster.
-- **Cause:** `gather` in `quorum/src/member/take_over.rs` does not ask whether a peer plans a take-over. Both leap to the same term and index, so neither is ever behind.
-- **Fix:** tell of the plan in the roll call, and let the higher id decline. Or add the broker's id to the leaps.
+**The cause.** Neither heeded the other's plan, and both leapt to the same term and index.
 
-No fix has been tried.
+**The fix.** Only a broker that plans a take-over asks for its peers' logs. One that is asked by a lower id puts its own off by 3 s, and then finds a controller. It does not give up, since the other may turn out unable. No message has changed.
+
+**The tests.** The case, and `lost_decisions::of_two_survivors_that_are_told_to_take_over_only_one_does`.
+
+**The cost.** None. Survivors that cannot reach each other cannot know.

@@ -354,10 +354,11 @@ def commit_past_the_end_counts_as_read(cluster):
         replace_disk(cluster, 3)
         assert until(30, lambda: "Forced" in cluster.cli("force-leader t --yes").stdout)
     must(cluster, "produce t", "new\n" * 50), time.sleep(5)
-    return (
-        "has read everything" in (why := cluster.cli("group why billing").stdout)
-        and f"`group why` says `{why.strip()}`"
-    )
+    why, lag = must(cluster, "group why billing"), json.loads(must(cluster, "group list --json"))[0]["lag"]
+    pages = "".join(cluster.http(it, "/metrics/named") for it in cluster.running)
+    unmeasured = re.findall(r"^shoal_group_unmeasured_partitions\S* (\d+)", pages, re.M)
+    if ("past the end" in why, lag, unmeasured) != ((True, None, ["1"]) if FAULT else (False, 50, ["0"])):
+        return f"`group why` says `{why.strip()}`, the lag is {lag}, and {unmeasured} partitions are unmeasured"
 
 
 @case

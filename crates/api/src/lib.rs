@@ -107,6 +107,7 @@ pub struct Troubles {
     pub without_udp: Vec<BrokerId>,
     /// Its peers have long had metadata that does not reach it.
     pub lacks_metadata: bool,
+    pub cannot_commit: bool,
     pub busiest: Option<shoal_status::Busiest>,
     /// Until it has registered, the metadata that it has, which may be of any age. Its users may ask what the broker waits for.
     pub unconfirmed: Option<Box<Image>>,
@@ -385,6 +386,7 @@ impl Api {
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
             slow_peers: replicas.slow_peers(now),
+            refuses_overdue_writes: replicas.refuses_overdue_writes(),
             has_long_write_stall: replicas.has_long_write_stall(now),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
             shedding: Default::default(),

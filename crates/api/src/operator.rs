@@ -39,7 +39,7 @@ impl Handler for EnvelopeRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let image = call.replicas.image();
         let response = match read(&self.request_data) {
-            Ok(Question::Status) => answer(&status(api, image, call.to.read_index.is_some())),
+            Ok(Question::Status) => answer(&status(api, &call)),
             Ok(Question::Excuse { absences }) => {
                 excuse(api, &call, &absences).map_or_else(refuse, |()| answer(&()))
             }
@@ -130,7 +130,8 @@ impl Handler for EnvelopeRequest {
 }
 
 /// A controller that has not confirmed our image is as good as none, whatever we believe of it.
-fn status(api: &Api, image: &Image, is_confirmed: bool) -> Status {
+fn status(api: &Api, call: &Call<'_>) -> Status {
+    let (image, is_confirmed) = (call.replicas.image(), call.to.read_index.is_some());
     let is_doubtful = api.registered && api.quorum.controller.is_some() && !is_confirmed;
     Status::of(Viewpoint {
         me: api.me,
@@ -142,6 +143,8 @@ fn status(api: &Api, image: &Image, is_confirmed: bool) -> Status {
         },
         waiting: api.troubles.waiting.as_deref().or(is_doubtful.then_some(UNCONFIRMED)),
         stall: api.troubles.stall,
+        cannot_commit: api.troubles.cannot_commit,
+        refuses_overdue_writes: call.replicas.refuses_overdue_writes(),
         without_udp: &api.troubles.without_udp,
     })
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+const FOR_EVER: Duration = Duration::from_millis(i64::MAX as u64);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retention {
     /// Whether old segments are deleted once they pass `max_age` or `max_bytes`.
@@ -42,6 +44,13 @@ impl Retention {
     }
 }
 
+impl Retention {
+    /// The same, but no record ever gets old enough to go.
+    pub fn suspended(self) -> Self {
+        Self { max_age: None, max_bytes: None, compaction_lag: FOR_EVER, tombstone_life: FOR_EVER, ..self }
+    }
+}
+
 impl Default for Retention {
     /// Kafka's defaults, except that an old timestamp shortens no record's stay.
     fn default() -> Self {
@@ -54,7 +63,7 @@ impl Default for Retention {
             timestamp_lead: Duration::from_hours(1),
             compact: false,
             compaction_lag: Duration::ZERO,
-            longest_compaction_lag: Duration::from_millis(i64::MAX as u64),
+            longest_compaction_lag: FOR_EVER,
             least_dirty_ppm: 500_000,
             tombstone_life: DAY,
             segment_bytes: 1 << 30,

@@ -21,7 +21,7 @@ use shoal_status::{Question, UNLISTED_TAG};
 use tokio::task::JoinSet;
 
 use crate::admin::{only, topic_name};
-use crate::{Client, Edge, Error, Offsets, Result, Target, check};
+use crate::{Client, Error, Offsets, Result, Target, check};
 
 const TOPIC: &str = "__consumer_offsets";
 /// Of those that a broker is asked about. For a longer one, the lists must cover all groups.
@@ -34,6 +34,8 @@ pub struct Groups {
     pub found: Vec<Group>,
     /// Brokers whose groups are missing.
     pub unanswered: Vec<i32>,
+    /// What went wrong at one of those.
+    pub trouble: Option<String>,
     /// Some groups may be missing, because no broker that answered coordinates them.
     pub lacks_coordinator: bool,
     /// Those that were listed, and that the caller may not describe.
@@ -47,10 +49,12 @@ pub struct Group {
     /// `classic` or `consumer`.
     pub protocol: String,
     pub coordinator: i32,
-    /// Of all its positions together. `None` if it has none, or if some partition's end is not known.
+    /// Of all its partitions together. `None` if it has none, or if that of one is not known.
     pub lag: Option<i64>,
     pub members: Vec<Member>,
     pub positions: Vec<Position>,
+    /// The partitions that a member has, and in which the group has no commit. Each has -1 for that.
+    pub uncommitted: Vec<Position>,
 }
 
 #[derive(Debug, Serialize)]
@@ -63,7 +67,7 @@ pub struct Member {
     pub assigned: Vec<(String, Vec<i32>)>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct Position {
     pub topic: String,
     pub partition: i32,
@@ -74,6 +78,7 @@ pub struct Position {
     #[serde(skip)]
     pub note: String,
     pub end: Option<i64>,
+    /// From the commit, or else from the start. `None` if the end is not known, or lies before the commit.
     pub lag: Option<i64>,
 }
 
@@ -95,7 +100,10 @@ impl Client {
                     groups.found.extend(found);
                     groups.forbidden.extend(forbidden);
                 }
-                Err(_) => groups.unanswered.push(broker.0),
+                Err(error) => {
+                    groups.unanswered.push(broker.0);
+                    groups.trouble = Some(error.to_string());
+                }
             }
         }
         // A coordinator that has moved may have left one broker before it was asked, and come to the other after.
@@ -120,14 +128,6 @@ impl Client {
         let mut groups = self.groups_at(broker, None).await?.0.found;
         self.measure(&mut groups).await?;
         Ok(groups)
-    }
-
-    async fn measure(&self, groups: &mut [Group]) -> Result<()> {
-        let positions = groups.iter().flat_map(|group| &group.positions);
-        let topics = Vec::from_iter(positions.map(|it| it.topic.clone()).collect::<BTreeSet<_>>());
-        let ends = self.offsets(&self.metadata(Some(&topics)).await?.topics, Edge::End).await;
-        groups.iter_mut().for_each(|group| group.measure(&ends));
-        Ok(())
     }
 
     /// A broker lists only its own groups, so the lists prove a group absent only if its coordinator gave one.
@@ -220,10 +220,13 @@ impl Client {
             host: host.into(),
             assigned,
         };
+        let classic = BTreeMap::from_iter(classic.groups.iter().map(|it| (&it.group_id, it)));
+        let modern = BTreeMap::from_iter(modern.groups.iter().map(|it| (&it.group_id, it)));
+        let committed = BTreeMap::from_iter(committed.groups.iter().map(|it| (&it.group_id, it)));
         let found = listed.iter().map(|group| {
             let id = &group.group_id;
-            let classic = classic.groups.iter().filter(|it| it.group_id == *id).flat_map(|it| &it.members);
-            let modern = modern.groups.iter().filter(|it| it.group_id == *id).flat_map(|it| &it.members);
+            let classic = classic.get(id).into_iter().flat_map(|it| &it.members);
+            let modern = modern.get(id).into_iter().flat_map(|it| &it.members);
             let members = classic
                 .map(|it| {
                     member(
@@ -239,7 +242,7 @@ impl Client {
                     let assigned = topics.map(|it| (it.topic_name.to_string(), it.partitions.clone()));
                     member(&it.member_id, &it.client_id, &it.client_host, assigned.collect())
                 }));
-            let topics = committed.groups.iter().filter(|it| it.group_id == *id).flat_map(|it| &it.topics);
+            let topics = committed.get(id).into_iter().flat_map(|it| &it.topics);
             let positions = topics.flat_map(|topic| {
                 topic.partitions.iter().filter(|it| it.committed_offset >= 0).map(|it| Position {
                     topic: topic.name.to_string(),
@@ -259,6 +262,7 @@ impl Client {
                 lag: None,
                 members: members.collect(),
                 positions: positions.collect(),
+                uncommitted: Vec::new(),
             }
         });
         groups.found.extend(found);
@@ -321,21 +325,6 @@ fn find_coordinator(group: &str) -> FindCoordinatorRequest {
 pub(crate) fn found_coordinator(response: FindCoordinatorResponse) -> Result<BrokerId> {
     let found = only(&response.coordinators)?;
     check(found.error_code, found.error_message.as_deref()).map(|()| found.node_id)
-}
-
-impl Group {
-    fn measure(&mut self, ends: &Offsets) {
-        for position in &mut self.positions {
-            position.end = ends.get(&position.topic).and_then(|ends| ends.get(&position.partition).copied());
-            position.lag = position.end.map(|end| (end - position.committed).max(0));
-        }
-        self.lag = self
-            .positions
-            .iter()
-            .map(|it| it.lag)
-            .sum::<Option<i64>>()
-            .filter(|_| !self.positions.is_empty());
-    }
 }
 
 fn group_id(name: &str) -> GroupId {

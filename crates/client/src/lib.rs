@@ -12,6 +12,7 @@ mod connection;
 mod error;
 mod groups;
 mod informants;
+mod lag;
 mod metadata;
 mod offsets;
 mod operator;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use shoal_base::{BrokerId, Now, Sender};
-use shoal_metadata::{Admin, DeletionReport, Image, Request};
+use shoal_metadata::{Admin, DeletionReport, Image, LogReport, Request};
 
 use crate::admin::{self, Desk, EFFORT_A_DECISION, check_fencing_token};
 use crate::draft::{Draft, RECORDS_WORTH_A_COMMIT};
@@ -103,6 +103,11 @@ impl Parts {
 
             Request::ReportDropped(dropped) => election_histories::hear_dropped(draft, from.id, &dropped),
             Request::ReportLogs(reports) => self.reports.hear(draft, from, &reports),
+            Request::ReportLogsAndEpochs(reports) => {
+                let whole =
+                    reports.into_iter().map(|(report, last_epoch)| LogReport { last_epoch, ..report });
+                self.reports.hear(draft, from, &Vec::from_iter(whole))
+            }
             Request::ReportRepaired(repaired) => disks::hear_repaired(draft, from.id, repaired),
             Request::ReportDamage(damaged) => {
                 in_sync::distrust(draft, &self.reports, &mut self.distrusted, from.id, &damaged)

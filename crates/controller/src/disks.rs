@@ -7,7 +7,7 @@ use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, mark};
 use shoal_metadata::{BrokerState, Copied, LogDisk, Partition, Record, Registration, ReplicaState, Request};
 
 use crate::draft::Draft;
-use crate::words;
+use crate::{names, words};
 
 /// The reports of so long share one record, however many brokers there are. A cluster without writes has none.
 const GATHER_FOR: Duration = Duration::from_secs(20);
@@ -23,6 +23,10 @@ impl Frames {
         let earlier = self.reported.get(&from.id).filter(|it| it.0 == from.incarnation).map_or(0, |it| it.1);
         self.reported.insert(from.id, (from.incarnation, frames.max(earlier)));
         self.due.get_or_insert(draft.now() + GATHER_FOR);
+        // A copy that reaches this broker's record will pass for its moved folder.
+        if draft.image().broker_state(from.id) == Some(BrokerState::Stopped) {
+            self.due = Some(draft.now());
+        }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -95,6 +99,7 @@ pub fn end_doubt(draft: &mut Draft, broker: BrokerId) {
 /// Records a new run, with what its disk is worth.
 pub fn register(draft: &mut Draft, registration: &Registration) {
     end_doubt(draft, registration.id);
+    names::disregard_twin(draft, registration);
     if registration.disk.is_some_and(|disk| disk.copy == Some(Copied::AllWereMoved)) {
         // The operator's word covers no disk that is in doubt, and a doubt stays on record until somebody looks.
         for broker in Vec::from_iter(draft.image().brokers().map(|it| it.id())) {

@@ -93,6 +93,7 @@ impl Inbox {
             Request::Resign(led) | Request::RenewEpochs(led) => led.len(),
             Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportDropped(dropped) => dropped.len(),
+            Request::ReportLogsAndEpochs(reports) => reports.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) | Request::ReportRepaired(damaged) => damaged.len(),
             Request::ReportOwedCompactions(owed) => owed.len(),

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment};
-use shoal_metadata::{Admin, DeletionReport, Image, NameHold, Record, Refusal, RefusalKind, Topic, words};
+use shoal_metadata::{
+    Admin, Broker, BrokerState, DeletionReport, Image, NameHold, Record, Refusal, RefusalKind, Registration,
+    Topic, words,
+};
 
 use crate::admin::queue::Asked;
 use crate::draft::Draft;
@@ -37,15 +40,46 @@ pub fn hear(draft: &mut Draft, reports: &[(BrokerId, DeletionReport)]) {
     }
 }
 
-/// An operator has drained these brokers in order to be rid of them, so they will never speak.
-pub fn excuse_removed(draft: &mut Draft) {
-    let image = draft.image().clone();
-    for (name, before) in image.deleted_names().holds() {
+/// A broker that has stopped cleanly confirms no write. One that was only found dead may be cut off, even if it is drained.
+pub fn excuse_removed(draft: &mut Draft, removed: &Broker) {
+    if removed.health.broker_state == BrokerState::Stopped {
+        edit_holds(draft, |hold| hold.in_sync_sets.retain(|members| !members.contains(&removed.id())));
+    }
+}
+
+/// To be called before a run is registered. Another machine with a member's id cannot speak for it, since that may still run.
+pub fn disregard_twin(draft: &mut Draft, new: &Registration) {
+    let is_twin = match draft.image().broker(new.id) {
+        Some(Broker { registration: old, health, .. }) => {
+            health.broker_state != BrokerState::Stopped
+                && old.disk_id() != new.disk_id()
+                && old.peer_address != new.peer_address
+        }
+        None => draft.image().drained_disk(new.id) != new.disk_id(),
+    };
+    if is_twin {
+        edit_holds(draft, |hold| {
+            let others =
+                hold.in_sync_sets.iter().map(|set| set.iter().copied().filter(|&it| it != new.id).collect());
+            hold.in_sync_sets = others.collect();
+        });
+    }
+}
+
+fn edit_holds(draft: &mut Draft, edit: impl Fn(&mut NameHold)) {
+    for (name, before) in draft.image().deleted_names().clone().holds() {
         let mut hold = before.clone();
-        hold.in_sync_sets.retain(|members| members.iter().any(|&member| image.broker(member).is_some()));
+        edit(&mut hold);
         if hold != *before {
             record(draft, name.to_owned(), hold);
         }
+    }
+}
+
+fn whereabouts(image: &Image, hold: &NameHold) -> String {
+    match &hold.awaited(image)[..] {
+        [] => "machines that were replaced".to_owned(),
+        awaited => words::brokers(awaited),
     }
 }
 
@@ -57,7 +91,7 @@ pub fn check_free(image: &Image, name: &str) -> Result<(), Refusal> {
     let message = format!(
         "The deleted topic '{name}' may live on at {}; bring them back, or if they are surely stopped, set \
          unclean.topic.recreation.enable.",
-        words::brokers(&hold.awaited(image))
+        whereabouts(image, hold)
     );
     Err(Refusal::new(RefusalKind::NameHeld, message))
 }
@@ -65,7 +99,7 @@ pub fn check_free(image: &Image, name: &str) -> Result<(), Refusal> {
 /// For a new topic that [`check_free`] has let through.
 pub fn take(draft: &mut Draft, name: &str) {
     if let Some(hold) = draft.image().deleted_names().hold_on(name) {
-        let awaited = words::brokers(&hold.awaited(draft.image()));
+        let awaited = whereabouts(draft.image(), hold);
         draft.push(Record::NameHeld(name.to_owned(), None));
         draft.raise_loss(format!(
             "topic {name} created again by an operator's override; what {awaited} may acknowledge for the old one is lost"

@@ -173,14 +173,21 @@ impl Reports {
             .any(|other| still_committed(image, &other.report) > Some(winner.end.max(winner.committed)))
     }
 
-    /// Of the longer logs that are committed as far as the broker's reaches, the one that has committed most. A copy that is
-    /// catching up ranks low until it has a stamp, however much it has copied.
+    /// Of the logs that hold all that the broker's can have committed and more, the one that has committed most. Such a log is
+    /// committed as far as the broker's reaches, or goes on into a later epoch. A copy that is catching up ranks low until it
+    /// has a stamp, however much it has copied.
     pub fn overtaker(&self, image: &Image, id: PartitionId, broker: BrokerId) -> Option<BrokerId> {
         let overtaken = self.of(image, id, broker)?;
+        let is_later = |it: &LogReport| {
+            overtaken.last_epoch.is_some() && it.last_epoch > overtaken.last_epoch.max(overtaken.stamp)
+        };
         self.current(image, id)
             .filter(|it| image.is_live(it.from.id))
             .filter_map(|it| Some((still_committed(image, &it.report)?.min(it.report.end), it)))
-            .filter(|&(held, it)| held >= overtaken.end && it.report.end > overtaken.end)
+            .filter(|&(held, it)| {
+                held >= overtaken.end && it.report.end > overtaken.end
+                    || held > overtaken.committed && is_later(&it.report)
+            })
             .max_by_key(|&(held, it)| (held, it.report.reach()))
             .map(|(_, it)| it.from.id)
     }

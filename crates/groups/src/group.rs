@@ -198,11 +198,11 @@ impl Group {
             let is_abandoned = self.standing.as_ref().is_none_or(|it| it.empty.as_ref().is_some_and(is_old));
             is_old(committed) && is_abandoned
         };
-        let mut is_any_spared = false;
+        let (mut is_any_spared, is_in_doubt) = (false, image.losses().are_settings_in_doubt());
         self.offsets.delete_if(cx, |id, Entry { committed, .. }| {
             // Its group may be running at the source.
             let is_mirrored = image.topic(id.topic).is_some_and(Topic::is_mirrored);
-            let seems_expired = !is_mirrored && has_expired(committed, time);
+            let seems_expired = !is_in_doubt && !is_mirrored && has_expired(committed, time);
             let is_expired = seems_expired && confirmed_time.is_some_and(|time| has_expired(committed, time));
             is_any_spared |= seems_expired && !is_expired;
             is_expired || image.topic(id.topic).is_none()
@@ -279,6 +279,11 @@ impl Group {
     /// Once all is restored. Every member gets a whole session in which to find its new coordinator, unless it is on
     /// record as silent.
     pub fn resume(&mut self, cx: &mut Context) {
+        // Metadata that has gone back may have forgotten a partition, and would give its id to a new one.
+        let image = cx.world.image;
+        self.offsets.delete_if(cx, |id, _| image.partition(id).is_none());
+        let unknown = self.pending.partitions().into_iter().filter(|&id| image.partition(id).is_none());
+        self.pending.drop_partitions(cx, &unknown.collect());
         self.classic.resume(cx);
         self.consumer.resume(cx);
         if !self.pending.is_empty() {

@@ -71,7 +71,9 @@ pub async fn records(client: &Client, name: &str, partition: i32, from: &str) ->
     let first = match from {
         Position::Start => start,
         Position::At(offset) => offset,
-        Position::BeforeEnd(back) => end - back,
+        Position::BeforeEnd(back) => {
+            client.starts_of_last(name, [(partition, start..end)].into(), back, false).await?[&partition]
+        }
         Position::Time(time) => offsets_at(client, &topic, time).await?.remove(&partition).unwrap_or(end),
     };
     let (mut shown, mut next) = (Vec::new(), None);
@@ -83,8 +85,9 @@ pub async fn records(client: &Client, name: &str, partition: i32, from: &str) ->
         shown.push(abridge(record));
         ControlFlow::Continue(())
     };
-    client.look_at(name, partition, first.max(start)..end, look).await?;
-    Ok(json!({"start": start.to_string(), "end": end.to_string(), "records": shown, "next": next}))
+    let held_at = client.look_at(name, partition, first.max(start)..end, look).await?;
+    Ok(json!({"start": start.to_string(), "end": end.to_string(), "records": shown, "next": next,
+        "open_transaction_at": held_at.map(|it| it.to_string())}))
 }
 
 fn abridge(record: Record<'_>) -> Value {
@@ -120,6 +123,7 @@ pub async fn group(client: &Client, name: &str) -> Result<Value> {
         true => "there is no such group, or this user may not describe it",
         false => "its coordinator does not answer",
     })?;
+    group.positions.append(&mut group.uncommitted);
     let (member_count, position_count) = (group.members.len(), group.positions.len());
     group.members.truncate(ROWS);
     group.positions.sort_by_key(|it| Reverse(it.lag.unwrap_or(i64::MAX)));

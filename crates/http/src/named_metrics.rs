@@ -26,9 +26,9 @@ const OF_TOPICS: [Figure<TopicLoad>; 5] = [
 
 #[rustfmt::skip]
 const OF_LAGS: [Figure<Lag>; 5] = [
-    ("shoal_group_lag_records", "gauge", "Offsets between the group's commits and the ends of the topic's partitions.", |it| it.total),
+    ("shoal_group_lag_records", "gauge", "Offsets between the group's commits and the ends of the topic's partitions. A member's partition without a commit counts from its start.", |it| it.total),
     ("shoal_group_worst_partition_lag_records", "gauge", "The same in the partition where it is furthest behind.", |it| it.worst),
-    ("shoal_group_unmeasured_partitions", "gauge", "Partitions that told no end, and are missing from the lag.", |it| it.unmeasured),
+    ("shoal_group_unmeasured_partitions", "gauge", "Partitions that told no end, or one before the commit, and are missing from the lag.", |it| it.unmeasured),
     ("shoal_group_committed_offsets", "gauge", "The sum of its committed offsets, which grows as it reads.", |it| it.committed),
     ("shoal_group_members", "gauge", "Members of the group.", |it| it.members),
 ];
@@ -66,18 +66,21 @@ pub async fn render(client: &Client, me: BrokerId) -> Result<String> {
     Ok(page.0)
 }
 
-fn lags_of(group: &Group) -> impl Iterator<Item = Lag> {
-    group.positions.chunk_by(|a, b| a.topic == b.topic).map(|positions: &[Position]| {
+fn lags_of(group: &Group) -> Vec<Lag> {
+    let mut positions = Vec::from_iter(group.partitions());
+    positions.sort_by_key(|it| &it.topic);
+    let lags = positions.chunk_by(|a, b| a.topic == b.topic).map(|positions: &[&Position]| {
         let lags = || positions.iter().filter_map(|it| it.lag);
         Lag {
             labels: format!("group={},topic={}", Quoted(&group.name), Quoted(&positions[0].topic)),
             total: lags().fold(0, i64::saturating_add),
             worst: lags().max().unwrap_or(0),
             unmeasured: (positions.len() - lags().count()) as i64,
-            committed: positions.iter().map(|it| it.committed).fold(0, i64::saturating_add),
+            committed: positions.iter().map(|it| it.committed.max(0)).fold(0, i64::saturating_add),
             members: group.members.len() as i64,
         }
-    })
+    });
+    lags.collect()
 }
 
 fn write<T>(page: &mut Page, figures: &[Figure<T>], items: &[T], labels: impl Fn(&T) -> String) {

@@ -49,6 +49,6 @@ fn second((unix, traffic): (&i64, &Traffic)) -> Value {
 }
 
 fn group(group: &Group) -> Value {
-    let topics: BTreeSet<_> = group.positions.iter().map(|position| &position.topic).collect();
+    let topics: BTreeSet<_> = group.partitions().map(|position| &position.topic).collect();
     json!({"name": group.name, "state": group.state, "members": group.members.len(), "topics": topics, "lag": group.lag})
 }

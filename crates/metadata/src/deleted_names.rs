@@ -85,6 +85,10 @@ impl NameHold {
     pub fn of(image: &Image, topic: &Topic) -> Self {
         let in_sync_set = |partition: &Partition| {
             let mut members = SmallVec::from_iter(partition.in_sync());
+            // One on another disk may be another machine, beside which the member still runs.
+            if partition.blank().count() < members.len() {
+                members.retain(|member| partition.blank().all(|blank| blank != *member));
+            }
             members.sort_unstable();
             members
         };

@@ -221,9 +221,10 @@ impl Image {
     /// Whether this very topic was deleted, as opposed to forgotten by metadata that was rolled back. Of topics
     /// deleted long ago only the id is known.
     pub fn has_deleted(&self, id: TopicId, uuid: Uuid) -> bool {
-        id < self.next_topic
-            && self.topic(id).is_none()
-            && self.deleted_topics.get(&id).is_none_or(|deleted| *deleted == uuid)
+        let is_long_ago = self.deleted_topics.len() >= DELETED_TOPICS_KEPT
+            && self.deleted_topics.get_min().is_some_and(|(oldest, _)| id < *oldest);
+        self.topic(id).is_none()
+            && self.deleted_topics.get(&id).map_or(is_long_ago, |deleted| *deleted == uuid)
     }
 
     pub fn deleted_names(&self) -> &DeletedNames {
@@ -300,6 +301,11 @@ impl Image {
     /// record may be outdated too, so no log from before is cut without being set aside.
     pub fn leap_past_lost_decisions(&mut self, unix_ms: i64) {
         self.registrations += LEAP;
+        // Groups and transactions know topics by id. An older broker would take the skipped ones for deleted.
+        if self.version >= Version::THIRD {
+            let by_date = LeaderEpoch::at_date(unix_ms).0.cast_unsigned();
+            self.next_topic = TopicId(self.next_topic.0.max(by_date).saturating_add(LEAP));
+        }
         self.tiers.branched_ms = (self.version >= Version::THIRD).then_some(unix_ms);
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = partition.epoch.leap(LEAP, unix_ms);
@@ -511,7 +517,7 @@ impl Image {
             Record::SetAsideChanged(id, files) => self.edit_broker(id, |broker| broker.set_aside = *files),
             Record::UnreadableChanged(id, found) => self.edit_broker(id, |broker| broker.unreadable = *found),
             Record::LossRaised(event) => {
-                self.losses.raise(event.text.clone());
+                self.edit_losses(delta, |losses| losses.raise(event.text.clone()));
                 self.events.add(event);
             }
             Record::Tiering(change) => {
@@ -526,7 +532,7 @@ impl Image {
             Record::Decided { index, author, subjects } => {
                 subjects.into_iter().for_each(|subject| self.fences.raise(subject, index, author))
             }
-            Record::LossesAcknowledged(through) => self.losses.acknowledge(through),
+            Record::LossesAcknowledged(through) => self.edit_losses(delta, |it| it.acknowledge(through)),
         }
     }
 
@@ -594,6 +600,14 @@ impl Image {
         self.deleted_topics.insert(topic.id, topic.uuid);
         if self.deleted_topics.len() > DELETED_TOPICS_KEPT {
             self.deleted_topics = self.deleted_topics.without_min().1;
+        }
+    }
+
+    fn edit_losses(&mut self, delta: &mut Delta, edit: impl FnOnce(&mut Losses)) {
+        let were_in_doubt = self.losses.are_settings_in_doubt();
+        edit(&mut self.losses);
+        if self.losses.are_settings_in_doubt() != were_in_doubt {
+            delta.topics.extend(self.topics.keys());
         }
     }
 

@@ -4,11 +4,14 @@ use std::ops::Range;
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Offset, PartitionId};
+use shoal_base::{Offset, PartitionId, Retention};
 
-use crate::Image;
+use crate::{Event, Image, Record, Topic};
 
 const LOSSES_KEPT: usize = 100;
+/// Ends each alarm about lost decisions. The words are the mark, so that every cluster version can store it: never change them.
+const HOLDS_EXPIRY: &str =
+    "; nothing expires or is compacted until this is acknowledged, so check retention first";
 
 /// The alarms that no operator has acknowledged yet. While there is one, the cluster is not healthy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,9 +32,17 @@ impl Losses {
         self.newest.iter()
     }
 
+    /// Whether decisions were lost, and no operator has looked since. Any setting may then be one that had been replaced.
+    pub fn are_settings_in_doubt(&self) -> bool {
+        self.texts().any(|text| text.ends_with(HOLDS_EXPIRY))
+    }
+
     pub(crate) fn raise(&mut self, text: String) {
         self.raised = self.raised.saturating_add(1);
         self.newest.push_back(text);
+        if self.newest.len() > LOSSES_KEPT && self.newest[0].ends_with(HOLDS_EXPIRY) {
+            self.newest.remove(1);
+        }
         self.trim();
     }
 
@@ -74,7 +85,29 @@ pub struct Unreadable {
     pub lost: Vec<(PartitionId, Range<Offset>)>,
 }
 
+impl Record {
+    /// The alarm that puts [the settings in doubt](Losses::are_settings_in_doubt).
+    pub fn of_lost_decisions(unix_ms: i64, what: &str) -> Self {
+        Self::LossRaised(Event::of_trouble(unix_ms, format!("{what}{HOLDS_EXPIRY}")))
+    }
+}
+
 impl Image {
+    /// What the topic may forget now, wherever its records are.
+    pub fn retention_of(&self, topic: &Topic) -> Retention {
+        let retention = Retention { grace: self.settings().retention_grace, ..topic.config.retention };
+        // Nobody can configure the brokers' own topics.
+        match self.losses().are_settings_in_doubt() && !Topic::is_internal(&topic.name) {
+            true => retention.suspended(),
+            false => retention,
+        }
+    }
+
+    /// What its replicas may drop from their own disks now.
+    pub fn local_retention_of(&self, topic: &Topic) -> Retention {
+        topic.config.local_part_of(self.retention_of(topic))
+    }
+
     /// The offsets that a replica of this partition has reported as lost.
     pub fn lost_offsets(&self, id: PartitionId) -> impl Iterator<Item = &Range<Offset>> {
         let holders = self.partition(id).into_iter().flat_map(|partition| partition.brokers());
@@ -85,4 +118,47 @@ impl Image {
 
 impl Unreadable {
     pub const MOST_LISTED: usize = 16;
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{TopicId, Version};
+    use uuid::Uuid;
+
+    use super::*;
+    use crate::Delta;
+
+    fn with_a_topic() -> Image {
+        let mut image = Image::default();
+        let created = Record::TopicCreated { id: TopicId(0), uuid: Uuid::nil(), name: "t".into() };
+        image.apply(created, &mut Delta::default());
+        image
+    }
+
+    #[test]
+    fn nothing_expires_until_lost_decisions_are_acknowledged_however_many_alarms_follow() {
+        let mut image = with_a_topic();
+        let mut after = |record| {
+            let mut delta = Delta::default();
+            image.apply(record, &mut delta);
+            (image.local_retention_of(image.topic(TopicId(0)).unwrap()), delta.topics.len())
+        };
+        let (usual, suspended) = (Retention::default(), Retention::default().suspended());
+        let other = || Record::LossRaised(Event::of_trouble(0, "another".to_owned()));
+        assert_eq!(after(other()), (usual, 0));
+        assert_eq!(after(Record::of_lost_decisions(0, "lost")), (suspended, 1));
+        (0..300).for_each(|_| assert_eq!(after(other()), (suspended, 0)));
+        assert_eq!(after(Record::LossesAcknowledged(1)), (suspended, 0));
+        assert_eq!(after(Record::LossesAcknowledged(302)), (usual, 1));
+    }
+
+    #[test]
+    fn a_forgotten_topic_keeps_its_id_and_does_not_pass_for_deleted() {
+        let mut image = with_a_topic();
+        image.version = Version::THIRD;
+        image.apply(Record::TopicDeleted(TopicId(0)), &mut Delta::default());
+        image.leap_past_lost_decisions(0);
+        assert!(image.next_topic_id() > TopicId(1000));
+        assert!(image.has_deleted(TopicId(0), Uuid::nil()) && !image.has_deleted(TopicId(1), Uuid::max()));
+    }
 }

@@ -85,9 +85,18 @@ pub enum Request {
     /// The sender could not serve these from their starts until it has compacted them.
     ReportOwedCompactions(Vec<PartitionId>),
     Tiering(crate::TierRequest),
+    /// From cluster version 11, in place of [`Self::ReportLogs`]. Each comes with its [`LogReport::last_epoch`].
+    ReportLogsAndEpochs(Vec<(LogReport, Option<LeaderEpoch>)>),
 }
 
 impl Request {
+    pub fn of_log_reports(reports: Vec<LogReport>, version: Version) -> Self {
+        match version >= Version::THIRD {
+            true => Self::ReportLogsAndEpochs(reports.into_iter().map(|it| (it, it.last_epoch)).collect()),
+            false => Self::ReportLogs(reports),
+        }
+    }
+
     /// Whether the sender asks to serve again, in the run that is on record.
     pub fn is_return(&self) -> bool {
         match self {
@@ -147,7 +156,7 @@ impl InSyncProposal {
 pub type Reach = (Option<LeaderEpoch>, Offset);
 
 /// How far a replica's synced log reaches, told during a leaderless epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LogReport {
     pub partition: PartitionId,
     pub epoch: LeaderEpoch,
@@ -163,6 +172,23 @@ pub struct LogReport {
     pub committed_within: Option<Reach>,
     /// This run has been trusted with the log, and is a suspect only for its damage.
     pub was_trusted: bool,
+    /// The last epoch in its history. A copy that is catching up has that before it has a stamp.
+    pub last_epoch: Option<LeaderEpoch>,
+}
+
+shoal_base::stored_form! {
+    struct LogReport {
+        partition: PartitionId,
+        epoch: LeaderEpoch,
+        stamp: Option<LeaderEpoch>,
+        start: Offset,
+        promised: Offset,
+        committed: Offset,
+        end: Offset,
+        committed_within: Option<Reach>,
+        was_trusted: bool,
+    }
+    without last_epoch
 }
 
 impl LogReport {

@@ -189,6 +189,7 @@ impl DataPlane {
             DataInput::Control(ToData::Image(image, delta)) => {
                 replicas.handle_image(now, *image, &delta);
                 api.handle_image(now, &delta, replicas);
+                self.outputs.extend(replicas.last_frames().map(FromData::Ask).map(DataOutput::Control));
                 if !std::mem::replace(&mut self.serving, true) {
                     self.outputs.push(DataOutput::Serve);
                 }

@@ -1,6 +1,6 @@
 //! What the replicas need from the controller, gathered into a few requests.
 
-use shoal_base::{LeaderEpoch, PartitionId};
+use shoal_base::{LeaderEpoch, PartitionId, Version};
 use shoal_metadata::{Floor, InSyncProposal, LogReport, Request, Skip};
 use shoal_storage::Log;
 
@@ -18,8 +18,8 @@ pub struct Asks {
 }
 
 impl Asks {
-    pub fn into_requests(self) -> impl Iterator<Item = Request> {
-        fn any<T>(items: Vec<T>, request: fn(Vec<T>) -> Request) -> Option<Request> {
+    pub fn into_requests(self, version: Version) -> impl Iterator<Item = Request> {
+        fn any<T>(items: Vec<T>, request: impl FnOnce(Vec<T>) -> Request) -> Option<Request> {
             (!items.is_empty()).then(|| request(items))
         }
         let requests = [
@@ -27,7 +27,7 @@ impl Asks {
             any(self.resignations, Request::Resign),
             any(self.renewals, Request::RenewEpochs),
             any(self.floors, Request::RaiseFloors),
-            any(self.reports, Request::ReportLogs),
+            any(self.reports, |reports| Request::of_log_reports(reports, version)),
             any(self.damage, Request::ReportDamage),
             any(self.repaired, Request::ReportRepaired),
             any(self.skips, Request::GiveUp),
@@ -49,5 +49,6 @@ pub fn report_of(partition: PartitionId, epoch: LeaderEpoch, log: &Log) -> LogRe
         end,
         committed_within: None,
         was_trusted: false,
+        last_epoch: log.last_epoch(),
     }
 }

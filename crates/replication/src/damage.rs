@@ -24,10 +24,8 @@ use crate::timeouts::ASK_AGAIN;
 const MOST_AWAITED: usize = 4;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 5;
-/// Before damage that nobody can repair raises an alarm.
+/// Damage that nobody can repair raises an alarm if a read still fails after so long. Earlier ones may have met a passing error.
 const LOST_AFTER: Duration = Duration::from_secs(10);
-/// A read must have failed again this much later, which it has by then unless reads hang. The first may have been a passing error.
-const CONFIRMED_AFTER: Duration = Duration::from_secs(5);
 /// Yielding stakes every record on another copy, so it is not done for a passing error, and not for long.
 const YIELDS_AFTER: Duration = Duration::from_secs(5);
 /// All the elections that we may yield in vain must together leave a leader within 15 s.
@@ -42,6 +40,7 @@ pub struct Damage {
     report: Report,
     was_reported: bool,
     reread_to_skip: Asked,
+    reread_to_confirm: Asked,
     /// When we last led with records that we cannot pass on, so that we must lose the next election.
     stranding_at: Option<Moment>,
     is_yielding_an_election: bool,
@@ -112,8 +111,16 @@ impl Damage {
         self.unrepaired_since.is_some_and(|since| now - since >= LOST_AFTER)
     }
 
+    fn confirm_if_old(&mut self, cx: &mut Context, id: PartitionId) {
+        let first =
+            cx.log(id).damage().next().filter(|_| self.is_old(cx.now.at) && !self.is_confirmed(cx.log(id)));
+        if let Some(offsets) = first.filter(|_| self.reread_to_confirm.again_after(cx, LOST_AFTER)) {
+            cx.store.test_damage_at(id, offsets.start);
+        }
+    }
+
     fn is_confirmed(&self, log: &Log) -> bool {
-        self.unrepaired_since.is_some_and(|since| log.last_failed_read >= Some(since + CONFIRMED_AFTER))
+        self.unrepaired_since.is_some_and(|since| log.last_failed_read >= Some(since + LOST_AFTER))
     }
 }
 
@@ -155,6 +162,7 @@ impl Repairs {
                     {
                         leader.handle_expired(cx, Cutoffs { start, purge: 0 });
                     }
+                    damage.confirm_if_old(cx, id);
                     let wanted = cx.wanted_skips(id, &bad_reads, &mut damage.reread_to_skip);
                     asks.skips.extend(wanted.into_iter().map(|skip| (id, leader.epoch, skip)));
                 }

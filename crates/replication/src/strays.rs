@@ -52,7 +52,6 @@ impl Strays {
             false
         } else {
             mark!("replication: the metadata has forgotten a topic", if image.topic(id.topic).is_none());
-            mark!("replication: a forgotten topic's id was given out again", if is_foreign);
             match log.label().filter(|_| cx.tiering.has_store() && log.start() > 0) {
                 Some(label) => {
                     let (name, uuid) = (&label.name, label.uuid);
@@ -93,7 +92,10 @@ impl Strays {
         };
         let reports = Vec::from_iter(self.removed_at.keys().filter_map(report));
         let dropped = (!dropped.is_empty()).then_some(Request::ReportDropped(dropped));
-        dropped.into_iter().chain((!reports.is_empty()).then_some(Request::ReportLogs(reports))).collect()
+        dropped
+            .into_iter()
+            .chain((!reports.is_empty()).then(|| Request::of_log_reports(reports, cx.image.version)))
+            .collect()
     }
 
     /// The log has a replica again.

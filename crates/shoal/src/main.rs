@@ -79,7 +79,7 @@ fn main() -> ExitCode {
 fn report(error: &anyhow::Error) -> ExitCode {
     match (error.downcast_ref(), error.downcast_ref().map(io::Error::kind)) {
         (Some(&Exit(code)), _) => code.into(),
-        // Whoever reads our output has seen enough.
+        // Whoever reads a stream of records or events has seen enough.
         (_, Some(io::ErrorKind::BrokenPipe)) => ExitCode::SUCCESS,
         _ => {
             eprintln!("error: {error:#}");

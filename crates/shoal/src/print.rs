@@ -19,7 +19,15 @@ pub struct Format {
 
 impl Format {
     pub fn show<T: Serialize, D: Display>(self, value: &T, for_people: impl FnOnce(&T) -> D) -> Result<()> {
-        if self.json { line(serde_json::to_string(value)?) } else { line(for_people(value)) }
+        line(self.render(value, for_people)?)
+    }
+
+    pub fn render<T: Serialize, D: Display>(
+        self,
+        value: &T,
+        for_people: impl FnOnce(&T) -> D,
+    ) -> Result<String> {
+        Ok(if self.json { serde_json::to_string(value)? } else { for_people(value).to_string() })
     }
 
     /// Scripts have the exit code.
@@ -74,9 +82,12 @@ fn with_key_and_value(mut object: Value, key: Option<&[u8]>, value: Option<&[u8]
     object
 }
 
-/// Unlike `println!`, it fails without a panic when the reader has gone.
+/// If the reader has gone, the command still does its work, and its exit code tells the outcome.
 pub fn line(text: impl Display) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{text}")?)
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => Ok(outcome?),
+    }
 }
 
 /// Fails unless a person types `word`.

@@ -79,7 +79,7 @@ impl Census {
                     holder.copies += 1;
                     holder.leaders += usize::from(leads);
                     holder.behind +=
-                        usize::from(!is_sound && replica.reassignment_role == ReassignmentRole::Staying);
+                        usize::from(!is_sound && replica.reassignment_role != ReassignmentRole::Arriving);
                 }
                 // A copy on its way makes a partition no weaker than it was.
                 let had = partition

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, Stall};
 use shoal_metadata::words::{self, count};
-use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image};
+use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image, Task};
 
 use crate::{BrokerStatus, Counts, Finding, Health, ObjectStore, ShownState, Viewpoint};
 
@@ -18,10 +18,15 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
             false => "Only partitions whose in-sync copies are all up take writes",
         };
         (Health::Failing, format!("Broker {} reaches no controller. {writes}.", from.me))
+    } else if from.cannot_commit {
+        (
+            Health::Failing,
+            "The controller's decisions do not commit, so no failure would be repaired.".to_owned(),
+        )
     } else if refusing > 0 {
         let are = if refusing > partitions.unvouched { "are" } else { "may be" };
         (Health::Failing, format!("Writes {are} refused on {}.", share(refusing, partitions)))
-    } else if let overdue @ [_, ..] = &with_overdue_writes(from.image)[..] {
+    } else if let overdue @ [_, ..] = &with_overdue_writes(from)[..] {
         (Health::Failing, format!("Writes are refused on some partitions of {}.", words::brokers(overdue)))
     } else if undemoted_stall(from).is_some() {
         (Health::Degraded, format!("Broker {} does not keep up, and its clients may be waiting.", from.me))
@@ -29,7 +34,7 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Degraded, "Every partition takes writes, but acknowledged records may be lost.".to_owned())
     } else if !with_damage(from.image).is_empty() {
         (Health::Degraded, "Every partition takes writes, but some copies are damaged.".to_owned())
-    } else if partitions.short > 0 || brokers.iter().any(is_ailing) {
+    } else if partitions.short > 0 || brokers.iter().any(is_ailing) || lacks_voters(from) {
         (Health::Degraded, "Every partition takes writes, but with less to spare.".to_owned())
     } else if let Some(headline) = ObjectStore::of(from.image).and_then(|store| store.headline()) {
         (Health::Degraded, headline.to_owned())
@@ -50,8 +55,14 @@ fn undemoted_stall(from: Viewpoint<'_>) -> Option<Stall> {
     from.stall.filter(|stall| stall.is_serious() && !is_demoted)
 }
 
-fn with_overdue_writes(image: &Image) -> Vec<BrokerId> {
-    image.brokers().filter(|broker| broker.is_live() && broker.refusals.overdue).map(Broker::id).collect()
+fn with_overdue_writes(from: Viewpoint<'_>) -> Vec<BrokerId> {
+    let refuses = |it: &Broker| it.refusals.overdue || it.id() == from.me && from.refuses_overdue_writes;
+    from.image.brokers().filter(|broker| broker.is_live() && refuses(broker)).map(Broker::id).collect()
+}
+
+/// Whether the brokers are enough to survive the loss of one, and the voters are not.
+fn lacks_voters(from: Viewpoint<'_>) -> bool {
+    from.quorum.voters.len() < 3 && from.image.brokers().filter(|it| it.may(Task::FillGap)).count() >= 3
 }
 
 /// A broker that is down may have repaired its damage for all we know, and is reported as down.
@@ -98,12 +109,24 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         return findings;
     }
 
+    if from.cannot_commit {
+        found(
+            format!("the voters answer broker {}, the controller, but too few store its decisions", from.me),
+            "Read the voters' logs, and look at their disks.",
+        );
+    }
     let losses = from.image.losses();
     if let Some(newest) = losses.texts().next_back() {
         let alarms = count(losses.open() as usize, "loss alarm");
         found(
             format!("{alarms}, of which the newest is: {newest}"),
             "`shoal losses` lists them. The cluster is not called healthy until you acknowledge them.",
+        );
+    }
+    if losses.are_settings_in_doubt() {
+        found(
+            "nothing expires or is compacted, since settings may have gone back".to_owned(),
+            "Disks fill meanwhile. Check each topic's retention and cleanup.policy, and `shoal settings`; then run `shoal losses acknowledge`.",
         );
     }
     ObjectStore::of(from.image).into_iter().for_each(|store| store.list_findings(from.image, &mut found));
@@ -203,7 +226,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "They wait while it catches up. A damaged copy takes writes, and is mended from any copy that is up.",
         );
     }
-    let overdue = with_overdue_writes(from.image);
+    let overdue = with_overdue_writes(from);
     if !overdue.is_empty() && partitions.read_only == 0 {
         found(
             format!("every write is overdue on some partitions that are led by {}", words::brokers(&overdue)),
@@ -271,6 +294,12 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             found(format!("{who} {what}"), advice);
         }
     }
+    if lacks_voters(from) {
+        found(
+            format!("the cluster has only {}", count(from.quorum.voters.len(), "voter")),
+            "More are added by themselves. Restart no broker until then.",
+        );
+    }
     if let Some(silent) = voters_that_may_only_be_cut_off(from) {
         found(
             format!("no voter can be spared, and {} may only be cut off", words::brokers(&silent)),
@@ -296,7 +325,9 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             ),
         );
     }
-    let is_stuck = |awaited: &[BrokerId]| awaited.iter().any(|&broker| !from.image.is_live(broker));
+    let is_stuck = |awaited: &[BrokerId]| {
+        awaited.iter().any(|&id| from.image.broker(id).is_some_and(|it| !it.is_live()))
+    };
     let mut holds = from.image.deleted_names().holds().map(|(name, hold)| (name, hold.awaited(from.image)));
     if let Some((name, awaited)) = holds.find(|(_, awaited)| is_stuck(awaited)) {
         found(

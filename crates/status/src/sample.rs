@@ -19,6 +19,7 @@ pub struct Sample {
     pub quorum: QuorumStatus,
     pub waiting: Option<String>,
     pub stall: Option<Stall>,
+    pub cannot_commit: bool,
     pub without_udp: Vec<BrokerId>,
     /// How long ago it was last on record as slower than its peers, if it has served ever since.
     pub lagged_ago: Option<Duration>,
@@ -57,6 +58,7 @@ pub struct Load {
     pub refused_after_eviction: u64,
     /// It leads a partition that has long acknowledged no write, because all are overdue.
     pub has_long_write_stall: bool,
+    pub refuses_overdue_writes: bool,
     /// The peers whose answers have lately been slow to come, once this broker has caught up.
     pub slow_peers: Vec<BrokerId>,
     pub modes: Modes,
@@ -169,7 +171,8 @@ impl Sample {
         if let Some(stall) = self.stall.filter(|stall| stall.is_serious() && status.registered) {
             return Some(format!("too slow at {} for {} s", stall.work.in_words(), stall.lasted.as_secs()));
         }
-        let Some(me) = status.own_broker().filter(|_| status.controller.is_some()) else {
+        let Some(me) = status.own_broker().filter(|_| status.controller.is_some() && !self.cannot_commit)
+        else {
             return Some(status.findings.first().map_or(&status.headline, |finding| &finding.what).clone());
         };
         // A broker that is only slower than its peers may stay so for good, and must not hold up every upgrade.
@@ -185,7 +188,7 @@ impl Sample {
         let is_slow = |leader| self.load.slow_peers.contains(&leader);
         let far = self.image.partitions().filter(|(_, partition)| partition.leader.is_some_and(is_slow));
         let ours = far.filter_map(|(_, partition)| partition.replica(self.me));
-        ours.filter(|it| !it.is_in_sync() && it.reassignment_role == ReassignmentRole::Staying).count()
+        ours.filter(|it| !it.is_in_sync() && it.reassignment_role != ReassignmentRole::Arriving).count()
     }
 
     pub fn status(&self) -> Status {
@@ -198,6 +201,8 @@ impl Sample {
             waiting: self.waiting.as_deref(),
             stall,
             without_udp,
+            cannot_commit: self.cannot_commit,
+            refuses_overdue_writes: self.load.refuses_overdue_writes,
         })
     }
 }

@@ -20,6 +20,10 @@ pub struct Viewpoint<'a> {
     pub stall: Option<Stall>,
     /// The peers with which it can exchange no datagrams.
     pub without_udp: &'a [BrokerId],
+    /// It is the controller, and has long waited for its last decision to commit.
+    pub cannot_commit: bool,
+    /// On some partition that it leads. That goes on record only once it has lasted.
+    pub refuses_overdue_writes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +33,7 @@ pub enum Health {
     /// Every partition takes writes, but something is down or short of copies, a loss is unacknowledged, or a
     /// clock, a hook, a firewall or the object store is wrong.
     Degraded,
-    /// Some partition takes no writes, or there is no controller to tell.
+    /// Some partition takes no writes, or no controller can decide anything.
     Failing,
 }
 

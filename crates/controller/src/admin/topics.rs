@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, LeaderEpoch, Threshold, TopicId, threshold};
+use shoal_base::{BrokerId, LeaderEpoch, Threshold, TopicId, Version, threshold};
 use shoal_metadata::{
     Image, Mirror, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig,
     check_keys_exist_in,
@@ -45,6 +45,9 @@ pub fn create(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng
     check_keys_exist_in(draft.image().version, &config.given)?;
     tiers::check_config(image, &name, &config)?;
     names::check_free(image, &name)?;
+    if image.version < Version::THIRD {
+        check_no_commit_awaits(image)?;
+    }
     let wants_default = matches!(partitions, NewPartitions::Placed { copies: None, .. });
     let default_copies = image.settings().default_copies_of(&name);
     let assignment = assign(image, layout, None, partitions, default_copies)?;
@@ -99,6 +102,7 @@ pub fn grow(
         let message = format!("{} already has {existing} partitions; ask for more than that.", topic.name);
         return refuse(RefusalKind::InvalidPartitions, message);
     }
+    check_no_commit_awaits(draft.image())?;
     let (count, copies) = (total - existing, topic.partitions[0].destination().count());
     let partitions = match assigned {
         None => NewPartitions::Placed { count: Some(count), copies: Some(copies as u16) },
@@ -124,6 +128,17 @@ pub fn delete(draft: &mut Draft, id: TopicId) -> Answer {
     draft.note_used(topic.partitions.iter().map(|partition| partition.epoch).max().unwrap_or_default());
     names::hold(draft, &topic);
     draft.note(format!("topic {} deleted", topic.name));
+    Ok(())
+}
+
+/// A new partition may get the id of a forgotten one, whose commits a coordinator drops only when it takes office.
+fn check_no_commit_awaits(image: &Image) -> Answer {
+    let mut shares = image.topic_named(Topic::OF_GROUPS).into_iter().flat_map(Topic::partitions);
+    if image.losses().are_settings_in_doubt() && shares.any(|(_, share)| share.leader.is_none()) {
+        let message = "New partitions could inherit the commits of forgotten ones until all of __consumer_offsets has \
+                       leaders; see `shoal status`.";
+        return refuse(RefusalKind::InvalidRequest, message);
+    }
     Ok(())
 }
 

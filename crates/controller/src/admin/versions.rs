@@ -2,7 +2,7 @@
 //! all on record support. So whoever is registered can read whatever is sent to it.
 
 use shoal_base::{Version, mark};
-use shoal_metadata::{Record, RefusalKind};
+use shoal_metadata::{Record, RefusalKind, Topic};
 
 use super::{Answer, refuse};
 use crate::draft::Draft;
@@ -23,6 +23,14 @@ pub fn raise(draft: &mut Draft, to: Version) -> Answer {
         let who = words::brokers(&unable);
         let message = format!(
             "Cluster version {to} is not supported by {who}; upgrade every broker, and drain those that are gone for good."
+        );
+        return refuse(RefusalKind::InvalidVersion, message);
+    }
+    if active < Version::SECOND && to > active && draft.image().topic_named(Topic::OF_TRANSACTIONS).is_some()
+    {
+        let message = format!(
+            "Cluster version {to} needs the name {} for itself; delete that topic first.",
+            Topic::OF_TRANSACTIONS
         );
         return refuse(RefusalKind::InvalidVersion, message);
     }

@@ -236,7 +236,7 @@ impl Repair {
             if !broker.is_live() && alarm.has_lasted(draft, broker, FORGET_AFTER.get()) {
                 draft.push(Record::BrokerRemoved(id));
                 draft.push(Record::DiskDrained(id, broker.registration.disk_id()));
-                crate::names::excuse_removed(draft);
+                crate::names::excuse_removed(draft, broker);
                 draft.note(format!("broker {id} removed: it is drained and down"));
             } else if broker.is_live() && !self.told_empty.contains(&id) {
                 draft.note(format!("broker {id} is drained, and can be stopped for good"));

@@ -39,6 +39,7 @@ fn report(world: &World, end: i64) -> LogReport {
         committed: 0,
         end,
         committed_within: None,
+        last_epoch: None,
         was_trusted: false,
     }
 }

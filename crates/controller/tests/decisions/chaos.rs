@@ -135,6 +135,7 @@ impl Chaos {
                 committed: 0,
                 end,
                 committed_within: None,
+                last_epoch: None,
                 was_trusted: false,
             }
         });

@@ -185,6 +185,7 @@ fn a_winner_is_bound_to_compact_as_far_as_any_other_had_promised() {
                 committed: 9,
                 end,
                 committed_within: None,
+                last_epoch: None,
                 was_trusted: false,
             };
             world.send(broker, Request::ReportLogs(vec![report]));
@@ -214,6 +215,7 @@ fn a_promise_that_was_recalled_outlasts_later_elections() {
                         committed: 9,
                         end,
                         committed_within: None,
+                        last_epoch: None,
                         was_trusted: false,
                     };
                     world.send(broker, Request::ReportLogs(vec![report]));
@@ -239,6 +241,7 @@ fn a_report_dies_with_its_epoch_and_with_its_process() {
         committed: 0,
         end: 0,
         committed_within: None,
+        last_epoch: None,
         was_trusted: false,
     };
     world.send(3, Request::ReportLogs(vec![early]));
@@ -425,6 +428,7 @@ fn a_damaged_log_does_not_yield_to_a_blank_one() {
             committed: 0,
             end,
             committed_within: None,
+            last_epoch: None,
             was_trusted: false,
         };
         world.send(broker, Request::ReportLogs(vec![report]));

@@ -313,6 +313,7 @@ impl World {
             committed: 0,
             end,
             committed_within: None,
+            last_epoch: None,
             was_trusted: false,
         };
         self.send(from, Request::ReportLogs(vec![report]));

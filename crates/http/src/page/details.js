@@ -124,6 +124,7 @@ function records(answer, given) {
   return [
     table([">Offset", "Time", "Key", "Value", "Headers"], answer.records, row, "There are no records from there on."),
     el("p.empty", `The partition starts at ${offset(answer.start)} and ends at ${offset(answer.end)}. `,
+      answer.open_transaction_at && el("span", `A transaction is open at offset ${answer.open_transaction_at}, so nothing later is shown.`),
       answer.next && link({ ...given, from: answer.next }, "Next")),
   ];
 }
@@ -134,7 +135,7 @@ function groupPage(_, answer) {
   const known = n => (n === null ? "–" : whole(n));
   const position = it => [
     link({ topic: it.topic }), String(it.partition),
-    link({ topic: it.topic, partition: it.partition, from: it.committed }, whole(it.committed)), known(it.end), known(it.lag),
+    it.committed < 0 ? "–" : link({ topic: it.topic, partition: it.partition, from: it.committed }, whole(it.committed)), known(it.end), known(it.lag),
   ];
   const more = (total, shown) => total > shown.length && el("p.empty", `${whole(total - shown.length)} more.`);
   return {

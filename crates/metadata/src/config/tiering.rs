@@ -33,7 +33,11 @@ pub(super) fn local_limit(value: &str) -> Parsed<Option<u64>> {
 impl TopicConfig {
     /// What the replicas keep on their own disks.
     pub fn local_retention(&self) -> Retention {
-        let (TieringConfig { is_enabled, local_ms, local_bytes, .. }, total) = (self.tiering, self.retention);
+        self.local_part_of(self.retention)
+    }
+
+    pub(crate) fn local_part_of(&self, total: Retention) -> Retention {
+        let TieringConfig { is_enabled, local_ms, local_bytes, .. } = self.tiering;
         if !is_enabled {
             return total;
         }

@@ -14,6 +14,8 @@ use super::envelope::ForwardedRequest;
 use super::read_indexes::ReadIndexes;
 
 const CHOOSE_VOTERS: Duration = Duration::from_millis(500);
+/// A decision that has not committed after so long is shown as a failure.
+const COMMIT_WITHIN: Duration = Duration::from_secs(4);
 
 type Outcomes = Vec<(u64, Result<(), Refusal>)>;
 
@@ -35,6 +37,8 @@ pub struct ActiveController {
     change_chosen_by: Option<u64>,
     /// The index of the last image whose partitions were decoded for a verdict.
     decoded: u64,
+    /// The index of the image that an entry in flight is to follow, and since when.
+    in_flight: Option<(u64, Moment)>,
 }
 
 impl ActiveController {
@@ -52,6 +56,7 @@ impl ActiveController {
             choose_voters_at: now.at,
             change_chosen_by: None,
             decoded: 0,
+            in_flight: None,
         }
     }
 
@@ -84,13 +89,19 @@ impl ActiveController {
         }
     }
 
+    pub fn cannot_commit(&self, now: Moment) -> bool {
+        self.in_flight.is_some_and(|(_, since)| now - since >= COMMIT_WITHIN)
+    }
+
     /// Returns the replies that are now due.
     pub fn poll(&mut self, now: Now, quorum: &mut Quorum) -> Vec<(ForwardedRequest, Reply)> {
         // The quorum proposes its steps back to back, and must not take the next by a choice that is out of date.
         if self.change_chosen_by.is_some_and(|then| then != quorum.image().index) {
             self.choose_voters(now, quorum);
         }
+        self.in_flight.take_if(|(after, _)| *after != quorum.image().index || quorum.can_propose());
         if !quorum.can_propose() {
+            self.in_flight.get_or_insert((quorum.image().index, now.at));
             return Vec::new();
         }
         let mut due = std::mem::take(&mut self.undelivered);

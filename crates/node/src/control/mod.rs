@@ -181,6 +181,7 @@ impl ControlPlane {
             waiting: self.waiting_for(),
             stall: self.stall(now),
             without_udp: self.membership.peers_without_udp(now),
+            cannot_commit: self.cannot_commit(now),
             lagged_ago: self.vitals.lagged_at.map(|at| now - at),
             load: self.vitals.load.clone(),
             leaders_moved_for_load: moves.leaders,
@@ -291,6 +292,10 @@ impl ControlPlane {
         }
     }
 
+    fn cannot_commit(&self, now: Moment) -> bool {
+        self.active_controller.as_ref().is_some_and(|it| it.cannot_commit(now))
+    }
+
     fn waiting_for(&self) -> Option<String> {
         self.quorum.waiting_for().or_else(|| self.obstacle_to_admission())
     }
@@ -305,6 +310,7 @@ impl ControlPlane {
             stall: self.stall(now),
             without_udp: self.membership.peers_without_udp(now),
             lacks_metadata: self.vitals.metadata_stall(now).is_some_and(|stall| stall.lasted > STALE_AFTER),
+            cannot_commit: self.cannot_commit(now),
             busiest: self.vitals.load.busiest.clone(),
             unconfirmed: (!self.serving).then(|| Box::new(self.image().clone())),
         };

@@ -215,7 +215,7 @@ impl Member {
             Body::Present { .. } => {}
             Body::Awaiting(absences) => self.awaited = (absences, now),
             Body::Excuse(absence) => self.consensus.excuse(now, absence),
-            Body::AskTail { log_end } => self.offer_tail(from, log_end),
+            Body::AskTail { log_end } => self.offer_tail(now, from, log_end),
             Body::Tail(run) => self.handle_tail(now, run),
             Body::Pull if news.applied == 0 && !self.may_seed_blank_voters() => {}
             Body::Pull => {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shoal_base::{Moment, Now, Sender, mark};
-use shoal_metadata::{Delta, Event, Record};
+use shoal_metadata::{Delta, Record};
 
 use super::Member;
 use crate::log::{Position, Run};
@@ -53,7 +53,11 @@ impl Member {
         log.run(self.state.index(), log.end().index).expect("only applied entries are dropped")
     }
 
-    pub(super) fn offer_tail(&mut self, to: Sender, their_end: Position) {
+    /// Whoever asks plans a take-over. Of two that do, the higher id waits, and then finds the other in office.
+    pub(super) fn offer_tail(&mut self, now: Moment, to: Sender, their_end: Position) {
+        if let Some(plan) = self.take_over.as_mut().filter(|_| to.id < self.me.id) {
+            plan.at = now + TAKE_OVER_AFTER;
+        }
         if self.consensus.log().end() > their_end {
             self.outbox.push((to.address, Body::Tail(self.tail())));
         }
@@ -132,7 +136,7 @@ impl Member {
             None => "the cluster was started from backups; what was written or decided after them is lost"
                 .to_owned(),
         };
-        state.image.apply(Record::LossRaised(Event::of_trouble(unix_ms, text)), &mut Delta::default());
+        state.image.apply(Record::of_lost_decisions(unix_ms, &text), &mut Delta::default());
         state.seat(vec![VoterAddress { id: self.me.id, address: self.me.address }]);
         state.anchors = Anchors::None;
         self.is_restart = false;

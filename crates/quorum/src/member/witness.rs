@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Now};
-use shoal_metadata::{Event, Record};
+use shoal_metadata::Record;
 
 use super::Member;
 use crate::log::Position;
@@ -120,7 +120,7 @@ impl Member {
              are restored; check topics, settings, users and ACLs, and acknowledged writes may be lost with them",
             decision.index
         );
-        let alarm = Record::LossRaised(Event::of_trouble(time.unix_ms, text));
+        let alarm = Record::of_lost_decisions(time.unix_ms, &text);
         self.consensus.propose(time.at, &Change::Records(vec![alarm]));
     }
 }

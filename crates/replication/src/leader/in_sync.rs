@@ -88,6 +88,10 @@ impl Leader {
         self.writes.write_stall.is_long(now)
     }
 
+    pub fn refuses_overdue_writes(&self) -> bool {
+        self.writes.stuck && self.writes.write_stall.is_on()
+    }
+
     fn pause_between_asks(&self, lags: &[Duration]) -> Duration {
         let trusted =
             self.followers.iter().filter(|it| it.live && it.replica_state == ReplicaState::Trusted).count();

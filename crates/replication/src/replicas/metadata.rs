@@ -1,6 +1,6 @@
 //! Gives each partition the role that a new image has for this broker.
 
-use shoal_base::{Now, Offset, PartitionId, Retention};
+use shoal_base::{Now, Offset, PartitionId};
 use shoal_metadata::{Delta, ElectionHistory, Floor, Image, LogDisk, Partition};
 use shoal_storage::{Label, Log};
 
@@ -113,8 +113,7 @@ impl Replicas {
         self.strays.forget(id);
 
         let cx = &mut self.cx;
-        let retention =
-            Retention { grace: image.settings().retention_grace, ..topic.config.local_retention() };
+        let retention = image.local_retention_of(topic);
         if cx.store.log(id).is_none_or(|log| log.retention != Some(retention)) {
             cx.expiries.call_off(id);
             cx.store.open(id, retention);

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashSet;
 use shoal_base::{BrokerId, Now};
-use shoal_metadata::{DiskUsage, Request, SetAside, UsageReport};
+use shoal_metadata::{BrokerState, DiskUsage, Request, SetAside, UsageReport};
 use shoal_storage::Certainty;
 use std::time::Duration;
 
@@ -18,8 +18,18 @@ impl Replicas {
     pub fn unreported_frames(&mut self) -> Option<Request> {
         let recorded = self.own_registration()?.registration.disk?.mark.frames;
         let frames = self.cx.store.frames_with_records();
-        let is_due = frames > recorded && self.frames_reported.again_after(&self.cx, REPORT_EVERY);
+        let is_due = frames > recorded
+            && (self.has_stopped() || self.frames_reported.again_after(&self.cx, REPORT_EVERY));
         is_due.then_some(Request::ReportFrames(frames))
+    }
+
+    /// The last count of frames cannot wait for the next health check, since the process is about to exit.
+    pub fn last_frames(&mut self) -> Option<Request> {
+        self.has_stopped().then(|| self.unreported_frames()).flatten()
+    }
+
+    fn has_stopped(&self) -> bool {
+        self.own_registration().is_some_and(|it| it.health.broker_state == BrokerState::Stopped)
     }
 
     /// To be called twice a second, since the controller soon forgets.

@@ -18,6 +18,12 @@ impl Replicas {
         watched.any(|role| matches!(role, Role::Leader(leader) if leader.has_long_write_stall(now.at)))
     }
 
+    /// Whether some partition that we lead refuses writes at this moment, because earlier ones are overdue.
+    pub fn refuses_overdue_writes(&self) -> bool {
+        let mut watched = self.cx.watched.iter().filter_map(|id| self.roles.get(id));
+        watched.any(|role| matches!(role, Role::Leader(leader) if leader.refuses_overdue_writes()))
+    }
+
     /// The leaders that may have dropped us for no other reason than a slow link. There are none until we have caught up.
     pub fn slow_peers(&mut self, now: Now) -> Vec<BrokerId> {
         let (image, me) = (&self.cx.image, self.cx.me.id);
@@ -79,7 +85,7 @@ impl Replicas {
         self.deletion_reporter.report(&self.cx, outputs);
         self.ask_about_expiries(outputs);
         self.cx.barrier.proposals.note(&self.cx.image, &asks.proposals);
-        outputs.extend(asks.into_requests().map(Output::Ask));
+        outputs.extend(asks.into_requests(self.cx.image.version).map(Output::Ask));
     }
 
     fn review_partition(&mut self, id: PartitionId, asks: &mut Asks) -> bool {

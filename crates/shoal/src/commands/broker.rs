@@ -212,6 +212,17 @@ enum LogFormat {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let _flush_at_exit = start_logging(args.log, args.log_format);
+    let logs_json = matches!(args.log_format, LogFormat::Json) && args.log != LevelFilter::OFF;
+    match serve(args) {
+        Err(error) if logs_json => {
+            tracing::error!("{error:#}");
+            Err(crate::Exit(1).into())
+        }
+        outcome => outcome,
+    }
+}
+
+fn serve(args: Args) -> anyhow::Result<()> {
     let admin_password = env::var_os(ADMIN_PASSWORD).filter(|words| !words.is_empty());
     anyhow::ensure!(
         args.sasl || admin_password.is_none(),

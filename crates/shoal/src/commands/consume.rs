@@ -79,21 +79,23 @@ pub fn run(
         let needs_list = confirmed.is_none() && partition.is_none();
         let (id, ranges) = bounds(&client, &name, partition, confirmed).await?;
         let listed = ranges.len();
-        let (mut parts, mut timed) = (Parts::new(), BTreeMap::new());
+        let (mut parts, mut looked_up) = (Parts::new(), BTreeMap::new());
         if let Position::Time(time) = from {
             let mut found = find_topic(&client, &name).await?;
             found.partitions.retain(|it| ranges.contains_key(&it.partition_index));
             ensure!(found.partitions.len() == listed, unreadable(&name));
-            timed = offsets_at(&client, &found, time).await?;
+            looked_up = offsets_at(&client, &found, time).await?;
+        } else if let Position::BeforeEnd(back) = from {
+            ensure!(ranges.values().all(|it| it.end != UNKNOWN), lacks_end(&name));
+            looked_up = client.starts_of_last(&name, ranges.clone(), back, uncommitted).await.context(unreadable(&name))?;
         }
         for (at, Range { start, end }) in ranges {
             let first = match from {
                 Position::At(offset) => offset.max(start),
                 Position::Start => start,
-                Position::Time(_) if timed.contains_key(&at) => timed[&at],
+                _ if looked_up.contains_key(&at) => looked_up[&at],
                 _ if end == UNKNOWN => bail!(lacks_end(&name)),
-                Position::Time(_) => end,
-                Position::BeforeEnd(back) => (end - back).max(start),
+                _ => end,
             };
             parts
                 .insert(at, Part { next: first.min(end), wanted: first..if follow { UNKNOWN } else { end } });
@@ -122,7 +124,7 @@ pub fn run(
                 match check(answer.error_code, None) {
                     Ok(()) => {
                         let (at, stable) = (answer.partition_index, answer.last_stable_offset);
-                        let is_held_up = stable == part.next && stable < answer.high_watermark;
+                        let is_held_up = (0..=part.next).contains(&stable) && stable < answer.high_watermark;
                         if is_held_up && !follow && !uncommitted && moved_at.elapsed() >= POLL {
                             eprintln!("partition {at} is read up to offset {stable}, where a transaction is still open");
                             part.wanted.end = stable;

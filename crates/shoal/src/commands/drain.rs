@@ -41,29 +41,38 @@ pub fn run(Args { broker, cancel, no_wait, connect }: Args) -> Result<()> {
         if no_wait {
             return print::line(format!("Broker {broker} is being drained."));
         }
-        watch(&client, broker).await?;
-        print::line(format!("Broker {broker} holds nothing now. Once it is stopped, the cluster forgets it."))
+        let status = watch(&client, broker).await?;
+        let holds = match status.losses.set_aside.iter().find(|it| it.broker == broker) {
+            None => "holds nothing now".to_owned(),
+            Some(it) => format!(
+                "has no copies now, but its logs folder has {} of records that were set aside, and may exist nowhere else. \
+                 Save those before its disk goes; see `shoal losses`",
+                count((it.committed_files + it.unconfirmed_files) as usize, "file")
+            ),
+        };
+        print::line(format!("Broker {broker} {holds}. Once it is stopped, the cluster forgets it."))
     })
 }
 
-async fn watch(client: &Client, id: i32) -> Result<()> {
+/// Returns the status that shows it done.
+async fn watch(client: &Client, id: i32) -> Result<Status> {
     let look = "{spinner} [{bar:30}] {human_pos} of {human_len} copies moved{msg}";
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(look)?.progress_chars("=> "));
     // The broker being drained may be the only one of --bootstrap.
     client.metadata(Some(&[])).await?;
     let mut looks_stranded = 0;
-    loop {
+    let status = loop {
         tokio::time::sleep(Duration::from_millis(500)).await;
         let status: Status = client.ask(&Question::Status).await?;
         if !status.is_current() {
             bar.set_message("; waiting for a controller");
             continue;
         }
-        let Some(broker) = status.brokers.iter().find(|broker| broker.id == id) else { break };
+        let Some(broker) = status.brokers.iter().find(|broker| broker.id == id) else { break status };
         ensure!(broker.draining, "someone has cancelled the draining of broker {id}");
         let is_voter = status.voters.contains(&id);
         if broker.copies == 0 && !is_voter {
-            break;
+            break status;
         }
         let may_be_stranded = (1..=status.partitions.offline).contains(&broker.copies);
         let stranded = if may_be_stranded { leaderless_on(client, id).await? } else { Vec::new() };
@@ -78,9 +87,9 @@ async fn watch(client: &Client, id: i32) -> Result<()> {
             0 => "; waiting for a broker that can take the rest".to_owned(),
             moving => format!("; {} under way", count(moving, "move")),
         });
-    }
+    };
     bar.finish_and_clear();
-    Ok(())
+    Ok(status)
 }
 
 /// The partitions with a copy on this broker that have no leader, by name.

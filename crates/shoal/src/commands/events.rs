@@ -1,5 +1,6 @@
 //! `shoal events`: the controller's decisions in order, each with its evidence.
 
+use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -31,9 +32,9 @@ pub fn run(Args { last, follow, format, connect }: Args) -> Result<()> {
         let (mut after, mut skipped) = (0, events.len().saturating_sub(last));
         loop {
             after = events.last().map_or(after, |event| event.number);
-            events[std::mem::take(&mut skipped)..]
-                .iter()
-                .try_for_each(|event| format.show(event, describe))?;
+            for event in &events[std::mem::take(&mut skipped)..] {
+                writeln!(io::stdout(), "{}", format.render(event, describe)?)?;
+            }
             if !follow {
                 return Ok(());
             }

@@ -180,7 +180,7 @@ impl Leading {
         clock: Clock,
     ) {
         let (recorded, config) = (image.tiers.get(id).unwrap_or_default(), &topic.config);
-        let retention = Retention { grace: image.settings().retention_grace, ..config.retention };
+        let retention = image.retention_of(topic);
         let reported = image.tiers.bad_objects_of(id);
         let found = reported.iter().find_map(BadObject::set_aside_from);
         let led = self.led.entry(id).or_insert_with(|| {

@@ -54,10 +54,25 @@ impl Sim {
         }
     }
 
+    /// As an operator does after decisions were lost. Until then nothing expires.
+    pub async fn confirm_settings(&self) {
+        self.within(TIME_TO_REPAIR, "the alarms are acknowledged", async {
+            while self.image().losses().are_settings_in_doubt() {
+                // The audit would not see a false alarm that had been acknowledged.
+                self.world().audit_alarms();
+                let ask = format!(r#""ask":"acknowledge_losses","through":{}"#, self.image().losses().raised);
+                _ = self.ask_as_shoal(self.any_broker(), &ask).await;
+                self.sleep(ms(100)).await;
+            }
+        })
+        .await;
+    }
+
     /// For a healed cluster whose producers have stopped.
     pub(crate) async fn audit(&self) {
         self.settle().await;
         let partitions = self.partitions();
+        self.confirm_settings().await;
         self.audit_tiers(&partitions).await;
         for partition in &partitions {
             self.within(

@@ -25,6 +25,7 @@ mod histories;
 mod last_writes;
 mod late_requests;
 mod load;
+mod lost_decisions;
 mod lost_leaders;
 mod moves;
 mod namesakes;

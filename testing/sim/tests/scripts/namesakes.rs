@@ -107,15 +107,31 @@ fn an_operator_may_take_a_name_that_is_held_and_that_raises_an_alarm() {
 }
 
 #[test]
-fn a_broker_that_was_drained_and_removed_holds_no_name() {
+fn a_broker_that_was_drained_and_removed_holds_no_name_if_it_had_stopped() {
     apart(async |sim| {
         old_topic(sim, &[A]).await;
-        sim.crash(A);
-        delete(sim).await;
-        while sim.drain(A).await.is_err() {}
-        sim.expect(secs(120), "it is forgotten", || sim.image().broker(A).is_none()).await;
+        sim.terminate(A);
+        sim.expect(FAILOVER, "it exits", || !sim.is_up(A)).await;
+        delete_and_drain(sim).await;
         assert_eq!(sim.create_again(B, "t", 3).await, Ok(()));
     });
+}
+
+#[test]
+fn a_broker_that_was_drained_behind_a_cut_still_holds_a_name() {
+    apart(async |sim| {
+        let (_, old) = old_topic(sim, &[A]).await;
+        sim.isolate(&[A]);
+        delete_and_drain(sim).await;
+        assert!(goes_by(sim, A, old));
+        assert_eq!(sim.create_again(B, "t", 3).await, HELD);
+    });
+}
+
+async fn delete_and_drain(sim: &Sim) {
+    delete(sim).await;
+    while sim.drain(A).await.is_err() {}
+    sim.expect(secs(120), "it is forgotten", || sim.image().broker(A).is_none()).await;
 }
 
 /// Nor may it delete only up to its own end, and say that it has deleted all.

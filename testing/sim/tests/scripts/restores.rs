@@ -103,6 +103,22 @@ fn copies_of_every_log_wait_for_an_operator_unless_their_brokers_had_stopped() {
 }
 
 #[test]
+fn a_copy_from_just_before_a_clean_stop_does_not_pass_for_a_move() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A]).await;
+        let backup = sim.copy_disks(A);
+        producer.write().await;
+        sim.terminate(A);
+        sim.expect(FAILOVER, "it exits", || !sim.is_up(A)).await;
+        sim.waive_all();
+        sim.restore_files(&backup);
+        sim.start(A);
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        sim.force_leader(&partition).await.unwrap();
+    });
+}
+
+#[test]
 fn a_single_copy_that_is_moved_after_a_clean_stop_needs_no_operator() {
     apart(async |sim| {
         let (_, mut producer) = written(sim, "t", &[A]).await;

@@ -59,11 +59,12 @@ fn missing(name: &str) -> String {
     format!("there is no group {name}; see `shoal group list`")
 }
 
-fn complete(Groups { unanswered, lacks_coordinator, forbidden, .. }: &Groups) -> Result<()> {
+fn complete(Groups { unanswered, trouble, lacks_coordinator, forbidden, .. }: &Groups) -> Result<()> {
     ensure!(
         unanswered.is_empty(),
-        "no list of groups came from broker {}; try again",
-        print::list(unanswered)
+        "no list of groups came from broker {} ({}); try again",
+        print::list(unanswered),
+        print::list(trouble)
     );
     ensure!(
         forbidden.is_empty(),
@@ -90,18 +91,20 @@ fn records(n: Option<i64>) -> String {
 fn list(groups: &[Group]) -> String {
     let mut table = Table::new(&["group", "state", ">members", ">lag", "topics"]);
     for group in groups {
-        let topics = print::list(group.positions.iter().map(|it| &it.topic).collect::<BTreeSet<_>>());
+        let topics = print::list(group.partitions().map(|it| &it.topic).collect::<BTreeSet<_>>());
         table.row(&[&group.name, &group.state, &group.members.len(), &records(group.lag), &topics]);
     }
     table.or("There are no groups.")
 }
 
-fn describe(Group { name, state, protocol, coordinator, lag, members, positions }: &Group) -> String {
+fn describe(group @ Group { name, state, protocol, coordinator, lag, members, .. }: &Group) -> String {
     let mut present = Table::new(&["member", "client", "host"]);
     members.iter().for_each(|it| present.row(&[&it.id, &it.client, &it.host]));
     let mut progress = Table::new(&["topic", ">partition", ">committed", ">end", ">lag"]);
-    for it in positions {
-        progress.row(&[&it.topic, &it.partition, &it.committed, &print::list(it.end), &records(it.lag)]);
+    for it in group.partitions() {
+        let committed = print::list(Some(it.committed).filter(|&offset| offset >= 0));
+        let lag = if it.is_past_the_end() { "past the end".to_owned() } else { records(it.lag) };
+        progress.row(&[&it.topic, &it.partition, &committed, &print::list(it.end), &lag]);
     }
     format!(
         "{name}: {state}, {protocol} protocol, coordinated by broker {coordinator}, lag {}\n\n{}\n\n{}",

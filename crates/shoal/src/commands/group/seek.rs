@@ -40,16 +40,19 @@ pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Ar
         starts.len() == chosen && (ends.len() == chosen || to == Position::Start),
         "some partitions of {name} did not answer; see `shoal status`, and try again"
     );
-    let timed = match to {
+    let looked_up = match to {
         Position::Time(time) => offsets_at(client, &topics[0], time).await?,
+        Position::BeforeEnd(back) => {
+            let ranges = starts.iter().map(|(&at, &start)| (at, start..ends[&at]));
+            client.starts_of_last(&name, ranges.collect(), back, false).await?
+        }
         _ => BTreeMap::new(),
     };
     let mut offsets = BTreeMap::new();
     for (at, start) in starts {
         let offset = match to {
             Position::Start => start,
-            Position::BeforeEnd(back) => (ends[&at] - back).max(start),
-            Position::Time(_) => timed.get(&at).copied().unwrap_or(ends[&at]),
+            Position::BeforeEnd(_) | Position::Time(_) => looked_up.get(&at).copied().unwrap_or(ends[&at]),
             Position::At(offset) => {
                 let end = ends[&at];
                 ensure!((start..=end).contains(&offset), "{name}-{at} starts at {start} and ends at {end}");

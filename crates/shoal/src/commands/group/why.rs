@@ -12,7 +12,7 @@ use shoal_metadata::words::count;
 use tokio::time::{Instant, sleep};
 
 use crate::connect::find_topic;
-use crate::print::record_as_json;
+use crate::print::{self, record_as_json};
 
 /// Stock consumers commit every 5 s.
 const WATCH: Duration = Duration::from_secs(7);
@@ -28,6 +28,7 @@ pub struct Diagnosis {
     stuck_partitions: usize,
     /// The first few, those with the most lag first.
     stuck: Vec<Stuck>,
+    past_the_end: Vec<Position>,
 }
 
 #[derive(Serialize)]
@@ -46,7 +47,9 @@ struct Stuck {
 
 pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
     let look = async || super::find(client, name).await?.context(super::missing(name));
-    let Group { members, positions, mut lag, .. } = look().await?;
+    let Group { members, mut positions, uncommitted, mut lag, .. } = look().await?;
+    positions.extend(uncommitted);
+    let past_the_end = Vec::from_iter(positions.extract_if(.., |it| it.is_past_the_end()));
     ensure!(
         positions.iter().all(|it| it.lag.is_some()),
         "some partitions that {name} reads tell no end, which may be why; see `shoal group describe` and `shoal status`"
@@ -56,9 +59,9 @@ pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
     while !members.is_empty() && !still.is_empty() && began.elapsed() < WATCH {
         sleep(LOOK_EVERY).await;
         let now = look().await?;
-        let places = std::collections::BTreeSet::from_iter(now.positions.iter().map(place));
+        let places = std::collections::BTreeSet::from_iter(now.partitions().map(place));
         still.retain(|it| places.contains(&place(it)));
-        lag = now.lag;
+        lag = now.lag.or(lag);
     }
     still.sort_by_key(|it| std::cmp::Reverse(it.lag));
     let (stuck_partitions, mut stuck) = (still.len(), Vec::new());
@@ -71,7 +74,14 @@ pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
         let transaction = transactions.iter().find(is_there).map(|it| it.transactional_id.clone());
         stuck.push(Stuck { transaction, ..examine(client, name, position).await? });
     }
-    Ok(Diagnosis { group: name.to_owned(), members: members.len(), lag, stuck_partitions, stuck })
+    Ok(Diagnosis {
+        group: name.to_owned(),
+        members: members.len(),
+        lag,
+        stuck_partitions,
+        stuck,
+        past_the_end,
+    })
 }
 
 fn place(position: &Position) -> (&str, i32, Offset) {
@@ -94,7 +104,7 @@ async fn examine(client: &Client, group: &str, position: Position) -> Result<Stu
             .map(|group| format!("shoal group seek -p {partition} {dashes}{group} {topic} {}", offset + 1))
     });
     Ok(Stuck {
-        missed: from - committed,
+        missed: if *committed < 0 { 0 } else { from - committed },
         retention,
         skip: skip.transpose()?,
         record: found.map(|it| it.json),
@@ -142,21 +152,31 @@ fn retention(settings: &[Setting], unix_ms: Option<i64>) -> String {
     }
 }
 
-pub fn explain(Diagnosis { group, members, lag, stuck_partitions, stuck }: &Diagnosis) -> String {
+pub fn explain(
+    Diagnosis { group, members, lag, stuck_partitions, stuck, past_the_end }: &Diagnosis,
+) -> String {
     let partitions = count(*stuck_partitions, "partition");
     let mut lines = vec![match (lag, stuck_partitions, members) {
+        (_, 0, _) if !past_the_end.is_empty() => {
+            format!("{group} has committed past the end of {}.", count(past_the_end.len(), "partition"))
+        }
         (None, 0, _) => format!("{group} has committed no offsets, so nothing shows how far it has read."),
         (Some(0), 0, _) => format!("{group} has read everything."),
         (_, 0, _) => format!("{group} is moving in every partition in which it is behind."),
         (.., 0) => format!("{group} has no members, and is behind in {partitions}."),
         _ => format!("{group} is behind in {partitions}, and committed nothing there for {WATCH:?}."),
     }];
+    for Position { topic, partition, committed, end, .. } in past_the_end.iter().take(MOST_SHOWN) {
+        lines.push(format!("\n{topic}-{partition} ends at offset {}, but the commit is {committed}, as after a loss of records.", print::list(*end)));
+        lines.push("  The group may skip what is written below that. Stop its consumers, and give it a place with `shoal group seek`.".into());
+    }
     for Stuck { position, missed, record, retention, skip, transaction } in stuck {
         let Position { topic, partition, committed, lag, .. } = position;
-        lines.push(format!(
-            "\n{topic}-{partition} stands at offset {committed}, with a lag of {}.",
-            super::records(*lag)
-        ));
+        let lag = super::records(*lag);
+        lines.push(match committed {
+            0.. => format!("\n{topic}-{partition} stands at offset {committed}, with a lag of {lag}."),
+            _ => format!("\n{topic}-{partition} has no commit, and a lag of {lag} from its start. A consumer that began at the end has less to do."),
+        });
         lines.extend((*missed > 0).then(|| format!("  The first {missed} of those have been deleted.")));
         if let Some(id) = transaction {
             lines.push(format!("  The transaction of {id:?} is unfinished here, and read_committed consumers wait for it; see `shoal transaction`."));

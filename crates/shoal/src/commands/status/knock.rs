@@ -1,6 +1,6 @@
 //! The brokers watch each other's peer ports. Only from outside does it show whether clients can reach a broker,
 //! believe its certificate, and find the right broker there. It also shows that one has just been killed, which the
-//! cluster needs a moment to find out.
+//! cluster needs a moment to find out. And each broker is asked for what only it knows, such as that it refuses writes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,9 +28,11 @@ enum Obstacle {
     AnotherBroker(i32),
 }
 
-/// Takes Healthy back if a client could not use the advertised address of a broker with copies.
+/// Takes Healthy back if a client could not use the advertised address of a broker with copies, or if one knows better.
 pub async fn try_brokers(client: &Client, status: &mut Status) {
-    let tried = Vec::from_iter(status.brokers.iter().filter(|it| it.copies > 0 || it.id == status.seen_by));
+    let has_a_say = |id| id == status.seen_by || Some(id) == status.controller;
+    let tried = Vec::from_iter(status.brokers.iter().filter(|it| it.copies > 0 || has_a_say(it.id)));
+    let mut worst = None;
     let (mut obstacles, mut is_any_open) = (BTreeMap::<_, Vec<_>>::new(), false);
     for brokers in tried.chunks(AT_ONCE) {
         let knocks = JoinSet::from_iter(brokers.iter().map(|broker| {
@@ -38,7 +40,12 @@ pub async fn try_brokers(client: &Client, status: &mut Status) {
             let client = client.clone();
             async move { (id, has_copies, knock(&client, id, &address).await) }
         }));
-        for (id, has_copies, obstacle) in knocks.join_all().await {
+        for (id, has_copies, outcome) in knocks.join_all().await {
+            let (objection, obstacle) = outcome.map_or_else(|it| (None, Some(it)), |it| (it, None));
+            worst = worst
+                .into_iter()
+                .chain(objection)
+                .max_by_key(|it| (it.health == Health::Failing, it.seen_by));
             is_any_open |= obstacle != Some(Obstacle::Closed);
             if let Some(obstacle) = obstacle.filter(|_| has_copies) {
                 obstacles.entry(obstacle).or_default().push(BrokerId(id));
@@ -47,7 +54,9 @@ pub async fn try_brokers(client: &Client, status: &mut Status) {
     }
     // Where no advertised address is open, not even that of the broker which has just answered, this command runs outside
     // the clients' network, as behind a forwarded port. Then the knocks say nothing about the cluster.
-    if is_any_open && !obstacles.is_empty() {
+    if let Some(worst) = worst {
+        *status = worst;
+    } else if is_any_open && !obstacles.is_empty() {
         status.health = Health::Degraded;
         status.headline =
             "The cluster knows of nothing wrong, but some brokers cannot be reached from here.".to_owned();
@@ -58,17 +67,19 @@ pub async fn try_brokers(client: &Client, status: &mut Status) {
     }
 }
 
+/// Gives the broker's own status, if that is current and not Healthy.
 /// A broker that is slow to answer is the cluster's to judge, and one that refuses this password may take others.
-async fn knock(client: &Client, id: i32, address: &str) -> Option<Obstacle> {
+async fn knock(client: &Client, id: i32, address: &str) -> Result<Option<Status>, Obstacle> {
     if !matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_))) {
-        return Some(Obstacle::Closed);
+        return Err(Obstacle::Closed);
     }
-    match timeout(PATIENCE, client.status_at(address)).await.ok()? {
-        Ok(status) => (status.seen_by != id).then_some(Obstacle::AnotherBroker(status.seen_by)),
-        Err(Error::Tls(why)) => Some(Obstacle::Tls(why.to_string())),
-        Err(Error::Disconnected(_)) => Some(Obstacle::HangsUp),
-        Err(Error::Protocol(_)) => Some(Obstacle::NotKafka),
-        Err(_) => None,
+    match timeout(PATIENCE, client.status_at(address)).await.unwrap_or(Err(Error::TimedOut)) {
+        Ok(status) if status.seen_by != id => Err(Obstacle::AnotherBroker(status.seen_by)),
+        Ok(status) => Ok(Some(status).filter(|it| it.is_current() && it.health != Health::Healthy)),
+        Err(Error::Tls(why)) => Err(Obstacle::Tls(why.to_string())),
+        Err(Error::Disconnected(_)) => Err(Obstacle::HangsUp),
+        Err(Error::Protocol(_)) => Err(Obstacle::NotKafka),
+        Err(_) => Ok(None),
     }
 }
 

@@ -3,10 +3,10 @@
 use expect_test::expect;
 use shoal_base::{BrokerId, Incarnation, PartitionId, TopicId, Version, Versions};
 use shoal_metadata::{
-    BrokerState, Delta, Endpoint, Partition, Record, Registration, ReplicaState, TopicConfig, Unreadable,
-    VoterStatus,
+    BrokerState, Delta, Endpoint, Partition, ReassignmentRole, Record, Registration, ReplicaState,
+    TopicConfig, Unreadable, VoterStatus,
 };
-use shoal_status::Sample;
+use shoal_status::{Health, Sample};
 
 use super::describe;
 
@@ -214,4 +214,29 @@ fn no_controller() {
              1  rack1  up     host1:9092        1       3  voter
              2  rack2  up     host2:9092        1       3  voter"#]]
     .assert_eq(&shown(&sample));
+}
+
+#[test]
+fn what_only_the_answering_broker_knows_takes_healthy_back() {
+    let judged = |harm: fn(&mut Sample)| {
+        let mut sample = cluster(3);
+        harm(&mut sample);
+        (sample.status().health, sample.unready(&sample.status()).is_none())
+    };
+    assert_eq!(judged(|_| ()), (Health::Healthy, true));
+    assert_eq!(judged(|it| it.cannot_commit = true), (Health::Failing, false));
+    assert_eq!(judged(|it| it.load.refuses_overdue_writes = true).0, Health::Failing);
+    assert_eq!(judged(|it| it.quorum.voters.truncate(1)).0, Health::Degraded);
+}
+
+#[test]
+fn a_broker_is_not_ready_while_a_copy_that_is_to_leave_it_is_behind() {
+    for (role, is_ready) in [(ReassignmentRole::Leaving, false), (ReassignmentRole::Arriving, true)] {
+        let mut sample = cluster(3);
+        edit(&mut sample, |_, it| {
+            let ours = it.replicas.iter_mut().find(|copy| copy.broker == BrokerId(0)).unwrap();
+            (ours.reassignment_role, ours.replica_state) = (role, ReplicaState::Behind);
+        });
+        assert_eq!(sample.unready(&sample.status()).is_none(), is_ready);
+    }
 }

@@ -1,0 +1,91 @@
+//! How far groups are behind. A lag of zero means that everything is read, and what cannot be measured has none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Client, Edge, Group, Offsets, Position, Result, check};
+
+/// A classic member may have made its assignment up.
+const MOST_ASSIGNED: usize = 200_000;
+const LONGEST_TOPIC: usize = 249;
+
+impl Client {
+    pub(crate) async fn measure(&self, groups: &mut [Group]) -> Result<()> {
+        let names = topics_of(groups.iter().flat_map(|group| &group.positions));
+        let ends = self.offsets(&self.metadata(Some(&names)).await?.topics, Edge::End).await;
+        for position in groups.iter_mut().flat_map(|group| &mut group.positions) {
+            position.measure(Some(position.committed), &ends);
+        }
+        self.measure_uncommitted(groups).await;
+        for group in groups {
+            let lags = group.partitions().map(|it| it.lag);
+            group.lag = lags.reduce(|sum, lag| Some(sum?.saturating_add(lag?))).flatten();
+        }
+        Ok(())
+    }
+
+    /// Members choose these names, so a failure to look them up only leaves their lag unknown.
+    async fn measure_uncommitted(&self, groups: &mut [Group]) {
+        groups.iter_mut().for_each(Group::find_uncommitted);
+        let names = topics_of(groups.iter().flat_map(|group| &group.uncommitted));
+        if names.is_empty() {
+            return;
+        }
+        let Ok(topics) = self.metadata(Some(&names)).await.map(|it| it.topics) else { return };
+        let visible = topics.iter().filter(|it| check(it.error_code, None).is_ok());
+        let sizes = BTreeMap::from_iter(
+            visible.filter_map(|it| Some((it.name.as_ref()?.as_str(), it.partitions.len()))),
+        );
+        let (starts, ends) =
+            (self.offsets(&topics, Edge::Start).await, self.offsets(&topics, Edge::End).await);
+        for Group { uncommitted, .. } in groups {
+            uncommitted
+                .retain(|it| sizes.get(&*it.topic).is_some_and(|&size| (it.partition as usize) < size));
+            uncommitted.iter_mut().for_each(|it| it.measure(it.among(&starts), &ends));
+        }
+    }
+}
+
+fn topics_of<'a>(positions: impl Iterator<Item = &'a Position>) -> Vec<String> {
+    BTreeSet::from_iter(positions.map(|it| &it.topic)).into_iter().cloned().collect()
+}
+
+impl Group {
+    fn find_uncommitted(&mut self) {
+        let topics = self.members.iter().flat_map(|member| &member.assigned);
+        let mut left = BTreeSet::new();
+        for (topic, partitions) in topics.filter(|(topic, _)| topic.len() <= LONGEST_TOPIC) {
+            left.extend(
+                partitions.iter().take(MOST_ASSIGNED - left.len()).map(|&partition| (topic, partition)),
+            );
+        }
+        self.positions.iter().for_each(|it| _ = left.remove(&(&it.topic, it.partition)));
+        let position = |(topic, partition): (&String, _)| Position {
+            topic: topic.clone(),
+            partition,
+            committed: -1,
+            ..Position::default()
+        };
+        self.uncommitted = left.into_iter().map(position).collect();
+    }
+
+    /// All that it reads, with a commit or without.
+    pub fn partitions(&self) -> impl Iterator<Item = &Position> {
+        self.positions.iter().chain(&self.uncommitted)
+    }
+}
+
+impl Position {
+    /// As after a loss of records. The group would skip whatever is written up to its commit.
+    pub fn is_past_the_end(&self) -> bool {
+        self.end.is_some_and(|end| end < self.committed)
+    }
+
+    fn among(&self, offsets: &Offsets) -> Option<i64> {
+        offsets.get(&self.topic)?.get(&self.partition).copied()
+    }
+
+    fn measure(&mut self, from: Option<i64>, ends: &Offsets) {
+        self.end = self.among(ends);
+        self.lag = self.end.zip(from).map(|(end, from)| end - from).filter(|&lag| lag >= 0);
+    }
+}
