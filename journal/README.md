@@ -26,6 +26,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [tiered-storage](tiered-storage.md): old records live in an object store, whose listing is the index.
 - [tiered-speed](tiered-speed.md): many readers of a store, and writers beside its backlog.
 - [objects-set-aside](objects-set-aside.md): objects that a log lacks raise an alarm, and are copied before any sweep.
+- [object-scrub](object-scrub.md): leaders read their objects by the tier's clock, so that a change of leader skips none.
 - [store-owner](store-owner.md): cards in the object store show which copy of a cluster may change it, and that its brokers share it.
 - [syncs-first](syncs-first.md): old data stands back for a sync, at a fixed depth; and why a follower returns slowly on a busy disk.
 - [backlog-table](backlog-table.md): every row of old data beside Kafka, how it ran, and what bounds the rows that miss their goals.
@@ -95,6 +96,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [mirror](mirror.md): a client that keeps no state copies batches to their offsets, under leader epochs above the source's.
 - [backup](backup.md): a backup is a mirror into a store, and a restore is one out of it.
 - [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and why a standby cannot.
+- [two-commits](two-commits.md): a standby keeps each group's newest commit and its last safe one, and a consumer that moves waits for the mirror.
+- [overtaken-copies](overtaken-copies.md): what a mirror and a backup do where compaction has purged a marker or a tombstone.
 - [copied-folders](copied-folders.md): starting from backups is a command, and a drill stays apart from its cluster.
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.

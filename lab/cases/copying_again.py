@@ -1,17 +1,21 @@
 """Mirrors and restores that meet an earlier one's work, or the last release's."""
 
 import os
+import signal
 import time
+from contextlib import suppress
 
-from confluent_kafka import Consumer
+from confluent_kafka import Consumer, KafkaException
 from confluent_kafka.admin import AclBinding
 from copies import second_cluster
-from copying import EAGER, as_user, last_values, locked_kafka, may_write, put, said, take
+from copying import EAGER, as_user, last_values, locked_kafka, may_write, member, put, said, take
 from doors import PASSWORD, do
-from mirrors import KAFKA, addresses, commit, committed, mirror
-from rig import FAULT, case
+from mirrors import KAFKA, addresses, commit, committed, everything, mirror
+from quorums import look_through, place
+from rig import FAULT, ask, case, host
 from rolling import LAST_RELEASE
-from shoal_rig.shell import until
+from shoal_rig.codec import batch, string
+from shoal_rig.shell import sh, until
 from transactions import begin, committed_values, producer, servers
 
 
@@ -155,8 +159,14 @@ def work(cluster, turn):
     begin(writer, f"kept-{turn}", "t", "c"), writer.commit_transaction(20), commit(servers(cluster), 4 * turn + 3)
 
 
+def try_committed(cluster):
+    """librdkafka does not ask again if the coordinator has just moved."""
+    with suppress(KafkaException):
+        return committed(servers(cluster))
+
+
 def state(cluster):
-    return committed_values(cluster, "t"), last_values(cluster, "c"), committed(servers(cluster))
+    return committed_values(cluster, "t"), last_values(cluster, "c"), until(20, lambda: try_committed(cluster))
 
 
 def on_the_last_release(cluster):
@@ -191,7 +201,7 @@ def mirror_of_the_last_release_goes_on(cluster):
         if turn == 3:
             assert all((second.stop(it), second.start(it), second.healthy())[2] for it in (7, 8, 9))
         if turn == 4:
-            do(second, "raise-version")
+            do(second, "raise-version 11")
         work(cluster, turn)
         if not until(40, lambda: state(second) == state(cluster)):
             return f"in turn {turn} the standby has {state(second)}"
@@ -199,3 +209,60 @@ def mirror_of_the_last_release_goes_on(cluster):
     due = state(cluster)
     do(second, f"mirror promote --from {addresses(cluster)}")
     return state(second) != due and f"the promoted standby has {state(second)}"
+
+
+@case
+def backup_overlooks_a_loss_that_has_grown_over(cluster):
+    """N78. A compacted topic loses its only disk, and grows past the last backup's end, which compaction then empties."""
+    cluster.grow(4), place(cluster, "t", [4]), do(cluster, f"topic set t {EAGER.replace('--set ', '')}")
+    look_through(cluster, 1), put(cluster, "t", range(10))
+    do(cluster, backup := f"backup --to {cluster.folder}/backups --keep 1")
+    cluster.end(4), FAULT and (cluster.reboot(4), cluster.wipe(4)), cluster.start(4), time.sleep(3)
+    assert until(60, lambda: cluster.cli("force-leader --yes") and cluster.write("t", batch(b"k", b"new", 20)))
+    write = lambda: cluster.write("t", batch(b"k", b"new")) and not time.sleep(1)  # noqa: E731
+    assert until(60, lambda: write() and (0, 19) not in everything(servers(cluster), "t"))
+    return bool((done := cluster.cli(backup)).returncode) != FAULT and f"the backup says: {said(done)}"
+
+
+@case
+def running_mirror_misses_a_tombstone_in_silence(cluster):
+    """M9. The mirror is paused while a tombstone comes and goes. The status and the forced promotion must tell."""
+    cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}"), put(cluster, "t", ["order"])
+    running = mirror(addresses(cluster), second := second_cluster(cluster))
+    assert until(30, lambda: second.read("t")), "nothing is copied"
+    FAULT and running.send_signal(signal.SIGSTOP)
+    time.sleep(2)
+    assert cluster.write("t", batch(b"order", None))
+    keys = lambda: [it[1] for it in everything(servers(cluster), "t").values()]  # noqa: E731
+    assert until(60, lambda: put(cluster, "t", ["filler"]) or time.sleep(1) or b"order" not in keys())
+    running.send_signal(signal.SIGCONT)
+    is_told = bool(until(30, lambda: "TROUBLE" in second.cli("mirror status").stdout))
+    cluster.end(1, 2, 3)
+    found = is_told, second.cli("mirror promote --force --yes").returncode != 0, b"order" in last_values(second, "t")
+    return len(set(found)) > 1 and f"that the status tells, the promotion tells, and the key is left are {found}"
+
+
+@case
+def early_consumer_skips_work_at_a_forced_promotion(cluster):
+    """M6. The copy of a running group's output lags, and the site is lost. The group fails over before the operator promotes, and in the control after."""
+    cluster.grow(4), place(cluster, "t", [1, 2, 3]), commit(servers(cluster), 0)
+    far = next(broker for broker in (4, 3) if broker != ask(1, 10, 0, string("g")).take("hi")[1])
+    place(cluster, "out", [far, 1, 2]), put(cluster, "t", range(100))
+    running = mirror(addresses(cluster), second := second_cluster(cluster))
+    assert len(take(worker := member(servers(cluster), **{"enable.auto.commit": False}), 100)) == 100
+    assert until(30, lambda: len(second.read("t")) == 100 and committed(servers(second))[0] == 0)
+    time.sleep(3)
+    chain = "add table ip far; add chain ip far in { type filter hook input priority 0; }"
+    sh(f"nft '{chain}; add rule ip far in ip saddr {host(far)} tcp sport 9092 meta length > 20000 drop'")
+    assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
+    worker.commit(asynchronous=False), time.sleep(4), running.kill(), cluster.end(1, 2, 3, 4)
+    FAULT or do(second, "mirror promote --force --yes")
+    redone = take(moved := member(servers(second)), 100)
+    if second.cli("mirror promote --force --yes").returncode:
+        moved.close(), do(second, "mirror promote --force --yes")
+        moved = member(servers(second))
+    put(second, "t", [100])
+    redone += take(moved, 101)
+    moved.close()
+    if len(redone) + (invoices := len(second.read("out"))) < 101:
+        return f"the standby has {invoices} of 100 invoices, and its group read only {redone} and committed {committed(servers(second))[0]}"

@@ -45,12 +45,26 @@ pub enum Question {
     Copy(Vec<(PartitionId, Position, CommitCopy)>),
     /// Of these partitions, or of all.
     Offsets(Caller, Option<Partitions>),
+    /// The same for a consumer that no mirror has shown to have moved from a live source. It gets the safe ones of copied commits.
+    SafeOffsets(Caller, Option<Partitions>),
     DeleteOffsets(Partitions),
     Describe,
     Delete,
 }
 
 impl Question {
+    /// The one member whose place or subscription it would change.
+    pub(crate) fn changed_member(&self) -> Option<Caller> {
+        match self {
+            Self::Join(join) => Some(join.caller.clone()),
+            Self::Beat(Beat { step: Step::Stay(_), topics: None, pattern: None, .. }) => None,
+            Self::Beat(Beat { member, instance, .. }) => {
+                Some(Caller { member: member.clone(), instance: instance.clone(), epoch: None })
+            }
+            _ => None,
+        }
+    }
+
     /// Whether it is one of those with which a group begins.
     pub(crate) fn founds_groups(&self) -> bool {
         matches!(
