@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (444)
+## Fixed (463)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -16,11 +16,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
   [commit-beside-pending-offsets-is-confirmed-and-dropped](commit-beside-pending-offsets-is-confirmed-and-dropped.md),
   [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md), [commit-to-old-topic](commit-to-old-topic.md),
-  [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md), [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md),
-  [crossed-list-changes](crossed-list-changes.md), [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md),
-  [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
+  [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md),
+  [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
+  [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md), [crossed-list-changes](crossed-list-changes.md),
+  [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md), [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md),
+  [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
   [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
   [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
+  [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
   [drill-in-containers-deletes-production-objects](drill-in-containers-deletes-production-objects.md), [drill-joins-production](drill-joins-production.md),
   [drill-takes-the-store-from-a-real-recovery](drill-takes-the-store-from-a-real-recovery.md),
   [early-consumer-skips-work-at-a-forced-promotion](early-consumer-skips-work-at-a-forced-promotion.md),
@@ -28,7 +31,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [failed-restore-spoils-a-standby](failed-restore-spoils-a-standby.md), [file-system-reports-corruption](file-system-reports-corruption.md),
   [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md), [force-takes-the-shorter](force-takes-the-shorter.md),
   [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
-  [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md), [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
+  [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
+  [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md), [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
   [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
   [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
@@ -46,8 +50,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
   [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md), [one-delete-takes-two-topics](one-delete-takes-two-topics.md),
   [one-logs-folder-for-two](one-logs-folder-for-two.md), [one-machines-clock](one-machines-clock.md),
-  [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md), [override-trusts-another-history](override-trusts-another-history.md),
-  [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
+  [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
+  [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
+  [override-trusts-another-history](override-trusts-another-history.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
+  [producer-id-after-take-over](producer-id-after-take-over.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
   [recreated-topic](recreated-topic.md), [refused-bytes-expire-records](refused-bytes-expire-records.md),
@@ -71,42 +77,49 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md),
   [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md),
   [uploaded-records-are-given-up](uploaded-records-are-given-up.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
-- **Wrong answers:** [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](cancel-keeps-a-copy.md),
+- **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
+  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
   [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),
-  [consume-stale-end](consume-stale-end.md), [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
-  [delete-all-at-old-leader](delete-all-at-old-leader.md), [deleted-acls-misreported](deleted-acls-misreported.md),
-  [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
+  [consume-stale-end](consume-stale-end.md), [controller-that-commits-nothing-is-healthy](controller-that-commits-nothing-is-healthy.md),
+  [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
+  [deleted-acls-misreported](deleted-acls-misreported.md), [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
-  [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md), [drained-too-soon](drained-too-soon.md),
-  [empty-answer-before-the-end](empty-answer-before-the-end.md), [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md),
-  [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md), [evicted-retry-stored-twice](evicted-retry-stored-twice.md),
-  [eviction-without-evicting](eviction-without-evicting.md), [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md),
-  [false-truncation](false-truncation.md), [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md),
-  [follow-new-partition](follow-new-partition.md), [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md),
-  [force-acts-on-old-risk](force-acts-on-old-risk.md), [force-understates-loss](force-understates-loss.md),
-  [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md), [given-up-record-returns](given-up-record-returns.md),
-  [greatest-time-gone](greatest-time-gone.md), [greatest-time-names-a-record-with-another-time](greatest-time-names-a-record-with-another-time.md),
-  [group-hides-refusal](group-hides-refusal.md), [groups-vanish-while-moving](groups-vanish-while-moving.md),
+  [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md), [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md),
+  [drained-too-soon](drained-too-soon.md), [empty-answer-before-the-end](empty-answer-before-the-end.md),
+  [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md), [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md),
+  [evicted-retry-stored-twice](evicted-retry-stored-twice.md), [eviction-without-evicting](eviction-without-evicting.md),
+  [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
+  [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
+  [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md), [force-acts-on-old-risk](force-acts-on-old-risk.md),
+  [force-understates-loss](force-understates-loss.md), [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md),
+  [given-up-record-returns](given-up-record-returns.md), [greatest-time-gone](greatest-time-gone.md),
+  [greatest-time-names-a-record-with-another-time](greatest-time-names-a-record-with-another-time.md), [group-hides-refusal](group-hides-refusal.md),
+  [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [groups-vanish-while-moving](groups-vanish-while-moving.md),
+  [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
   [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
+  [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
   [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md), [long-key-refused](long-key-refused.md),
-  [lost-assignment](lost-assignment.md), [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
+  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md), [lost-assignment](lost-assignment.md),
+  [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
   [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
-  [moves-keep-old-records](moves-keep-old-records.md), [new-disk-false-alarm](new-disk-false-alarm.md), [no-such-group](no-such-group.md),
+  [moves-keep-old-records](moves-keep-old-records.md), [new-disk-false-alarm](new-disk-false-alarm.md),
+  [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md), [no-such-group](no-such-group.md),
   [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
   [old-folder-restamped](old-folder-restamped.md), [overdue-write-blames-replicas](overdue-write-blames-replicas.md),
   [own-epoch-ends-too-late](own-epoch-ends-too-late.md), [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
-  [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
-  [removed-file-raises-alarm](removed-file-raises-alarm.md), [restart-forgets-damage](restart-forgets-damage.md),
+  [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md), [recreated-for-producer](recreated-for-producer.md),
+  [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
+  [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
   [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
@@ -117,9 +130,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md), [static-member-stays](static-member-stays.md),
   [status-misjudges-damage](status-misjudges-damage.md), [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
-  [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
-  [unset-unknown-name](unset-unknown-name.md), [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md),
-  [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md),
+  [two-survivors-take-over](two-survivors-take-over.md), [unawaited-write-dropped](unawaited-write-dropped.md),
+  [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md), [unset-unknown-name](unset-unknown-name.md),
+  [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md), [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md),
   [whole-restore-after-one-topic-drops-access](whole-restore-after-one-topic-drops-access.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
   [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
@@ -146,15 +159,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
   [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
-  [move-to-full-disk](move-to-full-disk.md), [moving-leader-stays](moving-leader-stays.md),
-  [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
+  [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md), [move-to-full-disk](move-to-full-disk.md),
+  [moving-leader-stays](moving-leader-stays.md), [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-voter-is-not-answered](new-voter-is-not-answered.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
   [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
   [odd-session-hangs-broker](odd-session-hangs-broker.md), [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [own-name-is-loopback](own-name-is-loopback.md), [pair-swaps-addresses](pair-swaps-addresses.md),
   [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
-  [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
+  [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md), [rebuild-fills-all](rebuild-fills-all.md),
+  [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
   [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
@@ -190,8 +204,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
-  [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
-  [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
+  [fatal-error-is-no-json](fatal-error-is-no-json.md), [former-controller-bars-take-over](former-controller-bars-take-over.md),
+  [franz-go-waits](franz-go-waits.md), [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md),
+  [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
   [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
   [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
   [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md), [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md),
@@ -262,57 +277,47 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (56)
+## There was no time for these (38)
 
-- **Lost data:** [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
-  [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
-  [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md),
+- **Lost data:** [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md),
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
-  [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
-- **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
-  [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md),
-  [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
+- **Wrong answers:** [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
-  [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
-  [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
-  [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md),
-  [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md),
-  [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
-  [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md), [replay-revives-aborted-records](replay-revives-aborted-records.md),
-  [two-survivors-take-over](two-survivors-take-over.md).
+  [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
-  [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [no-controller-unexplained](no-controller-unexplained.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
-  [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
-  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
-  [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md).
+  [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
+  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md), [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
   [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md).
 - **Other broken promises:** [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
-  [erasure-skips-objects](erasure-skips-objects.md), [fatal-error-is-no-json](fatal-error-is-no-json.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
+  [erasure-skips-objects](erasure-skips-objects.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (38)
+## No test shows these yet (42)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
+  [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
-  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
+  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
+  [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [given-up-transaction-state](given-up-transaction-state.md), [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [other-false-alarms](other-false-alarms.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
-  [ready-though-out-of-sync](ready-though-out-of-sync.md), [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
+  [ready-though-out-of-sync](ready-though-out-of-sync.md), [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md),
+  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
 - **Crashes and hangs:** [half-deaf-voter](half-deaf-voter.md), [leader-must-compact-first](leader-must-compact-first.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
