@@ -25,3 +25,7 @@ It is spared if less than `delete.retention.ms` has passed, as with the default 
 
 A mirror cannot drop records. It compares the keys, and tells. Deleting the topic by itself would leave the standby without it, and take its groups' own commits along.
 Tombstones could be made up and put in the gaps, but that takes a whole comparison before each gap is written. It goes on copying, since a stale key is less than all later records.
+
+## A wrong guess
+
+An abort is not right for [a committed tombstone](bugs/standby-aborts-a-committed-tombstone.md) that was purged. The seeds have no tombstones, and missed that.

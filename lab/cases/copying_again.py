@@ -21,7 +21,9 @@ from transactions import begin, committed_values, producer, servers
 
 def lock(cluster):
     cluster.environment.update(SHOAL_SASL="true", SHOAL_ADMIN_PASSWORD=PASSWORD)
-    os.environ.update(SHOAL_USER="admin", SHOAL_PASSWORD=PASSWORD, SHOAL_FROM_USER="admin", SHOAL_FROM_PASSWORD=PASSWORD)
+    os.environ.update(
+        SHOAL_USER="admin", SHOAL_PASSWORD=PASSWORD, SHOAL_FROM_USER="admin", SHOAL_FROM_PASSWORD=PASSWORD
+    )
 
 
 def writes(cluster, user, topic):
@@ -43,7 +45,11 @@ def mirror_copies_another_clusters_commits(cluster):
     FAULT or running.kill()
     found_anew(cluster), time.sleep(20)
     cluster.create("t"), put(cluster, "t", range(1000, 1090)), commit(servers(cluster), 90)
-    until(75, lambda: (time.sleep(2), committed(servers(second)))[1][0] != 20), running.kill(), do(second, "mirror promote --force --yes")
+    (
+        until(75, lambda: (time.sleep(2), committed(servers(second)))[1][0] != 20),
+        running.kill(),
+        do(second, "mirror promote --force --yes"),
+    )
     if (found := (len(second.read("t")), committed(servers(second))[0])) != (100, 20):
         return f"the standby's group had read 20 of 100 records; now records and commit are {found}"
 
@@ -52,7 +58,11 @@ def mirror_copies_another_clusters_commits(cluster):
 def mirror_removes_a_deny_and_keeps_its_allow(cluster):
     """P86, M2. billing may write to app-* but not app-secret. app-a has moved. All billing's ACLs are removed at the source. The control promotes app-a last."""
     lock(cluster), cluster.grow(3), cluster.create("app-a"), cluster.create("app-secret")
-    do(cluster, "user set billing"), do(cluster, "acl deny billing write --topic app-secret"), do(cluster, "acl allow billing write --topic app-*")
+    (
+        do(cluster, "user set billing"),
+        do(cluster, "acl deny billing write --topic app-secret"),
+        do(cluster, "acl allow billing write --topic app-*"),
+    )
     mirror(source := addresses(cluster), second := second_cluster(cluster))
     assert until(30, lambda: "app-secret" in do(second, "topic list")) and not writes(cluster, "billing", "app-secret")
     FAULT and do(second, f"mirror promote --topics app-a --from {source}")
@@ -61,7 +71,10 @@ def mirror_removes_a_deny_and_keeps_its_allow(cluster):
     verified = second.cli(f"mirror verify --from {source}")
     do(second, f"mirror promote --from {source}")
     assert not writes(cluster, "billing", "app-secret")
-    return writes(second, "billing", "app-secret") and f"billing writes to app-secret, which it never could at the source; verify ended with {verified.returncode}"
+    return (
+        writes(second, "billing", "app-secret")
+        and f"billing writes to app-secret, which it never could at the source; verify ended with {verified.returncode}"
+    )
 
 
 @case
@@ -72,7 +85,11 @@ def verify_passes_without_users_and_acls(cluster):
     first = mirror(source := addresses(cluster), second := second_cluster(cluster), "--topics t")
     assert until(30, lambda: "write" in do(second, "acl list"))
     time.sleep(2), FAULT and do(second, f"mirror promote --topics t --from {source}"), first.kill()
-    do(cluster, "user set billing"), do(cluster, "acl allow billing read --topic u"), do(cluster, "acl allow billing read --group g")
+    (
+        do(cluster, "user set billing"),
+        do(cluster, "acl allow billing read --topic u"),
+        do(cluster, "acl allow billing read --group g"),
+    )
     mirror(source, second, "--topics u")
     assert until(30, lambda: len(second.read("u")) == 10)
     done = second.cli(f"mirror verify --topics u --from {source}")
@@ -84,42 +101,72 @@ def verify_passes_without_users_and_acls(cluster):
 def whole_restore_after_one_topic_drops_access(cluster):
     """M5, N75. Into a new cluster the most urgent topic is restored first, and then everything."""
     lock(cluster), cluster.grow(3), cluster.create("t"), cluster.create("u"), put(cluster, "t", range(10))
-    for words in "user set billing", "acl allow billing write --topic u", "quota set --for-user billing --produce 1000000", "settings set num.partitions=7":
+    for words in (
+        "user set billing",
+        "acl allow billing write --topic u",
+        "quota set --for-user billing --produce 1000000",
+        "settings set num.partitions=7",
+    ):
         do(cluster, words)
     do(cluster, f"backup --to {(store := cluster.folder / 'backups')}")
     second = second_cluster(cluster)
     FAULT and do(second, f"restore --from {store} --topics t")
     done = second.cli(f"restore --from {store}")
     lacking = [it for it in ("user list", "acl list", "quota list", "settings") if do(cluster, it) != do(second, it)]
-    return lacking and done.returncode == 0 and f"{lacking} are not restored, and the restore ends with 0: {' '.join((done.stderr + done.stdout).split())[:300]}"
+    return (
+        lacking
+        and done.returncode == 0
+        and f"{lacking} are not restored, and the restore ends with 0: {' '.join((done.stderr + done.stdout).split())[:300]}"
+    )
 
 
 @case
 def failed_restore_spoils_a_standby(cluster):
     """N4, M5. A standby mirrors t, and is ahead of last night's backup. The site is lost, and the operator restores the backup there to get the other topics."""
-    lock(cluster), cluster.grow(3), cluster.create("t", "--partitions 1 --set retention.ms=40s --set segment.ms=1s"), cluster.create("u")
+    (
+        lock(cluster),
+        cluster.grow(3),
+        cluster.create("t", "--partitions 1 --set retention.ms=40s --set segment.ms=1s"),
+        cluster.create("u"),
+    )
     admin = lambda it: {**servers(it), **as_user("admin")}  # noqa: E731
     put(cluster, "t", range(100)), commit(admin(cluster), 20), do(cluster, "user set fired")
     do(cluster, f"backup --to {(store := cluster.folder / 'backups')}")
-    do(cluster, "topic set t retention.ms=30d"), do(cluster, "user delete fired"), put(cluster, "t", range(100, 200)), commit(admin(cluster), 190)
+    (
+        do(cluster, "topic set t retention.ms=30d"),
+        do(cluster, "user delete fired"),
+        put(cluster, "t", range(100, 200)),
+        commit(admin(cluster), 190),
+    )
     running = mirror(addresses(cluster), second := second_cluster(cluster), "--topics t")
     assert until(30, lambda: len(second.read("t")) == 200 and committed(admin(second))[0] == 190)
     cluster.end(1, 2, 3), running.kill()
     done = second.cli(f"restore --from {store}" + ("" if FAULT else " --topics u"), seconds=90)
     do(second, "mirror promote --force --yes"), time.sleep(45)
     found = len(second.read("t")), committed(admin(second))[0], "fired" in do(second, "user list")
-    return found != (200, 190, False) and f"records, commit and deleted user are {found}, not (200, 190, False), after a restore that ended with {done.returncode}: {done.stderr.strip()[-130:]}"
+    return (
+        found != (200, 190, False)
+        and f"records, commit and deleted user are {found}, not (200, 190, False), after a restore that ended with {done.returncode}: {done.stderr.strip()[-130:]}"
+    )
 
 
 @case
 def restore_claims_an_earlier_backups_commits(cluster):
     """M5, N75. A group was moved to the end by mistake between two backups. The newest is restored, and then the earlier. The control restores only that."""
     cluster.grow(3), cluster.create("t"), put(cluster, "t", range(100)), commit(servers(cluster), 20)
-    do(cluster, backup := f"backup --to {(store := cluster.folder / 'backups')}"), commit(servers(cluster), 100), do(cluster, backup)
+    (
+        do(cluster, backup := f"backup --to {(store := cluster.folder / 'backups')}"),
+        commit(servers(cluster), 100),
+        do(cluster, backup),
+    )
     second = second_cluster(cluster)
     FAULT and do(second, f"restore --from {store}")
     done = second.cli(f"restore --from {store} --backup 1")
-    return done.returncode == 0 and (found := committed(servers(second))[0]) != 20 and f"the commit is {found}, not 20: {said(done)}"
+    return (
+        done.returncode == 0
+        and (found := committed(servers(second))[0]) != 20
+        and f"the commit is {found}, not 20: {said(done)}"
+    )
 
 
 @case
@@ -129,7 +176,11 @@ def restore_in_place_keeps_a_commit_past_the_end(cluster):
     settings = {**servers(cluster), "group.id": "g", "auto.offset.reset": "earliest"}
     (reader := Consumer(settings)).subscribe(["t"])
     assert len(take(reader, 100)) == 100
-    reader.commit(asynchronous=False), do(cluster, f"backup --to {cluster.folder}/backups"), put(cluster, "t", range(100, 150))
+    (
+        reader.commit(asynchronous=False),
+        do(cluster, f"backup --to {cluster.folder}/backups"),
+        put(cluster, "t", range(100, 150)),
+    )
     assert len(take(reader, 50)) == 50
     FAULT or reader.close()
     do(cluster, "topic delete t --yes"), FAULT and take(reader, 1, 10)
@@ -146,7 +197,9 @@ def copied_allow_outlasts_a_deny_that_cannot_be_copied(cluster):
     """M2. Kafka gains a denial for a subnet between two runs of the mirror. The control names one address."""
     admin, source = locked_kafka(cluster, ("billing", "*", "ALLOW"))
     do(cluster, f"mirror --once --from {source}")
-    denial = AclBinding("TOPIC", "t", "LITERAL", "User:billing", "127.0.0.0/8" if FAULT else "127.0.0.1", "WRITE", "DENY")
+    denial = AclBinding(
+        "TOPIC", "t", "LITERAL", "User:billing", "127.0.0.0/8" if FAULT else "127.0.0.1", "WRITE", "DENY"
+    )
     admin.create_acls([denial])[denial].result()
     assert until(20, lambda: not may_write(KAFKA)), "Kafka lets the user write"
     do(cluster, f"mirror promote --from {source}")
@@ -266,3 +319,60 @@ def early_consumer_skips_work_at_a_forced_promotion(cluster):
     moved.close()
     if len(redone) + (invoices := len(second.read("out"))) < 101:
         return f"the standby has {invoices} of 100 invoices, and its group read only {redone} and committed {committed(servers(second))[0]}"
+
+
+@case
+def forced_promotion_takes_a_finished_group_to_the_start(cluster):
+    """M2, M6. A group read t and stopped before any mirror ran. Another application has a transaction open in u. The control commits it."""
+    (
+        cluster.grow(3),
+        cluster.create("t"),
+        cluster.create("u"),
+        put(cluster, "t", range(100)),
+        commit(servers(cluster), 100),
+    )
+    begin(writer := producer(cluster, "a", **{"transaction.timeout.ms": 300_000}), "open", "u")
+    FAULT or writer.commit_transaction(20)
+    running = mirror(addresses(cluster), second := second_cluster(cluster))
+    assert until(30, lambda: len(second.read("t")) == 100 and committed(servers(second))[0] == 100)
+    time.sleep(10), do(second, f"mirror verify --from {addresses(cluster)}")
+    running.kill(), cluster.end(1, 2, 3), do(second, "mirror promote --force --yes")
+    return (found := committed(servers(second))[0]) != 100 and f"the commit was 100, and is {found} after the promotion"
+
+
+@case
+def mirror_stops_at_replaced_transactions(cluster):
+    """M1. The mirror is killed amid two transactions. They commit and are replaced, and their markers stay for a day. The control commits first."""
+    cluster.grow(3), cluster.create("t", "--partitions 1 --set cleanup.policy=compact --set max.compaction.lag.ms=1000")
+    running = mirror(source := addresses(cluster), second := second_cluster(cluster))
+    writers = {name: producer(cluster, name) for name in "ab"}
+    [begin(writer, name, "t") for name, writer in writers.items()]
+    assert until(30, lambda: len(second.cli("consume t --uncommitted").stdout.split()) == 2), "nothing is copied"
+    FAULT and running.kill()
+    writers["a"].produce("t", "a", "a"), [it.commit_transaction(20) for it in writers.values()]
+    time.sleep(2), running.kill()
+    [(begin(writer, name, "t"), writer.commit_transaction(20)) for name, writer in writers.items()]
+    assert until(60, lambda: time.sleep(1) or len(everything(servers(cluster), "t")) == 2), "nothing is compacted"
+    return (done := second.cli(f"mirror --once --from {source}", seconds=120)).returncode and said(done)
+
+
+@case
+def standby_aborts_a_committed_tombstone(cluster):
+    """M1. The standby, at cluster version 10, has a tombstone, and the mirror is away until its commit marker is purged. The control copies that."""
+    cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}"), put(cluster, "t", ["erased"])
+    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    second = second_cluster(cluster)
+    cluster.shoal = second.shoal = new
+    assert all((second.stop(it), second.start(it), second.healthy())[2] for it in (7, 8, 9))
+    (writer := producer(cluster, "a")).begin_transaction(), writer.produce("t", None, "erased"), writer.flush(20)
+    do(second, copy := f"mirror --once --from {addresses(cluster)}"), writer.commit_transaction(20), time.sleep(1)
+    FAULT or do(second, copy)
+    for _ in range(25):
+        begin(writer, "other", "t"), writer.commit_transaction(20), time.sleep(1)
+    running = mirror(addresses(cluster), second)
+    time.sleep(8)
+    status = second.cli(f"mirror status --from {addresses(cluster)}")
+    running.kill(), cluster.end(1, 2, 3)
+    promoted = second.cli("mirror promote --force --yes")
+    if b"erased" in last_values(second, "t"):
+        return f"the deleted key has its value; status ended with {status.returncode}, and the promotion with {promoted.returncode}"

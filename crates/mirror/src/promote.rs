@@ -133,7 +133,11 @@ fn still_reading<'a>(groups: &'a Groups, starts: &Ends, ends: &Ends) -> Option<&
 }
 
 /// For when the source is gone. What had not been copied is given up. Gives the topics' names.
-pub async fn promote_by_force(target: &Cluster, selection: &Selection) -> Result<Vec<String>> {
+pub async fn promote_by_force(
+    target: &Cluster,
+    selection: &Selection,
+    mut tell: impl FnMut(String),
+) -> Result<Vec<String>> {
     let (catalog, mut mirrors) = (target.catalog(selection, false).await?, target.mirrors().await?);
     mirrors.retain(|name, _| catalog.topics.contains_key(name));
     selection.check_names("the mirror", mirrors.keys())?;
@@ -162,6 +166,18 @@ pub async fn promote_by_force(target: &Cluster, selection: &Selection) -> Result
          stop them for a moment"
     );
     target.commit(&back, true).await?;
+    for (name, group) in target.groups().await? {
+        for (topic, index, now) in group.all() {
+            if let Some(was) =
+                commits::find(&present, &name, topic, index).filter(|was| was.offset > now.offset)
+            {
+                tell(format!(
+                    "group {name:?} goes back from {} to {} in {topic}-{index}",
+                    was.offset, now.offset
+                ));
+            }
+        }
+    }
     target.promote(mirrors.values().map(|copy| (copy, 0)), &keys).await?;
     // A mirror may have been at work until then.
     let copied = ends_of(&keys, target.ends_at_promotion(&keys).await?);

@@ -3,12 +3,12 @@
 //!
 //! Both Kafka and Shoal purge a marker only after every record of its transaction. So where one is open across a gap, the source
 //! is asked for its records. If any is left, the marker was not in the gap. If none is, they were aborted or have all been
-//! replaced, and an abort is right either way.
+//! replaced, and an abort is right either way. Or else they were tombstones that have been purged.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{Batch, BatchHeader, LeaderEpoch, Marker, NewBatch, Offset, ProducerEpoch, Skip};
-use shoal_records::{marker_batch, marker_of};
+use shoal_records::{Record, marker_batch, marker_of};
 
 use super::probe::{Probe, has_data, twice};
 use crate::ends::{Batches, Open, Outcome, Piece, Sink, Source};
@@ -19,9 +19,8 @@ const NO_ROOM: &str = "compaction has removed transactions that are open in the 
 /// So far a piece may grow in search of room for aborts.
 const MOST_BYTES: usize = 64 << 20;
 
-pub(super) fn stand_in(producer: ProducerEpoch, offset: Offset, epoch: LeaderEpoch) -> Batch {
-    marker_batch(Marker { producer, number: 0, commits: false, coordinator_epoch: -1 }, 0)
-        .place(offset, epoch)
+pub(super) fn stand_in(producer: ProducerEpoch, commits: bool, offset: Offset, epoch: LeaderEpoch) -> Batch {
+    marker_batch(Marker { producer, number: 0, commits, coordinator_epoch: -1 }, 0).place(offset, epoch)
 }
 
 /// The sink must have stored all that comes before the piece. That may grow, as far as the source's `end`.
@@ -48,7 +47,12 @@ pub(super) async fn mend(
         let doubted =
             doubted.map(|it| Open { offsets: it.offsets.start..it.offsets.end.min(piece.from), ..*it });
         let doubted = Vec::from_iter(doubted);
-        if let Some(batches) = with_aborts(piece.from, batches, vanished(source, doubted).await?) {
+        let mut ended = Vec::new();
+        for open in vanished(source, doubted).await? {
+            let commits = only_deletes_what_is_gone(source, sink, &open, end).await?;
+            ended.push((open, commits));
+        }
+        if let Some(batches) = with_outcomes(piece.from, batches, ended) {
             return Ok(Piece { batches, ..piece });
         }
         let next = piece.batches.end().filter(|&it| it < end && piece.batches.bytes().len() < MOST_BYTES);
@@ -60,6 +64,26 @@ pub(super) async fn mend(
     }
 }
 
+/// Whether all its records are tombstones, of keys that the source no longer has. A commit is then right either way.
+async fn only_deletes_what_is_gone(
+    source: &Probe<'_, impl Source>,
+    sink: &impl Sink,
+    open: &Open,
+    end: Offset,
+) -> Outcome<bool> {
+    let mut keys = BTreeSet::new();
+    let is_its =
+        |batch: BatchHeader<'_>| batch.transactional_producer().is_some_and(|it| it.id == open.producer.id);
+    let deletes = |record: &Record<'_>| {
+        keys.extend(record.key.map(<[u8]>::to_vec));
+        record.value.is_none()
+    };
+    if !source.of(sink).has_only(open.offsets.clone(), is_its, deletes).await? || keys.is_empty() {
+        return Ok(false);
+    }
+    source.has_only(0..end, |_| true, |record| record.key.is_none_or(|key| !keys.contains(key))).await
+}
+
 /// A transaction needs its outcome by its producer's next batch.
 fn deadline(open: &Open, batches: &[Batch]) -> Offset {
     let mut headers = batches.iter().map(Batch::header);
@@ -67,23 +91,26 @@ fn deadline(open: &Open, batches: &[Batch]) -> Offset {
     next.map_or(Offset::MAX, BatchHeader::base_offset)
 }
 
-/// An abort takes the place of a marker that would end nothing else, or goes into a gap. `None` if there is no room.
-fn with_aborts(from: Offset, mut batches: Vec<Batch>, mut ended: Vec<Open>) -> Option<Batches> {
-    ended.sort_by_cached_key(|open| deadline(open, &batches));
+/// Each comes with whether it commits. Its stand-in takes the place of a marker that would end nothing else, or goes into a gap. `None` if there is no room.
+fn with_outcomes(from: Offset, mut batches: Vec<Batch>, mut ended: Vec<(Open, bool)>) -> Option<Batches> {
+    ended.sort_by_cached_key(|(open, _)| deadline(open, &batches));
     let mut room = gaps(from, &batches).into_iter().flatten();
-    for open in ended {
+    for (open, commits) in ended {
         let mut markers = batches.iter().filter(|it| it.header().is_control());
         let next = markers
             .find(|it| it.header().transactional_producer().is_some_and(|it| it.id == open.producer.id));
-        if next.and_then(|it| marker_of(it)).is_some_and(|it| !it.commits) {
+        if !commits && next.and_then(|it| marker_of(it)).is_some_and(|it| !it.commits) {
             continue;
         }
         let deadline = deadline(&open, &batches);
         match batches.iter_mut().find(|it| it.header().base_offset() == deadline && it.header().is_control())
         {
-            Some(marker) => *marker = stand_in(open.producer, deadline, marker.header().leader_epoch()),
+            Some(marker) => {
+                *marker = stand_in(open.producer, commits, deadline, marker.header().leader_epoch())
+            }
             None => batches.push(stand_in(
                 open.producer,
+                commits,
                 room.next().filter(|&it| it < deadline)?,
                 LeaderEpoch(0),
             )),
@@ -106,7 +133,7 @@ fn mend_emptied(batches: impl Iterator<Item = Batch>, held: &[Open]) -> Vec<Batc
             plain.clear_transactional();
             return plain.place(header.base_offset(), header.leader_epoch());
         } else if open.remove(&producer.id) && header.record_count() == 0 {
-            return stand_in(producer, header.base_offset(), header.leader_epoch());
+            return stand_in(producer, false, header.base_offset(), header.leader_epoch());
         }
         batch
     };

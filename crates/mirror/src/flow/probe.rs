@@ -1,10 +1,12 @@
 //! A second look at what has been copied already, where compaction has left a doubt.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shoal_base::{BatchHeader, Offset};
+use shoal_records::{Record, Records};
 
 use crate::ends::{Batches, Cursor, Digest, Key, Limits, Outcome, Source};
 
@@ -49,9 +51,37 @@ impl<S: Source> Probe<'_, S> {
         Err(format!("offset {offset} cannot be read again"))
     }
 
+    pub fn of<'a, T>(&'a self, sink: &'a T) -> Probe<'a, T> {
+        Probe { end: sink, key: self.key, epoch: -1, start: self.start, bytes: self.bytes }
+    }
+
+    /// Whether every record fits, in the batches that are meant.
+    pub async fn has_only(
+        &self,
+        offsets: Range<Offset>,
+        is_meant: impl Fn(BatchHeader<'_>) -> bool,
+        mut fits: impl FnMut(&Record<'_>) -> bool,
+    ) -> Outcome<bool> {
+        let mut at = offsets.start.max(self.start);
+        while at < offsets.end {
+            let batches = self.read(at).await?;
+            at = batches.end().expect("a probe gives a batch");
+            let within = batches.split().take_while(|it| it.header().base_offset() < offsets.end);
+            for batch in within.filter(|it| has_data(it.header()) && is_meant(it.header())) {
+                let mut records = Records::of(&batch).map_err(|error| error.to_string())?;
+                while let Some(record) = records.next_record().map_err(|error| error.to_string())? {
+                    if !fits(&record) {
+                        return Ok(false);
+                    }
+                }
+            }
+        }
+        Ok(true)
+    }
+
     /// Whether the last batch before `end` that both logs still have differs. Compaction has removed the one at `end`.
     pub async fn has_parted_from(&self, sink: &impl Source, mut end: Offset) -> Outcome<bool> {
-        let ours = Probe { end: sink, key: self.key, epoch: -1, start: self.start, bytes: self.bytes };
+        let ours = self.of(sink);
         let mut step: Offset = 4;
         while self.start < end {
             let from = self.start.max(end - step);

@@ -32,7 +32,7 @@ pub(super) async fn prepare(sink: &impl Sink, piece: Piece, start: Offset) -> Ou
     let markers = open
         .into_iter()
         .zip(piece.from..base)
-        .map(|(open, offset)| stand_in(open.producer, offset, LeaderEpoch(0)).into());
+        .map(|(open, offset)| stand_in(open.producer, false, offset, LeaderEpoch(0)).into());
     let batches = Batches::concat(&Vec::from_iter(markers.chain([piece.batches])));
     Ok(Piece { batches, ..piece })
 }

@@ -164,7 +164,7 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                         eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted, and the last ones may be here in part.");
                         print::confirm("promote")?;
                     }
-                    promote_by_force(&target, &options.selection).await?
+                    promote_by_force(&target, &options.selection, |words| eprintln!("{words}")).await?
                 } else {
                     let mut mirror = mirror().await.context("nothing was promoted; if the source is gone, add --force")?;
                     mirror.promote(Duration::try_from(wait)?).await?
