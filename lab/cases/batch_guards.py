@@ -5,17 +5,18 @@ import subprocess
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka import KafkaException, Producer
-from doors import do
+from doors import do, produce
 from exactly_once import commits, coordinator, librdkafka_apart_from_its_leader, servers
 from folders import TARGET
 from kafkajs_racks import lead
 from mirrors import addresses
 from quorums import place
-from rig import FAULT, ask, case, host
+from rig import FAULT, ask, case, connect, host
 from rolling import LAST_RELEASE
-from shoal_rig.codec import compact_string, pack, string
+from shoal_rig.codec import batch, compact_string, pack, string
 from shoal_rig.shell import until
 
 PASSWORD = "nothing-in-a-test-is-secret"
@@ -241,3 +242,30 @@ def dismissed_producer_never_hears_of_the_new_leader(cluster):
     time.sleep(12)
     missing = late - cluster.read("t").count("late")
     return missing > 0 and f"{missing} of {late} records that were sent over 5 s after the move are not stored"
+
+
+@case
+def slow_crowd_stalls_a_quick_producer(cluster):
+    """P89. 450 producers each send 1 MB at 25 kB/s. Five of librdkafka write 30 kB at a time to another topic. The control has 200."""
+    cluster.grow(3), place(cluster, "t", [1]), place(cluster, "quick", [1, 2, 3])
+    write = memoryview(produce(batch(b"k", os.urandom(1_000_000))))
+    links = [connect(1, timeout=90) for _ in range(450 if FAULT else 200)]
+
+    def trickle(link):
+        for at in range(0, len(write), 10_000):
+            link.sendall(write[at : at + 10_000]), time.sleep(0.4)
+
+    threads = [threading.Thread(target=trickle, args=(link,)) for link in links]
+    [thread.start() for thread in threads]
+
+    def longest_wait(pause):
+        producer, waits = Producer({"bootstrap.servers": addresses(cluster), "log_level": 0}), []
+        while any(thread.is_alive() for thread in threads):
+            began = time.monotonic()
+            producer.produce("quick", bytes(30_000)), producer.flush(90)
+            waits.append(time.monotonic() - began), time.sleep(pause)
+        return round(max(waits), 1)
+
+    with ThreadPoolExecutor(5) as pool:
+        waits = list(pool.map(longest_wait, (0.1, 0.2, 0.3, 0.5, 0.7)))
+    return max(waits) > 5 and f"the quick producers waited up to {waits} s for one write"

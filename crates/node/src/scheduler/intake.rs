@@ -17,8 +17,8 @@ pub const WHOLE_READ: usize = 256 << 10;
 /// What any connection may read, until it holds as much.
 const SHORT_READ: usize = 8 << 10;
 const PLACES: usize = 16;
-/// A client that takes longer to send its request loses its place.
-const PLACE_LASTS: Duration = Duration::from_secs(1);
+/// If it then waits for its client, a connection loses its place, and is read as its bytes come.
+const PLACE_LASTS: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Intake {
