@@ -14,6 +14,7 @@ import threading
 import time
 from contextlib import suppress
 
+from accidents import fill_by_writing, small_disks
 from confluent_kafka import Consumer, Producer, TopicPartition
 from doors import do
 from quorums import place, put
@@ -23,7 +24,7 @@ from shoal_rig.broker import memory_mb
 from shoal_rig.codec import NO_ANSWER, about, batch, blob, compact_string, listing, pack
 from shoal_rig.shell import sh, until
 from tiers import TIERED, await_cold, fill, local_start, with_store
-from transactions import committed_values
+from transactions import begin, committed_values, producer
 
 LIBC, CLOSED_AFTER_READING = ctypes.CDLL(None), 0x10
 EARLIEST, GREATEST_TIME = -2, -3
@@ -303,10 +304,10 @@ def compaction_never_fits(cluster):
 
 
 @case
-def compaction_without_room_is_shown(cluster):
+def compaction_of_default_segments_never_fits(cluster):
     """The same log in one segment, of which no copy fits. The disk then grows."""
     cluster.data(1).mkdir(), sh(f"mount -t tmpfs -o size={300 if FAULT else 700}M none {cluster.data(1)}")
-    cluster.grow(1), place(cluster, "t", [1]), do(cluster, "topic set t segment.bytes=200000000")
+    cluster.grow(1), place(cluster, "t", [1])
     pour(cluster, "t", 15_000, 10_000)
     assert put(cluster, "t", batch(b"0", None))
     do(cluster, "topic set t cleanup.policy=compact max.compaction.lag.ms=5000")
@@ -316,6 +317,17 @@ def compaction_without_room_is_shown(cluster):
     fetch = pack("iiiib", -1, 100, 1, 1 << 20, 0) + about("t", pack("qi", 0, 1 << 20))
     is_deleted = until(180, lambda: b"secret-0 " not in ask(1, 1, 4, fetch).data)
     return not (is_deleted and cluster.healthy()) and "it does not go on when there is room"
+
+
+@case
+def open_transaction_keeps_a_full_cluster_full(cluster):
+    """P47. Every disk fills while a transaction is open, and the operator shortens retention. The control commits first."""
+    small_disks(cluster, 3, 150), cluster.grow(3), cluster.create("t", "--partitions 1 --set segment.bytes=10000000")
+    begin(writer := producer(cluster, "a", **{"transaction.timeout.ms": 40_000}), "open", "t")
+    FAULT or writer.commit_transaction(20)
+    fill_by_writing(cluster), do(cluster, "topic set t retention.ms=1000")
+    if not until(120, lambda: time.sleep(1) or cluster.write("t", batch(b"k", b"v"))):
+        return "120 s after retention.ms=1000 no write is taken"
 
 
 @case

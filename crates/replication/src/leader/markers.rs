@@ -36,7 +36,7 @@ impl Leader {
         });
         // It may need the very room that retention would make.
         if outcome.is_err() && !marker.commits {
-            cx.store.doom_transaction(self.id, marker.producer.id);
+            cx.store.stop_sparing(self.id, marker.producer.id);
         }
         outcome
     }

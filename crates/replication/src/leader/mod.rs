@@ -30,7 +30,9 @@ mod writes;
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, mark, prefetch_value};
+use shoal_base::{
+    BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, Retention, mark, prefetch_value,
+};
 use shoal_metadata::{Partition, Reach, TopicConfig};
 use shoal_storage::{Cutoffs, History, SequenceCheck};
 
@@ -313,6 +315,20 @@ impl Leader {
         }
         self.deletion.add(expired);
         self.watch(cx);
+    }
+
+    /// To shorten the retention of a partition that is stopped for lack of room is to delete by hand, which waits for no
+    /// transaction. Their coordinator may have no room to end them.
+    pub fn handle_retention(&self, cx: &mut Context, new: &Retention) {
+        let limits = |it: &Retention| (it.max_age.unwrap_or(Duration::MAX), it.max_bytes.unwrap_or(u64::MAX));
+        let (log, (age, bytes)) = (cx.log(self.id), limits(new));
+        let is_shorter = log.retention.as_ref().map(limits).is_some_and(|old| age < old.0 || bytes < old.1);
+        let is_stopped = cx.disk_full || self.lacks_replicas() && self.followers.iter().any(|it| it.is_full);
+        if is_shorter && is_stopped {
+            for producer in Vec::from_iter(log.transactions().open().keys().copied()) {
+                cx.store.stop_sparing(self.id, producer);
+            }
+        }
     }
 
     pub fn handle_compacted(&mut self, cx: &mut Context) {

@@ -116,6 +116,9 @@ impl Replicas {
         let retention =
             Retention { grace: image.settings().retention_grace, ..topic.config.local_retention() };
         if cx.store.log(id).is_none_or(|log| log.retention != Some(retention)) {
+            if let Some(leader) = self.roles.leader(id) {
+                leader.handle_retention(cx, &retention);
+            }
             cx.expiries.call_off(id);
             cx.store.open(id, retention);
         }

@@ -71,8 +71,8 @@ pub struct Log {
     pub(crate) asked_clean: Offset,
     /// What it holds before here was copied from a log that was compacted that far, which only readers rely on.
     copied_clean: Offset,
-    /// Where the open transactions begin that a leader has been told to abort, whether or not their markers have found room.
-    pub(crate) doomed: Vec<Offset>,
+    /// Where the open transactions begin for which a leader's retention does not wait.
+    pub(crate) unspared: Vec<Offset>,
     announced: Announced,
     trimming: Trimming,
     damage: Damage,

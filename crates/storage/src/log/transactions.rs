@@ -341,15 +341,15 @@ impl Log {
         let Transactions { unstable, aborted, .. } = self.transactions();
         let unsettled = || aborted.iter().rev().take_while(|it| it.marker >= self.committed());
         let may_commit =
-            |first: &Offset| !self.doomed.contains(first) && unsettled().all(|it| it.first != *first);
+            |first: &Offset| !self.unspared.contains(first) && unsettled().all(|it| it.first != *first);
         unstable.iter().copied().find(may_commit).unwrap_or(Offset::MAX)
     }
 
-    pub(crate) fn doom(&mut self, producer: i64) {
+    pub(crate) fn stop_sparing(&mut self, producer: i64) {
         let Transactions { open, unstable, .. } = self.state.transactions.get();
         let first = open.get(&producer).map(|it| it.first);
-        self.doomed.retain(|it| unstable.contains(it) && Some(*it) != first);
-        self.doomed.extend(first);
+        self.unspared.retain(|it| unstable.contains(it) && Some(*it) != first);
+        self.unspared.extend(first);
     }
 
     /// The aborted transactions that may have batches among these offsets, which must be stable.

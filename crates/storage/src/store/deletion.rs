@@ -35,7 +35,7 @@ impl Store {
         // Our followers may not have been sent the tombstones that the last leader told us to purge.
         self.call_off_purge(id);
         let log = self.logs.get_mut(&id).expect("a leader's log is open");
-        (log.leads, log.led_since, log.doomed) = (true, None, Vec::new());
+        (log.leads, log.led_since, log.unspared) = (true, None, Vec::new());
         self.sweep.touched = true;
         self.hurry_if_owed(id);
     }
@@ -49,9 +49,9 @@ impl Store {
         has_changed
     }
 
-    /// The producer's open transaction will never commit, so it is no longer [spared](crate::Log::spared_from).
-    pub fn doom_transaction(&mut self, id: PartitionId, producer: i64) {
-        self.logs.get_mut(&id).into_iter().for_each(|log| log.doom(producer));
+    /// The producer's open transaction is no longer [spared](crate::Log::spared_from).
+    pub fn stop_sparing(&mut self, id: PartitionId, producer: i64) {
+        self.logs.get_mut(&id).into_iter().for_each(|log| log.stop_sparing(producer));
     }
 
     pub fn stop_leading(&mut self, id: PartitionId) {

@@ -104,7 +104,7 @@ impl Store {
                 // The follower that would skip them may be between two sessions just now.
                 wait(expiry.uncommitted_before.map(|_| Duration::ZERO));
                 wait(more_tombstones_in);
-                // What waits for a transaction goes as soon as that is doomed.
+                // What waits for a transaction goes as soon as that is no longer spared.
                 wait((log.last_stable() < start).then_some(Duration::ZERO));
             }
             // A tiered log may be kept until an object has been put back.
