@@ -107,6 +107,7 @@ pub struct Troubles {
     pub without_udp: Vec<BrokerId>,
     /// Its peers have long had metadata that does not reach it.
     pub lacks_metadata: bool,
+    pub cannot_commit: bool,
     pub busiest: Option<shoal_status::Busiest>,
     /// Until it has registered, the metadata that it has, which may be of any age. Its users may ask what the broker waits for.
     pub unconfirmed: Option<Box<Image>>,
@@ -345,7 +346,6 @@ impl Api {
     /// To be called once `replicas` has the new image.
     pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut Replicas) {
         self.participant.permits.handle_image(now, replicas);
-        self.produces.handle_image(now.at, replicas);
         self.logins
             .handle_image(replicas.image(), &mut self.connections, |it| self.forwarded_requests.has(it));
         self.propose_decoy_key();
@@ -385,6 +385,7 @@ impl Api {
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
             slow_peers: replicas.slow_peers(now),
+            refuses_overdue_writes: replicas.refuses_overdue_writes(),
             has_long_write_stall: replicas.has_long_write_stall(now),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
             shedding: Default::default(),
@@ -415,7 +416,6 @@ impl Api {
         }
         self.poll_participant(now, replicas);
         self.poll_arrivals(now, replicas);
-        self.release_refusals(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -457,7 +457,6 @@ impl Api {
             self.connections.deadline(),
             self.fetches.deadline(),
             self.participant.deadline(),
-            self.produces.deadline(),
             self.lookups.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
