@@ -115,6 +115,9 @@ impl Replicas {
         let cx = &mut self.cx;
         let retention = image.local_retention_of(topic);
         if cx.store.log(id).is_none_or(|log| log.retention != Some(retention)) {
+            if let Some(leader) = self.roles.leader(id) {
+                leader.handle_retention(cx, &retention);
+            }
             cx.expiries.call_off(id);
             cx.store.open(id, retention);
         }
