@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (463)
+## Fixed (466)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -165,10 +165,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-voter-is-not-answered](new-voter-is-not-answered.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
   [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
   [odd-session-hangs-broker](odd-session-hangs-broker.md), [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
-  [own-name-is-loopback](own-name-is-loopback.md), [pair-swaps-addresses](pair-swaps-addresses.md),
-  [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
-  [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md), [rebuild-fills-all](rebuild-fills-all.md),
-  [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
+  [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md), [own-name-is-loopback](own-name-is-loopback.md),
+  [pair-swaps-addresses](pair-swaps-addresses.md), [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md),
+  [promise-displaces-follow](promise-displaces-follow.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
+  [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
   [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
@@ -194,7 +194,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [blind-witness](blind-witness.md), [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
   [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
   [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
-  [closed-window-resets](closed-window-resets.md), [compaction-never-fits](compaction-never-fits.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
+  [closed-window-resets](closed-window-resets.md), [compaction-never-fits](compaction-never-fits.md),
+  [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
   [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
   [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
   [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
@@ -238,12 +239,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [revoked-fetch](revoked-fetch.md), [rivals-both-make-way](rivals-both-make-way.md), [runbook-waits-for-ever](runbook-waits-for-ever.md),
   [seed-name-is-gone](seed-name-is-gone.md), [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md),
   [slow-and-lossy-leader](slow-and-lossy-leader.md), [slow-broker-fails-readiness](slow-broker-fails-readiness.md),
-  [slow-network-drops-followers](slow-network-drops-followers.md), [slower-disk-carousel](slower-disk-carousel.md),
-  [slower-disk-then-blackout](slower-disk-then-blackout.md), [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
-  [start-blames-the-write](start-blames-the-write.md), [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md),
-  [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md), [tickles-starve](tickles-starve.md),
-  [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md), [two-clean-stops](two-clean-stops.md),
-  [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
+  [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [slow-network-drops-followers](slow-network-drops-followers.md),
+  [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
+  [small-mismatches-with-kafka](small-mismatches-with-kafka.md), [start-blames-the-write](start-blames-the-write.md),
+  [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md), [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md),
+  [tickles-starve](tickles-starve.md), [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md),
+  [two-clean-stops](two-clean-stops.md), [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-ends-anonymous-producers](upgrade-ends-anonymous-producers.md),
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
@@ -306,9 +307,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (42)
+## No test shows these yet (44)
 
-- **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
+- **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
+  [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
@@ -318,7 +320,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [other-false-alarms](other-false-alarms.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
   [ready-though-out-of-sync](ready-though-out-of-sync.md), [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md),
   [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
-- **Crashes and hangs:** [half-deaf-voter](half-deaf-voter.md), [leader-must-compact-first](leader-must-compact-first.md),
+- **Crashes and hangs:** [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [half-deaf-voter](half-deaf-voter.md),
+  [leader-must-compact-first](leader-must-compact-first.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
   [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
