@@ -11,3 +11,5 @@
 **The fix.** It goes by when the last start arrived.
 
 **The tests.** The case, and `crates/api/tests/api/transaction_coordinator/late.rs`.
+
+**What failed.** At first a start was also doubted behind another of its own connection, and `epochs-run-out` no longer ended in time.

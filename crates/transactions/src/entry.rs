@@ -40,6 +40,8 @@ pub struct Entry {
     pub connected: Tick,
     /// When the last start arrived that was obeyed, or else when our term began.
     pub started: Tick,
+    /// When the connection of that start was opened. What follows it there cannot be older.
+    pub starter: Option<Tick>,
     /// When our term began, if a transaction was open then.
     pub inherited: Tick,
     waits: Vec<(Moment, Wait)>,
@@ -67,6 +69,7 @@ impl Entry {
             inherited,
             waits: Vec::new(),
             lapses,
+            starter: None,
             save_at: None,
             thin_at: None,
             resend_at: None,

@@ -125,7 +125,7 @@ impl Shard {
                     with_context(world, self.term, 0, |cx| State::new(cx, account, owner, timeout)).0?;
                 self.enter(world, name.into(), Entry::new(state));
                 self.change(world, name, |entry, cx| {
-                    (entry.started, cx.must_sync) = (arrived, true);
+                    (entry.started, entry.starter, cx.must_sync) = (arrived, Some(connected), true);
                     Ok(())
                 })?;
                 None
@@ -133,7 +133,9 @@ impl Shard {
             Question::Init { owner, timeout, was, arrived } => {
                 self.change(world, name, |entry, cx| {
                     entry.state.init(cx, owner, timeout, was)?;
-                    entry.started = entry.started.max(arrived);
+                    if entry.started <= arrived {
+                        (entry.started, entry.starter) = (arrived, Some(connected));
+                    }
                     Ok(())
                 })?;
                 None
@@ -171,7 +173,7 @@ impl Shard {
     }
 
     pub fn doubt(&self, name: &str, starts: bool, sender: Sender) -> Option<Doubt> {
-        let entry = self.entries.get(name)?;
+        let entry = self.entries.get(name).filter(|it| !starts || it.starter != Some(sender.opened))?;
         sender.doubt_if_opened_before(if starts { entry.started } else { entry.inherited })
     }
 
