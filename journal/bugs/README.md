@@ -278,7 +278,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (38)
+## There was no time for these (39)
 
 - **Lost data:** [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md),
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
@@ -298,7 +298,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md), [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
   [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md).
-- **Other broken promises:** [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
+- **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md),
+  [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
@@ -307,7 +308,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (44)
+## No test shows these yet (47)
 
 - **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
@@ -320,7 +321,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [other-false-alarms](other-false-alarms.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
   [ready-though-out-of-sync](ready-though-out-of-sync.md), [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md),
   [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
-- **Crashes and hangs:** [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [half-deaf-voter](half-deaf-voter.md),
+- **Crashes and hangs:** [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
+  [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
+  [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [half-deaf-voter](half-deaf-voter.md),
   [leader-must-compact-first](leader-must-compact-first.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
@@ -330,7 +333,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Security holes:** [audit-lines-are-lost](audit-lines-are-lost.md), [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md),
   [certificates-go-by-one-clock](certificates-go-by-one-clock.md), [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
   [old-password-after-a-crash](old-password-after-a-crash.md), [seal-can-be-forged](seal-can-be-forged.md).
-- **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
+- **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
+  [five-tests-fail-on-a-starved-machine](five-tests-fail-on-a-starved-machine.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
   [killed-backup-leaves-a-part-of-an-object](killed-backup-leaves-a-part-of-an-object.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
   [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [rare-seeds-stall](rare-seeds-stall.md),

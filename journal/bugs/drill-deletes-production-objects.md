@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** a copy of a cluster that starts from cloned volumes, or that is wrongly adopted with `--moved`, can still delete the original's objects. So can a drill of a cluster that has yet to reach version 11. Give those a copy of the store.
+**What is left:** A copy of a cluster that starts from cloned volumes, or that is wrongly adopted with `--moved`, can still delete the original's objects. So can a drill of a cluster that has yet to reach version 11. Give those a copy of the store.
 
 **Met:** in rare faults.
 
