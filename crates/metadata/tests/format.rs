@@ -138,6 +138,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::CopyNoted(
             shoal_metadata::CopyNote { topic: None, name: "a".into(), text: Some("b".into()) }.into(),
         ),
+        Record::CrampedLogReported(BrokerId(1), Some(PartitionId { topic: TopicId(0), index: 0 })),
     ]
 }
 
@@ -202,6 +203,7 @@ fn records_and_images_keep_their_bytes() {
         kind 47: a5779a52
         kind 48: c4093ca2
         kind 49: ddf4585a
+        kind 50: bbfccc16
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);
