@@ -12,6 +12,6 @@ In `one-broker-keeps-the-old-store` the store is copied, and one broker starts w
 
 **The case** used to accept any Degraded status, although replicas had trimmed. It now always corrects the URL and removes the old store, and demands the alarm, the uploads, all 200 records and a healthy end.
 
-The script `a_new_copy_begins_at_the_local_start_and_nobody_asks_the_store` allowed one job for a start. It now counts the four or five jobs for cards apart, and still allows only one other. To watch a minute longer was wrong: the broker then leads again, and surveys the store.
+The script `a_new_copy_begins_at_the_local_start_and_nobody_asks_the_store` allowed one job for a start. It now counts the four or five jobs for cards apart, and still allows only one other. It then watches a minute longer, in which the broker leads again and surveys the store once.
 
 **Cost.** One broker with a copy of the store stops the uploads of all, until it is corrected or stopped.

@@ -158,10 +158,11 @@ def one_broker_keeps_the_old_store(cluster):
     assert until(90, lambda: cluster.leader("t") == 1), "broker 1 does not lead again"
     values += fill(cluster, 100, 100)
     until(30, lambda: local_start(cluster) == 200)
-    said = cluster.cli("status").stdout.split()[0]
+    said = (status := cluster.cli("status").stdout).split()[0]
+    is_named = "lacks what other brokers write" in status
     cluster.stop(1), cluster.start(1), shutil.rmtree(old), await_cold(cluster, 200)
     read = len(committed_values(cluster, "t"))
-    is_wrong = read < 200 or said.startswith("Healthy") == bool(FAULT) or not cluster.healthy()
+    is_wrong = read < 200 or said.startswith("Healthy") == bool(FAULT) or is_named != bool(FAULT) or not cluster.healthy()
     return is_wrong and f"the status said {said}, and {read} of 200 acknowledged records are left"
 
 

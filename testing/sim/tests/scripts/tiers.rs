@@ -361,12 +361,16 @@ fn a_new_copy_begins_at_the_local_start_and_nobody_asks_the_store() {
         sim.sleep(secs(2)).await;
         sim.settle().await;
         assert_eq!(sim.log_of(A, &partition).unwrap().start, 200);
+        assert_eq!(sim.tally_of(JOBS), jobs + 1, "the new broker looks for the marker");
+        assert_ne!(sim.leader_of(&partition), Some(A));
+        sim.sleep(secs(60)).await;
+        assert_eq!(sim.leader_of(&partition), Some(A));
         let calls = sim.tally_of("tier: roll calls") - calls;
         assert!(
             (4..=5).contains(&calls),
             "three sponsors write, and it looks once or twice, but there were {calls}"
         );
-        assert_eq!(sim.tally_of(JOBS), jobs + 1, "the new broker looks for the marker");
+        assert_eq!(sim.tally_of(JOBS), jobs + 2, "its first time as the leader begins with a survey");
     });
 }
 
