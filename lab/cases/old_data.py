@@ -162,7 +162,8 @@ def one_broker_keeps_the_old_store(cluster):
     is_named = "lacks what other brokers write" in status
     cluster.stop(1), cluster.start(1), shutil.rmtree(old), await_cold(cluster, 200)
     read = len(committed_values(cluster, "t"))
-    is_wrong = read < 200 or said.startswith("Healthy") == bool(FAULT) or is_named != bool(FAULT) or not cluster.healthy()
+    is_true = is_named == bool(FAULT) != said.startswith("Healthy")
+    is_wrong = read < 200 or not is_true or not cluster.healthy()
     return is_wrong and f"the status said {said}, and {read} of 200 acknowledged records are left"
 
 
