@@ -104,18 +104,24 @@ fn copies_of_every_log_wait_for_an_operator_unless_their_brokers_had_stopped() {
 
 #[test]
 fn a_copy_from_just_before_a_clean_stop_does_not_pass_for_a_move() {
-    apart(async |sim| {
-        let (partition, mut producer) = written(sim, "t", &[A]).await;
-        let backup = sim.copy_disks(A);
-        producer.write().await;
-        sim.terminate(A);
-        sim.expect(FAILOVER, "it exits", || !sim.is_up(A)).await;
-        sim.waive_all();
-        sim.restore_files(&backup);
-        sim.start(A);
-        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
-        sim.force_leader(&partition).await.unwrap();
-    });
+    // The last write must come just after a report of frames.
+    for pause in [0, 250, 500, 750] {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A]).await;
+            sim.sleep(secs(3)).await;
+            producer.write().await;
+            sim.sleep(ms(pause)).await;
+            let backup = sim.copy_disks(A);
+            producer.write().await;
+            sim.terminate(A);
+            sim.expect(FAILOVER, "it exits", || !sim.is_up(A)).await;
+            sim.waive_all();
+            sim.restore_files(&backup);
+            sim.start(A);
+            sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+            sim.force_leader(&partition).await.unwrap();
+        });
+    }
 }
 
 #[test]
