@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (466)
+## Fixed (468)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -127,8 +127,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [right-password-called-wrong](right-password-called-wrong.md), [seed-is-replaced](seed-is-replaced.md), [shut-out-yet-healthy](shut-out-yet-healthy.md),
   [slow-answers-stamp-early](slow-answers-stamp-early.md), [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md),
   [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md),
-  [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md), [static-member-stays](static-member-stays.md),
-  [status-misjudges-damage](status-misjudges-damage.md), [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
+  [standby-aborts-a-committed-tombstone](standby-aborts-a-committed-tombstone.md), [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md),
+  [static-member-stays](static-member-stays.md), [status-misjudges-damage](status-misjudges-damage.md),
+  [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
   [two-survivors-take-over](two-survivors-take-over.md), [unawaited-write-dropped](unawaited-write-dropped.md),
   [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md), [unset-unknown-name](unset-unknown-name.md),
@@ -159,7 +160,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
   [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
-  [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md), [move-to-full-disk](move-to-full-disk.md),
+  [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
+  [mirror-stops-at-replaced-transactions](mirror-stops-at-replaced-transactions.md), [move-to-full-disk](move-to-full-disk.md),
   [moving-leader-stays](moving-leader-stays.md), [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-voter-is-not-answered](new-voter-is-not-answered.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
@@ -278,7 +280,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (39)
+## There was no time for these (40)
 
 - **Lost data:** [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md),
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
@@ -303,24 +305,26 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
-  [erasure-skips-objects](erasure-skips-objects.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
+  [erasure-skips-objects](erasure-skips-objects.md),
+  [forced-promotion-takes-a-finished-group-to-the-start](forced-promotion-takes-a-finished-group-to-the-start.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (47)
+## No test shows these yet (49)
 
 - **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
-  [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
-  [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
+  [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
+  [moved-group-outruns-its-output](moved-group-outruns-its-output.md), [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md),
+  [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
   [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [given-up-transaction-state](given-up-transaction-state.md), [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [other-false-alarms](other-false-alarms.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
-  [ready-though-out-of-sync](ready-though-out-of-sync.md), [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md),
-  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
+  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [ready-though-out-of-sync](ready-though-out-of-sync.md),
+  [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
 - **Crashes and hangs:** [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
   [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [half-deaf-voter](half-deaf-voter.md),
