@@ -37,6 +37,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
 - [mending](mending.md): damage as ranges, mended in place from any copy.
 - [batch-table](batch-table.md): one table says whether a batch is new, a retry or refused.
+- [cost-of-the-later-fixes](cost-of-the-later-fixes.md): what the fixes after 0.3.0 cost, on three loads.
 - [producer-budget](producer-budget.md): forgetting producers without storing a retry twice, and what else grows.
 - [full-disks](full-disks.md): keeping the room that it takes to make room.
 - [compaction](compaction.md): in slices, beside the old segments, and in one copy however many keys there are.

@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** E.
 
-**Found by:** a tester of an earlier fix, before its release.
+**Found by:** an independent check of an earlier fix, before its release.
 
 **How it showed.** In `compaction-of-default-segments-never-fits` a log's one segment is larger than the free room. A deleted value stayed, and the status said Healthy.
 

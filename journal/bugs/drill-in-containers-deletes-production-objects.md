@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** A.
 
-**Found by:** a tester of [the store's owner](../store-owner.md), before its release.
+**Found by:** an independent check of [the store's owner](../store-owner.md), before its release.
 
 **How it showed.** In `drill-in-containers-deletes-production-objects` a drill has production's addresses and machine id. It deleted a topic, and production read 0 of 100 records.
 

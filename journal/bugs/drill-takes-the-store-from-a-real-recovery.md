@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** A.
 
-**Found by:** a tester of [the store's owner](../store-owner.md), before its release.
+**Found by:** an independent check of [the store's owner](../store-owner.md), before its release.
 
 **How it showed.** In `drill-takes-the-store-from-a-real-recovery` the cards were deleted for a real recovery, as the guide said. A drill took the store, and carried out a deletion of its own.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** C.
 
-**Found by:** a tester of [the store's owner](../store-owner.md), before its release.
+**Found by:** an independent check of [the store's owner](../store-owner.md), before its release.
 
 **How it showed.** In `full-store-is-never-emptied-after-a-restart` the store refused puts. After a restart, a deleted topic's objects stayed.
 

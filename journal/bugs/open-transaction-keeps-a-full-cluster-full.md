@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** C.
 
-**Found by:** a tester of an earlier fix, before its release.
+**Found by:** an independent check of an earlier fix, before its release.
 
 **How it showed.** In `open-transaction-keeps-a-full-cluster-full` every disk filled behind an open transaction. 120 s after `retention.ms=1000` no write was taken.
 

@@ -102,3 +102,11 @@ def way_back_pins_kafkajs_to_a_dead_leader(cluster):
     assert not stuck("moved")
     cluster.end(3), time.sleep(2)
     return stuck("killed")
+
+
+@case
+def kafkajs_reads_across_racks(cluster):
+    """P109. KafkaJS names the rack of a follower, which must serve it. In the control that broker leads."""
+    cluster.grow(3), place(cluster, "t", [1, 2, 3] if FAULT else [2, 1, 3]), readers(cluster)
+    served = sum(value for name, value in cluster.metrics(2).items() if name.startswith("fetched_bytes_total"))
+    return not served and "the broker in its rack served nothing"
