@@ -30,6 +30,7 @@ At first the deleted topics were looked at before the cards in each poll. A cont
 - That a card from the same machine id and address shows a recovery in place, which could so keep its store unasked. [A drill in containers](bugs/drill-in-containers-deletes-production-objects.md) has both.
 - That deleting the cards could hand the store over. [A drill that still ran](bugs/drill-takes-the-store-from-a-real-recovery.md) took it first.
 - That deleting should wait for a run's cards as uploading does. [A full store](bugs/full-store-is-never-emptied-after-a-restart.md) takes none. A run may now delete in a copy of the store, for the 12 s until it reports that. What it deletes is dead in either.
+- That a lineage from before cluster version 11 needs no date. [A drill of the same backups](bugs/drill-of-older-backups-passes-for-the-owner.md) has the same one.
 
 ## What is left
 

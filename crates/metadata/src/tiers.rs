@@ -96,6 +96,16 @@ pub enum StoreTrouble {
     Unshared,
 }
 
+impl StoreTrouble {
+    /// Below cluster version 11, [`Self::NotOwned`] is on record as [`Self::Away`] with its words.
+    pub fn as_meant(&self) -> &Self {
+        match self {
+            Self::Away(why) if *why == Self::NotOwned.to_string() => &Self::NotOwned,
+            _ => self,
+        }
+    }
+}
+
 impl fmt::Display for StoreTrouble {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -123,13 +133,24 @@ impl StoreId {
 pub struct Lineage {
     pub leaps: u32,
     /// The date of the last, or 0 if that was before cluster version 11, or before there was a store.
+    /// The raise to version 11 replaces a 0 by its own date, negated, if there were leaps.
     pub unix_ms: i64,
 }
 
 impl Lineage {
     /// The name, in the folder `CLUSTER/owner`, of the object by which an operator gives it the store.
     pub fn deed(self) -> String {
-        format!("given-to-{}-{}", self.leaps, self.unix_ms)
+        format!("given-to-{}-{}", self.leaps, self.unix_ms.unsigned_abs())
+    }
+
+    /// Then all that went on from the same backups were alike at first.
+    pub fn began_undated(self) -> bool {
+        self.unix_ms <= 0
+    }
+
+    /// What sets it apart from those, when the cluster version is raised to 11.
+    pub fn dating(self, unix_ms: i64) -> Option<TierChange> {
+        (self.leaps > 0).then_some(TierChange::Branched(-unix_ms.max(1)))
     }
 }
 

@@ -57,6 +57,7 @@ impl ObjectStore {
         let mut by_advice = BTreeMap::<_, (&StoreTrouble, Vec<_>)>::new();
         for (&id, trouble) in image.tiers.troubles.iter().filter(|it| self.brokers_failing.contains(&it.0.0))
         {
+            let trouble = trouble.as_meant();
             let advice = match trouble {
                 StoreTrouble::NotConfigured => "Give every broker the same --object-store.".to_owned(),
                 StoreTrouble::OtherStore => format!(

@@ -22,6 +22,8 @@ use crate::{leading, owner, reads, upkeep};
 pub const MOST_JOBS: usize = reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS + owner::MOST_JOBS;
 /// Stores list and delete no more in one request.
 pub const MOST_KEYS: usize = 1000;
+/// For one job. Each takes a request, and a job that takes long makes the store count as away.
+const MOST_DELETIONS: usize = 100;
 const MARKER_TEXT: &str =
     "This object tells a Shoal cluster that its tiered topics are kept here. Do not delete it.\n";
 
@@ -198,7 +200,7 @@ impl Place<'_> {
             Work::Peek if self.store.list(self.folder, "", 1)?.is_empty() => {}
             Work::Peek => return Ok(Outcome::Lacking(0)),
             Work::Empty(after) => {
-                let found = self.store.list(self.folder, &after, MOST_KEYS)?;
+                let found = self.store.list(self.folder, &after, MOST_DELETIONS)?;
                 let keys = Vec::from_iter(found.into_iter().map(|(key, _)| key));
                 if let Some(last) = keys.last() {
                     self.store.delete(&keys)?;

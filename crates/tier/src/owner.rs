@@ -98,8 +98,9 @@ impl Owner {
         }
         let (sponsors, has_cards) =
             (Vec::from_iter(users(image).take(SPONSORS)), image.version >= Version::THIRD);
-        // The first broker that returns from a blackout is the only sponsor.
-        let fewest = if image.brokers().count() < SPONSORS { 1 } else { 2 };
+        // The first broker that returns from a blackout is the only sponsor. Those that a take-over left behind may never return.
+        let expected = image.brokers().filter(|it| !image.has_leapt_since(it));
+        let fewest = if expected.count() < SPONSORS { 1 } else { 2 };
         let is_enough = |it: &BTreeSet<_>| it.len() >= fewest && sponsors.iter().all(|id| it.contains(id));
         self.is_shared |= self.authors.as_ref().is_some_and(is_enough);
         let lack = match self.authors {
@@ -178,9 +179,12 @@ impl Place<'_> {
         let &RollCall { me, lineage, .. } = call;
         let keys = self.with_marker(|| self.keys())?;
         let mut cards = BTreeSet::from_iter(keys.iter().filter_map(|key| Card::parse(self.folder, key)));
-        let deed = Some(format!("{}/{}", self.folder, lineage.deed())).filter(|it| keys.contains(it));
-        let is_first = cards.is_empty() && lineage.unix_ms == 0;
-        if !is_first && deed.is_none() && cards.iter().all(|it| it.lineage != lineage) {
+        let deed =
+            |to: Lineage| Some(format!("{}/{}", self.folder, to.deed())).filter(|it| keys.contains(it));
+        let undated = |leaps| deed(Lineage { leaps, unix_ms: 0 });
+        let is_given = deed(lineage).is_some() || lineage.began_undated() && undated(lineage.leaps).is_some();
+        let is_first = cards.is_empty() && lineage.began_undated();
+        if !is_first && !is_given && cards.iter().all(|it| it.lineage != lineage) {
             return Ok(None);
         }
         for (broker, ordinal, run) in call.to_write() {
@@ -193,12 +197,12 @@ impl Place<'_> {
         if call.to_write().next().is_some() {
             self.find_marker()?;
             let outdated =
-                cards.iter().filter(|it| call.is_outdated(it) || deed.is_some() && it.lineage != lineage);
+                cards.iter().filter(|it| call.is_outdated(it) || is_given && it.lineage != lineage);
             let outdated = Vec::from_iter(outdated.map(|it| it.key(self.folder)));
-            outdated
-                .chunks(MOST_KEYS)
-                .chain(deed.as_slice().chunks(1))
-                .try_for_each(|keys| self.store.delete(keys))?;
+            // A deed without a date would fit any drill of the same backups.
+            let mut deeds = Vec::from_iter((1..=lineage.leaps).filter_map(undated).chain(deed(lineage)));
+            deeds.dedup();
+            outdated.chunks(MOST_KEYS).chain(deeds.chunks(1)).try_for_each(|keys| self.store.delete(keys))?;
         }
         let own = cards.iter().filter(|it| (it.broker, it.run) == (me.id, me.incarnation));
         Ok(Some(own.map(|it| it.author).collect()))

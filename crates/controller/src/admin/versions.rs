@@ -37,6 +37,12 @@ pub fn raise(draft: &mut Draft, to: Version) -> Answer {
     if to > active {
         mark!("controller: the cluster version is raised");
         draft.push(Record::VersionRaised(to));
+        if active < Version::THIRD
+            && to >= Version::THIRD
+            && let Some(change) = draft.image().lineage().dating(draft.unix_ms())
+        {
+            draft.push(Record::Tiering(Box::new(change)));
+        }
         draft.note(format!("cluster version raised from {active} to {to} on request"));
     }
     Ok(())

@@ -110,7 +110,10 @@ impl Store {
             // A tiered log may be kept until an object has been put back.
             wait(expiry.cutoffs.and(log.remote()).map(|_| Duration::ZERO));
             match log.compaction_need(time, self.limits.slice) {
-                Need::Wait(time_left) => wait(time_left),
+                Need::Wait(time_left) => {
+                    sweep.cramped.remove(&id);
+                    wait(time_left);
+                }
                 Need::Flush | Need::Split(_) => {
                     sweep.needy.extend(refill.then_some((id, 0, Vec::new())));
                     wait(Some(Duration::ZERO));

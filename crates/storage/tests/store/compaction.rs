@@ -517,6 +517,17 @@ fn a_pass_without_room_for_one_segment_pauses_until_there_is_more() {
     assert_eq!((rig.store.cramped_logs().count(), records(&rig.read_all(P)).len()), (0, 160));
 }
 
+/// `journal/bugs/emptied-log-stays-cramped.md`
+#[test]
+fn a_log_that_is_emptied_waits_for_room_no_longer() {
+    let (mut rig, ..) = cramped(u64::MAX);
+    rig.wait(5);
+    assert!(rig.store.cramped_logs().eq([P]));
+    rig.store.raise_start(P, 240);
+    rig.wait(60);
+    assert_eq!(rig.store.cramped_logs().count(), 0);
+}
+
 /// `journal/bugs/policy-change-brings-a-deleted-key-back.md`
 #[test]
 fn a_promise_is_kept_under_another_policy_and_nothing_behind_it_is_compacted() {
