@@ -1078,6 +1078,7 @@ An independent check read each change since `34771c17`.
 |---|---|---|
 | The seeds' last audit ([the bug](bugs/forgotten-retention-destroys-records.md)) | It acknowledges an alarm about lost decisions before it demands that records expire. It has checked the alarms by then. | Not yet checked |
 | A drained broker holds no name ([the bug](bugs/draining-frees-a-name-that-still-takes-writes.md)) | It demanded the bug of a crashed broker. That broker now stops cleanly, and a second script demands the hold behind a cut. | Not yet checked |
+| The mark "a forgotten topic's id was given out again" ([the bug](bugs/new-topic-inherits-forgotten-offsets.md)) | Removed. From cluster version 11, topics' ids leap past lost decisions, which takes away the usual way to it. | **Weaker:** the code remains for lower versions and for metadata that goes back unnoticed, and the seeds need no longer reach it. |
 
 ## What we learnt
 

@@ -8,7 +8,7 @@
 
 **The cause.** A drain excused brokers that were only found dead, and any process with a member's id could speak for that member.
 
-**The fix.** A drain excuses only a broker that had stopped cleanly. A run with another disk at another address is struck from the holds, unless its predecessor had stopped cleanly. A replica that is blank at the deletion does not count, [if another is not](twins-of-every-replica-free-a-name.md).
+**The fix.** A drain excuses only a broker that had stopped cleanly. A run with another disk at another address [does not speak for the member](name-stays-held-after-its-broker-is-back.md), unless its predecessor had stopped cleanly. A replica that is blank at the deletion does not count, [if another is not](twins-of-every-replica-free-a-name.md).
 
 **The tests.** Both cases, and `namesakes::a_broker_that_was_drained_behind_a_cut_still_holds_a_name`. The script which demanded that the drain of a crashed broker frees the name now stops that broker cleanly, since a crash cannot be told from a cut.
 

@@ -8,8 +8,8 @@
 
 **The cause.** Only partitions with a commit were measured, and a negative lag was raised to 0.
 
-**The fix.** A member's partition without a commit counts from its start. An unknown lag there would have kept the alerts silent. A commit past the end has no lag, counts as unmeasured, and is named by `group why` and `group describe`. Such partitions are kept apart from the commits, which mirrors copy.
+**The fix.** A member's partition without a commit counts as unmeasured. Counting it from its start [was wrong](consumer-at-the-end-is-called-stuck.md). A commit past the end has no lag, counts as unmeasured, and is named by `group why` and `group describe`. Such partitions are kept apart from the commits, which mirrors copy.
 
 **The tests.** Both cases. The second now checks the figures too, and not only the words.
 
-**The cost.** A consumer that began at the end shows a lag until its first commit.
+**The cost.** A group that has read everything has no known lag while a partition with records lacks a commit.

@@ -49,7 +49,7 @@ pub struct Group {
     /// `classic` or `consumer`.
     pub protocol: String,
     pub coordinator: i32,
-    /// Of all its partitions together. `None` if it has none, or if that of one is not known.
+    /// Of all its commits together. `None` if that of one is not known, or if a zero would not cover all its partitions.
     pub lag: Option<i64>,
     pub members: Vec<Member>,
     pub positions: Vec<Position>,
@@ -78,7 +78,7 @@ pub struct Position {
     #[serde(skip)]
     pub note: String,
     pub end: Option<i64>,
-    /// From the commit, or else from the start. `None` if the end is not known, or lies before the commit.
+    /// `None` if the end is not known or lies before the commit, or if there are records and no commit.
     pub lag: Option<i64>,
 }
 

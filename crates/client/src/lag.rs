@@ -13,16 +13,20 @@ impl Client {
         let names = topics_of(groups.iter().flat_map(|group| &group.positions));
         let ends = self.offsets(&self.metadata(Some(&names)).await?.topics, Edge::End).await;
         for position in groups.iter_mut().flat_map(|group| &mut group.positions) {
-            position.measure(Some(position.committed), &ends);
+            position.end = position.among(&ends);
+            position.lag = position.end.map(|end| end - position.committed).filter(|&lag| lag >= 0);
         }
         self.measure_uncommitted(groups).await;
         for group in groups {
-            let lags = group.partitions().map(|it| it.lag);
-            group.lag = lags.reduce(|sum, lag| Some(sum?.saturating_add(lag?))).flatten();
+            let sum = group.positions.iter().try_fold(0, |sum: i64, it| Some(sum.saturating_add(it.lag?)));
+            let is_whole =
+                group.partitions().next().is_some() && group.partitions().all(|it| it.lag.is_some());
+            group.lag = sum.filter(|&sum| sum > 0 || is_whole);
         }
         Ok(())
     }
 
+    /// Without a commit, a member may be stuck at the start or waiting at the end, so only an empty partition has a lag.
     /// Members choose these names, so a failure to look them up only leaves their lag unknown.
     async fn measure_uncommitted(&self, groups: &mut [Group]) {
         groups.iter_mut().for_each(Group::find_uncommitted);
@@ -40,7 +44,10 @@ impl Client {
         for Group { uncommitted, .. } in groups {
             uncommitted
                 .retain(|it| sizes.get(&*it.topic).is_some_and(|&size| (it.partition as usize) < size));
-            uncommitted.iter_mut().for_each(|it| it.measure(it.among(&starts), &ends));
+            for it in uncommitted {
+                it.end = it.among(&ends);
+                it.lag = (it.end.is_some() && it.end == it.among(&starts)).then_some(0);
+            }
         }
     }
 }
@@ -82,10 +89,5 @@ impl Position {
 
     fn among(&self, offsets: &Offsets) -> Option<i64> {
         offsets.get(&self.topic)?.get(&self.partition).copied()
-    }
-
-    fn measure(&mut self, from: Option<i64>, ends: &Offsets) {
-        self.end = self.among(ends);
-        self.lag = self.end.zip(from).map(|(end, from)| end - from).filter(|&lag| lag >= 0);
     }
 }

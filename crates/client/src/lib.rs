@@ -32,6 +32,7 @@ pub use groups::{Group, Groups, Member, Position};
 pub use kafka_protocol::messages::BrokerId;
 pub use metadata::Topic;
 pub use offsets::{Edge, Offsets};
+pub use records::Counted;
 pub use security::{Login, Mechanism, Security};
 pub use transactions::{Transaction, Transactions};
 

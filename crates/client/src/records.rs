@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{ControlFlow, Range};
 
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use shoal_base::{Batch, Offset};
@@ -10,11 +11,21 @@ use shoal_records::{Record, Records};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::{Client, Error, Result, Target, Topic, check};
+use crate::{Client, Edge, Error, Result, Target, Topic, check};
 
 const BYTES_TO_LOOK_AT: i32 = 64 << 10;
 const BYTES_TO_COUNT: i32 = 1 << 20;
 const COUNTED_AT_ONCE: usize = 16;
+
+/// Which records count as a partition's last ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Counted {
+    /// The committed ones before any open transaction.
+    Readable,
+    /// Those, and all from an open transaction on, whatever becomes of them. It suits a reader that will wait.
+    ReadableOrHeld,
+    All,
+}
 
 impl Client {
     /// Shows `look` the committed records at these offsets until it breaks off. The range must not pass the partition's end.
@@ -39,7 +50,7 @@ impl Client {
         topic: &str,
         partitions: BTreeMap<i32, Range<Offset>>,
         count: i64,
-        uncommitted: bool,
+        counted: Counted,
     ) -> Result<BTreeMap<i32, Offset>> {
         let (topic, mut starts) = (self.topic(topic).await?, BTreeMap::new());
         for some in Vec::from_iter(partitions).chunks(COUNTED_AT_ONCE) {
@@ -50,10 +61,10 @@ impl Client {
                         client: &client,
                         topic: &topic,
                         partition,
-                        uncommitted,
+                        uncommitted: counted == Counted::All,
                         bytes_a_fetch: BYTES_TO_COUNT,
                     };
-                    (partition, reader.start_of_last(offsets, count).await)
+                    (partition, reader.start_of_last(offsets, count, counted).await)
                 }
             }));
             for (partition, start) in counting.join_all().await {
@@ -74,26 +85,48 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    async fn start_of_last(&self, Range { start, mut end }: Range<Offset>, mut count: i64) -> Result<Offset> {
+    async fn start_of_last(
+        &self,
+        Range { mut start, mut end }: Range<Offset>,
+        mut count: i64,
+        counted: Counted,
+    ) -> Result<Offset> {
         let mut width = count;
         while count > 0 {
             if end - start <= count {
                 return Ok(start);
             }
             let (from, mut last) = ((end - width).max(start), VecDeque::new());
-            let note = |record: Record<'_>| {
+            let mut note = |record: Record<'_>| {
                 last.push_back(record.offset);
                 if last.len() as i64 > count {
                     last.pop_front();
                 }
                 ControlFlow::Continue(())
             };
-            let held_at = self.read(from..end, note).await?;
+            let mut read = self.read(from..end, &mut note).await;
+            if let (&Ok(Some(held_at)), Counted::ReadableOrHeld) = (&read, counted) {
+                read = Reader { uncommitted: true, ..*self }.read(held_at.max(from)..end, note).await;
+            }
+            let held_at = match read {
+                Err(error) if error.code() == Some(ResponseError::OffsetOutOfRange) => {
+                    start = self.start().await.filter(|&moved| moved > start).ok_or(error)?;
+                    continue;
+                }
+                read => read?,
+            };
             count -= last.len() as i64;
             end = if count == 0 { last[0] } else { held_at.unwrap_or(from).min(from) };
             width = width.saturating_mul(2);
         }
         Ok(end)
+    }
+
+    async fn start(&self) -> Option<Offset> {
+        let name = self.topic.name.as_str();
+        let mut topics = self.client.metadata(Some(&[name.to_owned()])).await.ok()?.topics;
+        topics.first_mut()?.partitions.retain(|it| it.partition_index == self.partition);
+        self.client.offsets(&topics, Edge::Start).await.get(name)?.get(&self.partition).copied()
     }
 
     async fn read(
@@ -102,16 +135,18 @@ impl Reader<'_> {
         mut look: impl FnMut(Record<'_>) -> ControlFlow<()>,
     ) -> Result<Option<Offset>> {
         let Self { client, topic, partition, uncommitted, bytes_a_fetch } = *self;
-        let mut moved_at = Instant::now();
+        let (mut moved_at, mut asked_at) = (Instant::now(), None);
         while from < end {
             let wanted = FetchPartition::default().with_partition(partition).with_fetch_offset(from);
             let wanted = FetchTopic::default()
                 .with_topic(topic.name.clone())
                 .with_topic_id(topic.id)
                 .with_partitions(vec![wanted.with_partition_max_bytes(bytes_a_fetch)]);
+            // A first fetch that waited would do so in vain at each open transaction.
+            let is_repeated = asked_at.replace(from) == Some(from);
             let request = FetchRequest::default()
                 .with_min_bytes(1)
-                .with_max_wait_ms(500)
+                .with_max_wait_ms(if is_repeated { 500 } else { 0 })
                 .with_isolation_level((!uncommitted).into())
                 .with_topics(vec![wanted]);
             let fetched = client.call(Target::Leader(topic.name.as_str(), partition), &request, |response| {

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment};
+use shoal_base::{BrokerId, Moment, Version};
 use shoal_metadata::{
     Admin, Broker, BrokerState, DeletionReport, Image, NameHold, Record, Refusal, RefusalKind, Registration,
-    Topic, words,
+    Topic,
 };
 
 use crate::admin::queue::Asked;
@@ -30,7 +30,9 @@ pub fn hear(draft: &mut Draft, reports: &[(BrokerId, DeletionReport)]) {
         for (name, topic) in &report.topics {
             if let Some(hold) = names.hold_on(name).filter(|hold| hold.topic == *topic) {
                 let hold = changed.entry(name).or_insert_with(|| hold.clone());
-                hold.in_sync_sets.retain(|members| !members.contains(from));
+                if !hold.is_replaced(draft.image(), *from) {
+                    hold.in_sync_sets.retain(|members| !members.contains(from));
+                }
                 hold.coordinators.retain(|index| !report.coordinators.contains(index));
             }
         }
@@ -43,43 +45,47 @@ pub fn hear(draft: &mut Draft, reports: &[(BrokerId, DeletionReport)]) {
 /// A broker that has stopped cleanly confirms no write. One that was only found dead may be cut off, even if it is drained.
 pub fn excuse_removed(draft: &mut Draft, removed: &Broker) {
     if removed.health.broker_state == BrokerState::Stopped {
-        edit_holds(draft, |hold| hold.in_sync_sets.retain(|members| !members.contains(&removed.id())));
+        let (id, disk) = (removed.id(), removed.registration.disk_id());
+        edit_holds_for(draft, id, |draft, hold| {
+            if hold.awaited_disk(draft.image(), id).is_none_or(|own| Some(own) == disk) {
+                hold.in_sync_sets.retain(|members| !members.contains(&id));
+            }
+        });
     }
 }
 
 /// To be called before a run is registered. Another machine with a member's id cannot speak for it, since that may still run.
 pub fn disregard_twin(draft: &mut Draft, new: &Registration) {
-    let is_twin = match draft.image().broker(new.id) {
-        Some(Broker { registration: old, health, .. }) => {
-            health.broker_state != BrokerState::Stopped
-                && old.disk_id() != new.disk_id()
-                && old.peer_address != new.peer_address
-        }
-        None => draft.image().drained_disk(new.id) != new.disk_id(),
-    };
-    if is_twin {
-        edit_holds(draft, |hold| {
-            let others =
-                hold.in_sync_sets.iter().map(|set| set.iter().copied().filter(|&it| it != new.id).collect());
-            hold.in_sync_sets = others.collect();
-        });
+    let (image, id) = (draft.image(), new.id);
+    let old_disk = image.broker(id).map_or(image.drained_disk(id), |old| old.registration.disk_id());
+    let has_ended = image.broker(id).is_some_and(|old| {
+        old.health.broker_state == BrokerState::Stopped || old.registration.peer_address == new.peer_address
+    });
+    if has_ended || old_disk == new.disk_id() {
+        return;
     }
+    let disk_to_await = old_disk.filter(|_| image.version >= Version::THIRD);
+    edit_holds_for(draft, id, |draft, hold| match disk_to_await {
+        _ if hold.awaited_disk(draft.image(), id).is_some() => {}
+        Some(disk) => draft.push(Record::NameAwaitsDisk(hold.topic, id, disk)),
+        None => {
+            let others =
+                hold.in_sync_sets.iter().map(|set| set.iter().copied().filter(|&it| it != id).collect());
+            hold.in_sync_sets = others.collect();
+        }
+    });
 }
 
-fn edit_holds(draft: &mut Draft, edit: impl Fn(&mut NameHold)) {
-    for (name, before) in draft.image().deleted_names().clone().holds() {
+fn edit_holds_for(draft: &mut Draft, member: BrokerId, edit: impl Fn(&mut Draft, &mut NameHold)) {
+    let names = draft.image().deleted_names().clone();
+    for (name, before) in
+        names.holds().filter(|(_, it)| it.in_sync_sets.iter().any(|set| set.contains(&member)))
+    {
         let mut hold = before.clone();
-        edit(&mut hold);
+        edit(draft, &mut hold);
         if hold != *before {
             record(draft, name.to_owned(), hold);
         }
-    }
-}
-
-fn whereabouts(image: &Image, hold: &NameHold) -> String {
-    match &hold.awaited(image)[..] {
-        [] => "machines that were replaced".to_owned(),
-        awaited => words::brokers(awaited),
     }
 }
 
@@ -91,7 +97,7 @@ pub fn check_free(image: &Image, name: &str) -> Result<(), Refusal> {
     let message = format!(
         "The deleted topic '{name}' may live on at {}; bring them back, or if they are surely stopped, set \
          unclean.topic.recreation.enable.",
-        whereabouts(image, hold)
+        hold.whereabouts(image)
     );
     Err(Refusal::new(RefusalKind::NameHeld, message))
 }
@@ -99,7 +105,7 @@ pub fn check_free(image: &Image, name: &str) -> Result<(), Refusal> {
 /// For a new topic that [`check_free`] has let through.
 pub fn take(draft: &mut Draft, name: &str) {
     if let Some(hold) = draft.image().deleted_names().hold_on(name) {
-        let awaited = whereabouts(draft.image(), hold);
+        let awaited = hold.whereabouts(draft.image());
         draft.push(Record::NameHeld(name.to_owned(), None));
         draft.raise_loss(format!(
             "topic {name} created again by an operator's override; what {awaited} may acknowledge for the old one is lost"

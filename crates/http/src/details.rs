@@ -10,7 +10,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use serde_json::{Value, json};
 use shoal_client::position::{Position, offsets_at};
-use shoal_client::{BrokerId, Client, Edge, Scope, Target, check};
+use shoal_client::{BrokerId, Client, Counted, Edge, Scope, Target, check};
 use shoal_records::Record;
 use shoal_status::{Question, TopicLoads};
 use tokio::task::JoinSet;
@@ -72,7 +72,8 @@ pub async fn records(client: &Client, name: &str, partition: i32, from: &str) ->
         Position::Start => start,
         Position::At(offset) => offset,
         Position::BeforeEnd(back) => {
-            client.starts_of_last(name, [(partition, start..end)].into(), back, false).await?[&partition]
+            client.starts_of_last(name, [(partition, start..end)].into(), back, Counted::Readable).await?
+                [&partition]
         }
         Position::Time(time) => offsets_at(client, &topic, time).await?.remove(&partition).unwrap_or(end),
     };

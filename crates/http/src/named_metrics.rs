@@ -26,9 +26,9 @@ const OF_TOPICS: [Figure<TopicLoad>; 5] = [
 
 #[rustfmt::skip]
 const OF_LAGS: [Figure<Lag>; 5] = [
-    ("shoal_group_lag_records", "gauge", "Offsets between the group's commits and the ends of the topic's partitions. A member's partition without a commit counts from its start.", |it| it.total),
+    ("shoal_group_lag_records", "gauge", "Offsets between the group's commits and the ends of the topic's partitions.", |it| it.total),
     ("shoal_group_worst_partition_lag_records", "gauge", "The same in the partition where it is furthest behind.", |it| it.worst),
-    ("shoal_group_unmeasured_partitions", "gauge", "Partitions that told no end, or one before the commit, and are missing from the lag.", |it| it.unmeasured),
+    ("shoal_group_unmeasured_partitions", "gauge", "Partitions that are missing from the lag: they told no end, or one before the commit, or have records and no commit.", |it| it.unmeasured),
     ("shoal_group_committed_offsets", "gauge", "The sum of its committed offsets, which grows as it reads.", |it| it.committed),
     ("shoal_group_members", "gauge", "Members of the group.", |it| it.members),
 ];

@@ -14,10 +14,10 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, TopicId};
+use shoal_base::{BrokerId, DiskId, TopicId};
 use smallvec::SmallVec;
 
-use crate::{Image, Partition, Topic};
+use crate::{Image, Partition, Topic, words};
 
 const NAMES_KEPT: usize = 1000;
 
@@ -103,11 +103,36 @@ impl NameHold {
         self.in_sync_sets.is_empty() && self.coordinators.is_empty()
     }
 
+    /// The member's own disk, if another machine has had its id since the deletion.
+    pub fn awaited_disk(&self, image: &Image, member: BrokerId) -> Option<DiskId> {
+        image.awaited_disks.get(&self.topic)?.get(&member).copied()
+    }
+
+    /// Whether the run on record is not the member, though it has its id.
+    pub fn is_replaced(&self, image: &Image, member: BrokerId) -> bool {
+        let present = || image.broker(member)?.registration.disk_id();
+        self.awaited_disk(image, member).is_some_and(|own| Some(own) != present())
+    }
+
+    /// Whether other machines have taken the ids of all members of some set.
+    pub fn awaits_replaced(&self, image: &Image) -> bool {
+        self.in_sync_sets.iter().any(|members| members.iter().all(|&it| self.is_replaced(image, it)))
+    }
+
+    /// Where the topic may live on, in words.
+    pub fn whereabouts(&self, image: &Image) -> String {
+        match &self.awaited(image)[..] {
+            [] => "machines that were replaced".to_owned(),
+            awaited => words::brokers(awaited),
+        }
+    }
+
     /// The brokers whose word would help.
     pub fn awaited(&self, image: &Image) -> Vec<BrokerId> {
         let coordinators = group_partitions(image).filter(|(index, _)| self.coordinators.contains(index));
         let speakers = coordinators.flat_map(|(_, partition)| speakers(partition));
-        Vec::from_iter(BTreeSet::from_iter(self.in_sync_sets.iter().flatten().copied().chain(speakers)))
+        let members = self.in_sync_sets.iter().flatten().copied().filter(|&it| !self.is_replaced(image, it));
+        Vec::from_iter(BTreeSet::from_iter(members.chain(speakers)))
     }
 }
 
@@ -120,7 +145,7 @@ impl DeletionReport {
         let ours = group_partitions(image).filter(|(_, partition)| speakers(partition).any(|it| it == me));
         let coordinators = Vec::from_iter(ours.map(|(index, _)| index));
         let awaits_us = |hold: &NameHold| {
-            hold.in_sync_sets.iter().any(|members| members.contains(&me))
+            hold.in_sync_sets.iter().any(|members| members.contains(&me)) && !hold.is_replaced(image, me)
                 || hold.coordinators.iter().any(|index| coordinators.contains(index))
         };
         let holds = image.deleted_names().holds().filter(|(_, hold)| awaits_us(hold)).take(Self::MOST_TOPICS);

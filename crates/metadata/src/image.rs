@@ -51,6 +51,8 @@ pub struct Image {
     next_topic: TopicId,
     partition_count: usize,
     drained_disks: OrdMap<BrokerId, DiskId>,
+    /// For topics whose names are held. See [`Record::NameAwaitsDisk`].
+    pub(crate) awaited_disks: OrdMap<TopicId, OrdMap<BrokerId, DiskId>>,
     /// For each broker, one log that its present run has no room to compact.
     pub cramped_logs: OrdMap<BrokerId, PartitionId>,
     /// The absent brokers for which no election waits. A snapshot has them at its end.
@@ -91,7 +93,7 @@ shoal_base::stored_form! {
         next_topic: TopicId,
         partition_count: usize,
     }
-    without drained_disks, cramped_logs, gone, version, fences, first_epochs, tiers, copy_notes
+    without drained_disks, awaited_disks, cramped_logs, gone, version, fences, first_epochs, tiers, copy_notes
 }
 
 impl Image {
@@ -113,6 +115,9 @@ impl Image {
         records.extend(self.topics().filter(|it| it.began_narrow).map(|it| Record::TopicBeganNarrow(it.id)));
         records.extend(self.drained_disks.iter().map(|(&id, &disk)| Record::DiskDrained(id, Some(disk))));
         records.extend(self.cramped_logs.iter().map(|(&id, &log)| Record::CrampedLogReported(id, Some(log))));
+        for (&topic, disks) in &self.awaited_disks {
+            records.extend(disks.iter().map(|(&id, &disk)| Record::NameAwaitsDisk(topic, id, disk)));
+        }
         records.push(Record::FencesRestated(Box::new(self.fences.clone())));
         records.extend(self.first_epochs.records());
         records.extend(self.tiers.changes().map(|change| Record::Tiering(change.into())));
@@ -457,7 +462,15 @@ impl Image {
                 }
                 delta.topics.push(id);
             }
-            Record::NameHeld(name, hold) => self.deleted_names.set_hold(name, hold),
+            Record::NameHeld(name, hold) => {
+                if let (Some(ended), None) = (self.deleted_names.hold_on(&name), &hold) {
+                    self.awaited_disks.remove(&ended.topic);
+                }
+                self.deleted_names.set_hold(name, hold)
+            }
+            Record::NameAwaitsDisk(topic, id, disk) => {
+                _ = self.awaited_disks.entry(topic).or_default().insert(id, disk)
+            }
             Record::PartitionsAdded(id, partitions) => {
                 if self.topics.contains_key(&id) {
                     self.partition_count = self.partition_count.saturating_add(partitions.len());

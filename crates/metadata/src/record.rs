@@ -108,13 +108,15 @@ pub enum Record {
     PartitionsEdited(PartitionId, Vec<crate::PartitionEdit>),
     CopyNoted(Box<crate::CopyNote>),
     CrampedLogReported(BrokerId, Option<PartitionId>),
+    /// Another machine has this broker's id. To the hold on this deleted topic's name, only a run on this disk is that broker.
+    NameAwaitsDisk(TopicId, BrokerId, DiskId),
 }
 
 impl Record {
     /// The cluster version from which it may be written. An older broker could not read it.
     pub fn since(&self) -> Version {
         match self {
-            Self::CrampedLogReported(..) => Version::THIRD,
+            Self::CrampedLogReported(..) | Self::NameAwaitsDisk(..) => Version::THIRD,
             Self::Tiering(change) => change.since(),
             Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::SECOND,
             Self::CopyNoted(_) => crate::CopyNote::SINCE,

@@ -139,6 +139,7 @@ fn one_of_each_kind() -> Vec<Record> {
             shoal_metadata::CopyNote { topic: None, name: "a".into(), text: Some("b".into()) }.into(),
         ),
         Record::CrampedLogReported(BrokerId(1), Some(PartitionId { topic: TopicId(0), index: 0 })),
+        Record::NameAwaitsDisk(topic, broker, shoal_base::DiskId(NonZero::new(43).unwrap())),
     ]
 }
 
@@ -204,6 +205,7 @@ fn records_and_images_keep_their_bytes() {
         kind 48: c4093ca2
         kind 49: ddf4585a
         kind 50: bbfccc16
+        kind 51: c51a204e
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_base::{BrokerId, Stall};
+use shoal_base::{BrokerId, Stall, Version};
 use shoal_metadata::words::{self, count};
-use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image, Task};
+use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image, NameHold, Task};
 
 use crate::{BrokerStatus, Counts, Finding, Health, ObjectStore, ShownState, Viewpoint};
 
@@ -136,6 +136,16 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "nothing expires or is compacted, since settings may have gone back".to_owned(),
             "Disks fill meanwhile. Check each topic's retention and cleanup.policy, and `shoal settings`; then run `shoal losses acknowledge`.",
         );
+        let old = from.image.brokers().filter(|it| !it.versions.contains(Version::THIRD));
+        if let old @ [_, ..] = &Vec::from_iter(old.map(Broker::id))[..] {
+            found(
+                format!(
+                    "records may be deleted all the same, since the binary of {} is too old to pause",
+                    words::brokers(old)
+                ),
+                "Check retention at once, or keep them stopped until they are upgraded.",
+            );
+        }
     }
     ObjectStore::of(from.image).into_iter().for_each(|store| store.list_findings(from.image, &mut found));
     for log in cramped_logs(from.image) {
@@ -336,13 +346,12 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             ),
         );
     }
-    let is_stuck = |awaited: &[BrokerId]| {
-        awaited.iter().any(|&id| from.image.broker(id).is_some_and(|it| !it.is_live()))
+    let is_stuck = |hold: &NameHold| {
+        hold.awaits_replaced(from.image) || hold.awaited(from.image).iter().any(|&id| !from.image.is_live(id))
     };
-    let mut holds = from.image.deleted_names().holds().map(|(name, hold)| (name, hold.awaited(from.image)));
-    if let Some((name, awaited)) = holds.find(|(_, awaited)| is_stuck(awaited)) {
+    if let Some((name, hold)) = from.image.deleted_names().holds().find(|(_, hold)| is_stuck(hold)) {
         found(
-            format!("the deleted topic {name} may live on at {}", words::brokers(&awaited)),
+            format!("the deleted topic {name} may live on at {}", hold.whereabouts(from.image)),
             "Its name cannot be used again until they have heard of the deletion. If they are surely stopped, set unclean.topic.recreation.enable.",
         );
     }

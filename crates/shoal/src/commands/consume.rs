@@ -14,7 +14,7 @@ use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use shoal_base::{Batch, Offset};
 use shoal_client::position::{self, Position, offsets_at};
-use shoal_client::{BrokerId, Client, Edge, Target, Topic, check};
+use shoal_client::{BrokerId, Client, Counted, Edge, Target, Topic, check};
 use shoal_records::Records;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -87,7 +87,12 @@ pub fn run(
             looked_up = offsets_at(&client, &found, time).await?;
         } else if let Position::BeforeEnd(back) = from {
             ensure!(ranges.values().all(|it| it.end != UNKNOWN), lacks_end(&name));
-            looked_up = client.starts_of_last(&name, ranges.clone(), back, uncommitted).await.context(unreadable(&name))?;
+            let counted = match (uncommitted, follow) {
+                (true, _) => Counted::All,
+                (false, true) => Counted::ReadableOrHeld,
+                (false, false) => Counted::Readable,
+            };
+            looked_up = client.starts_of_last(&name, ranges.clone(), back, counted).await.context(unreadable(&name))?;
         }
         for (at, Range { start, end }) in ranges {
             let first = match from {

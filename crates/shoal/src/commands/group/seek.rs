@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use shoal_client::position::{self, Position, offsets_at};
-use shoal_client::{Client, Edge};
+use shoal_client::{Client, Counted, Edge};
 
 use crate::connect::find_whole_topic;
 
@@ -44,7 +44,7 @@ pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Ar
         Position::Time(time) => offsets_at(client, &topics[0], time).await?,
         Position::BeforeEnd(back) => {
             let ranges = starts.iter().map(|(&at, &start)| (at, start..ends[&at]));
-            client.starts_of_last(&name, ranges.collect(), back, false).await?
+            client.starts_of_last(&name, ranges.collect(), back, Counted::ReadableOrHeld).await?
         }
         _ => BTreeMap::new(),
     };

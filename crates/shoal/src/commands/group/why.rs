@@ -29,6 +29,8 @@ pub struct Diagnosis {
     /// The first few, those with the most lag first.
     stuck: Vec<Stuck>,
     past_the_end: Vec<Position>,
+    /// Members' partitions that are not known to be empty.
+    without_commit: Vec<Position>,
 }
 
 #[derive(Serialize)]
@@ -47,8 +49,7 @@ struct Stuck {
 
 pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
     let look = async || super::find(client, name).await?.context(super::missing(name));
-    let Group { members, mut positions, uncommitted, mut lag, .. } = look().await?;
-    positions.extend(uncommitted);
+    let Group { members, mut positions, mut uncommitted, mut lag, .. } = look().await?;
     let past_the_end = Vec::from_iter(positions.extract_if(.., |it| it.is_past_the_end()));
     ensure!(
         positions.iter().all(|it| it.lag.is_some()),
@@ -59,10 +60,11 @@ pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
     while !members.is_empty() && !still.is_empty() && began.elapsed() < WATCH {
         sleep(LOOK_EVERY).await;
         let now = look().await?;
-        let places = std::collections::BTreeSet::from_iter(now.partitions().map(place));
+        let places = std::collections::BTreeSet::from_iter(now.positions.iter().map(place));
         still.retain(|it| places.contains(&place(it)));
-        lag = now.lag.or(lag);
+        (lag, uncommitted) = (now.lag.or(lag), now.uncommitted);
     }
+    uncommitted.retain(|it| it.lag.is_none());
     still.sort_by_key(|it| std::cmp::Reverse(it.lag));
     let (stuck_partitions, mut stuck) = (still.len(), Vec::new());
     // A cluster whose version is too low has none.
@@ -81,6 +83,7 @@ pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
         stuck_partitions,
         stuck,
         past_the_end,
+        without_commit: uncommitted,
     })
 }
 
@@ -104,7 +107,7 @@ async fn examine(client: &Client, group: &str, position: Position) -> Result<Stu
             .map(|group| format!("shoal group seek -p {partition} {dashes}{group} {topic} {}", offset + 1))
     });
     Ok(Stuck {
-        missed: if *committed < 0 { 0 } else { from - committed },
+        missed: from - committed,
         retention,
         skip: skip.transpose()?,
         record: found.map(|it| it.json),
@@ -153,13 +156,17 @@ fn retention(settings: &[Setting], unix_ms: Option<i64>) -> String {
 }
 
 pub fn explain(
-    Diagnosis { group, members, lag, stuck_partitions, stuck, past_the_end }: &Diagnosis,
+    Diagnosis { group, members, lag, stuck_partitions, stuck, past_the_end, without_commit }: &Diagnosis,
 ) -> String {
     let partitions = count(*stuck_partitions, "partition");
     let mut lines = vec![match (lag, stuck_partitions, members) {
         (_, 0, _) if !past_the_end.is_empty() => {
             format!("{group} has committed past the end of {}.", count(past_the_end.len(), "partition"))
         }
+        (_, 0, _) if !without_commit.is_empty() => format!(
+            "{group} has no commit in {}, so nothing shows how far it has read there.",
+            count(without_commit.len(), "partition")
+        ),
         (None, 0, _) => format!("{group} has committed no offsets, so nothing shows how far it has read."),
         (Some(0), 0, _) => format!("{group} has read everything."),
         (_, 0, _) => format!("{group} is moving in every partition in which it is behind."),
@@ -170,13 +177,16 @@ pub fn explain(
         lines.push(format!("\n{topic}-{partition} ends at offset {}, but the commit is {committed}, as after a loss of records.", print::list(*end)));
         lines.push("  The group may skip what is written below that. Stop its consumers, and give it a place with `shoal group seek`.".into());
     }
+    for Position { topic, partition, end, .. } in without_commit.iter().take(MOST_SHOWN) {
+        lines.push(match end {
+            Some(end) => format!("\n{topic}-{partition} has records up to offset {end}, and no commit. Its consumer may be stuck at one of them, or have begun at the end."),
+            None => format!("\n{topic}-{partition} has no commit, and tells no end; see `shoal status`."),
+        });
+    }
     for Stuck { position, missed, record, retention, skip, transaction } in stuck {
         let Position { topic, partition, committed, lag, .. } = position;
         let lag = super::records(*lag);
-        lines.push(match committed {
-            0.. => format!("\n{topic}-{partition} stands at offset {committed}, with a lag of {lag}."),
-            _ => format!("\n{topic}-{partition} has no commit, and a lag of {lag} from its start. A consumer that began at the end has less to do."),
-        });
+        lines.push(format!("\n{topic}-{partition} stands at offset {committed}, with a lag of {lag}."));
         lines.extend((*missed > 0).then(|| format!("  The first {missed} of those have been deleted.")));
         if let Some(id) = transaction {
             lines.push(format!("  The transaction of {id:?} is unfinished here, and read_committed consumers wait for it; see `shoal transaction`."));
