@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (468)
+## Fixed (480)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -25,6 +25,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
   [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
   [drill-in-containers-deletes-production-objects](drill-in-containers-deletes-production-objects.md), [drill-joins-production](drill-joins-production.md),
+  [drill-of-older-backups-passes-for-the-owner](drill-of-older-backups-passes-for-the-owner.md),
   [drill-takes-the-store-from-a-real-recovery](drill-takes-the-store-from-a-real-recovery.md),
   [early-consumer-skips-work-at-a-forced-promotion](early-consumer-skips-work-at-a-forced-promotion.md),
   [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md), [election-while-widening](election-while-widening.md),
@@ -82,7 +83,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
   [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),
-  [consume-stale-end](consume-stale-end.md), [controller-that-commits-nothing-is-healthy](controller-that-commits-nothing-is-healthy.md),
+  [consume-stale-end](consume-stale-end.md), [consumer-at-the-end-is-called-stuck](consumer-at-the-end-is-called-stuck.md),
+  [controller-that-commits-nothing-is-healthy](controller-that-commits-nothing-is-healthy.md),
   [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
   [deleted-acls-misreported](deleted-acls-misreported.md), [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
@@ -103,6 +105,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
   [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
   [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
+  [last-records-are-counted-from-an-open-transaction](last-records-are-counted-from-an-open-transaction.md),
   [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
@@ -128,8 +131,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-answers-stamp-early](slow-answers-stamp-early.md), [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md),
   [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md),
   [standby-aborts-a-committed-tombstone](standby-aborts-a-committed-tombstone.md), [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md),
-  [static-member-stays](static-member-stays.md), [status-misjudges-damage](status-misjudges-damage.md),
-  [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
+  [static-member-stays](static-member-stays.md), [status-hides-a-name-that-a-drained-broker-holds](status-hides-a-name-that-a-drained-broker-holds.md),
+  [status-misjudges-damage](status-misjudges-damage.md), [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
   [two-survivors-take-over](two-survivors-take-over.md), [unawaited-write-dropped](unawaited-write-dropped.md),
   [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md), [unset-unknown-name](unset-unknown-name.md),
@@ -156,13 +159,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
   [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
+  [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
   [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
-  [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lying-peer-panics](lying-peer-panics.md),
-  [many-acls-slow-restart](many-acls-slow-restart.md), [many-batches-of-one-producer](many-batches-of-one-producer.md),
-  [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
+  [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lone-survivor-cannot-use-its-deed](lone-survivor-cannot-use-its-deed.md),
+  [lying-peer-panics](lying-peer-panics.md), [many-acls-slow-restart](many-acls-slow-restart.md),
+  [many-batches-of-one-producer](many-batches-of-one-producer.md), [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
   [mirror-stops-at-replaced-transactions](mirror-stops-at-replaced-transactions.md), [move-to-full-disk](move-to-full-disk.md),
-  [moving-leader-stays](moving-leader-stays.md), [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
+  [moving-leader-stays](moving-leader-stays.md), [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
+  [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-voter-is-not-answered](new-voter-is-not-answered.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
   [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
@@ -172,12 +177,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promise-displaces-follow](promise-displaces-follow.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
   [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
   [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md),
+  [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
   [sync-while-loading](sync-while-loading.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
   [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
   [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
-  [unvouched-leader-stays](unvouched-leader-stays.md), [way-back-pins-kafkajs-to-a-dead-leader](way-back-pins-kafkajs-to-a-dead-leader.md).
+  [unvouched-leader-stays](unvouched-leader-stays.md), [way-back-pins-kafkajs-to-a-dead-leader](way-back-pins-kafkajs-to-a-dead-leader.md),
+  [why-refuses-for-a-partition-without-a-commit](why-refuses-for-a-partition-without-a-commit.md).
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md),
   [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md), [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md),
   [crowded-dashboard](crowded-dashboard.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
@@ -201,10 +208,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
   [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
   [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
-  [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
+  [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
+  [demoted-leader-comes-back](demoted-leader-comes-back.md),
   [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md), [drained-broker-rejoins](drained-broker-rejoins.md),
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
-  [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
+  [emptied-log-stays-cramped](emptied-log-stays-cramped.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
   [fatal-error-is-no-json](fatal-error-is-no-json.md), [former-controller-bars-take-over](former-controller-bars-take-over.md),
@@ -234,6 +242,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md),
   [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md),
   [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
+  [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
   [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
   [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md),
   [restarts-starve-scrub](restarts-starve-scrub.md), [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md),
@@ -251,10 +260,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (20)
+## Partly fixed (21)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
-  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md), [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md).
+  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
+  [old-broker-expires-while-the-alarm-says-that-nothing-does](old-broker-expires-while-the-alarm-says-that-nothing-does.md),
+  [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md).
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
 - **Security holes:** [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
@@ -280,7 +291,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (40)
+## There was no time for these (41)
 
 - **Lost data:** [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md),
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
@@ -307,7 +318,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [erasure-skips-objects](erasure-skips-objects.md),
   [forced-promotion-takes-a-finished-group-to-the-start](forced-promotion-takes-a-finished-group-to-the-start.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
+  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
