@@ -323,7 +323,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (49)
+## No test shows these yet (50)
 
 - **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
@@ -350,7 +350,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [certificates-go-by-one-clock](certificates-go-by-one-clock.md), [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
   [old-password-after-a-crash](old-password-after-a-crash.md), [seal-can-be-forged](seal-can-be-forged.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
-  [five-tests-fail-on-a-starved-machine](five-tests-fail-on-a-starved-machine.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
+  [follower-with-slow-syncs-leaves-at-once](follower-with-slow-syncs-leaves-at-once.md),
+  [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
   [killed-backup-leaves-a-part-of-an-object](killed-backup-leaves-a-part-of-an-object.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
   [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [rare-seeds-stall](rare-seeds-stall.md),

@@ -1,4 +1,4 @@
-# five-tests-fail-on-a-starved-machine
+# four-tests-fail-on-a-starved-machine
 
 **Status:** open, not reproduced. **Kind:** E.
 
@@ -14,5 +14,3 @@ These failed there, and passed unchanged at a load of 25. No cause was traced.
 - `heavy::a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power`: no transfer was counted.
 - `upgrades::so_does_one_with_a_consumer_group`: the group did not become stable and commit in time.
 - `hostile::strangers_at_thousands_of_addresses_do_not_hold_up_a_login`: a login took too long.
-
-The case `every-copy-syncs-first` missed its premise on that machine too: its slow follower left the in-sync set at once.

@@ -1,0 +1,11 @@
+# follower-with-slow-syncs-leaves-at-once
+
+**Status:** open, not reproduced. **Kind:** E.
+
+**What is left:** A follower whose syncs take 300 ms can be out of the in-sync set after the first write.
+
+**Met:** in overload.
+
+**Found by:** a run of all the cases.
+
+`every-copy-syncs-first` needs that follower in sync for one write, and so cannot check its promise. On one machine it missed that premise in all of six runs, and in all of four on 0.3.0. No cause was traced, and the case is unchanged.
