@@ -297,11 +297,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
+  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md).
 - **Wrong answers:** [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
+  [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
@@ -323,7 +324,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (50)
+## No test shows these yet (51)
 
 - **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
@@ -331,7 +332,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [moved-group-outruns-its-output](moved-group-outruns-its-output.md), [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md),
   [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
-  [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md).
+  [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [given-up-transaction-state](given-up-transaction-state.md), [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [other-false-alarms](other-false-alarms.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),

@@ -16,4 +16,4 @@
   So it reads every block in turn, and each try begins anew.
 - **Fix.** Take the floor from the objects' names.
 
-No fix has been tried.
+That fix has not been tried. The case has held since [other changes to searches](greatest-time-names-a-record-with-another-time.md), and still fails on 0.3.0. Nobody has traced why, so this stays open.

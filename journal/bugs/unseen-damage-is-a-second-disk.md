@@ -1,12 +1,10 @@
 # unseen-damage-is-a-second-disk
 
-**Status:** open, no time. **Kind:** A.
+**Status:** open, not reproduced. **Kind:** A.
 
 **What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part, short of parity within each copy, which would cover only small damage.
 
 **Met:** in rare faults.
-
-**Test:** `scrub-and-move-read-only-the-cache`.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -49,6 +47,6 @@ That shows that no broker can warn of the loss or prevent the wipe. It does not 
 But whatever a disk keeps of a record, damage to all of it leaves nothing, so parity moves the limit and does not remove it. It was not built. A batch's checksum alone could locate one flipped bit, but would take about one wrecked batch of a megabyte in 500
 for such a flip, and then serve records that nobody wrote, against P11.
 
-**Limit.** A read may be answered from the kernel's cache, and then says nothing of the medium under it. And the newest records, which only the write-ahead log or a checkpoint holds, are not read. Their segment is written from memory.
+**Limit.** These reads [pass the kernel's cache](scrub-and-move-read-only-the-cache.md), but the newest records, which only the write-ahead log or a checkpoint holds, are not read. Their segment is written from memory.
 
 This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.
