@@ -69,3 +69,8 @@ Broker 1 went down. Users were then added and deleted, and passwords and rights 
 ## Not tried
 
 Power cuts and real disks under the standby, more than two I/O threads, and logins by PLAIN, token or certificate.
+
+## Power cuts amid late syncs
+
+The three runs above whose records were missing from a write-ahead log were taken up again. In the case `power-cuts-amid-late-syncs-lose-nothing`, syncs take 4.5 to 5.5 ms now and then, and three file systems lose power eight times.
+After each cut, every acknowledged record is looked for in the files of each disk by itself. None was missing. By the code, the standby hears of a sync only once the call has returned. So the checkpoint remains the only explanation that we have.

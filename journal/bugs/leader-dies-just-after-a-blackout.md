@@ -1,19 +1,19 @@
 # leader-dies-just-after-a-blackout
 
-**Status:** open, no time. **Kind:** C.
+**Status:** partly fixed. **Kind:** C.
 
-**What is left:** If the new leader dies just after a blackout, two sound copies wait for it.
+**What is left:** If the new leader dies just after a blackout, copies that lack its last unacknowledged records wait for it, or for `shoal gone`.
 
 **Met:** in rare faults.
 
-**Test:** `leader-dies-just-after-a-blackout`.
+**Test:** `shorter_logs_succeed_a_leader_that_dies_just_after_a_blackout`.
 
 **Found by:** an independent check of 0.3.0.
 
-- `leader-dies-just-after-a-blackout`: Every machine loses power and returns. The partition's new leader is killed as soon as it is named. On 0.3.0 it says: "five brokers of six are up, and t takes no write: Failing. Writes are refused on 1 of 1 partition."
+**How it showed.** In `leader-dies-just-after-a-blackout`, all returned, and the new leader was killed as soon as it was named. Two copies with every record waited for it.
 
-**Cause:** After a blackout all return, and the elected leader dies within moments. Two live brokers with every record then wait for it. P23 is broken.
+**The cause.** Only a leader could vouch for a restarted replica.
 
-**A fix to try:** All have reported in that election. So let it trust every log that equals the winner's, in the same decision.
+**The fix.** From cluster version 11 the election trusts every sound in-sync log that equals the winner's. The case holds, and so does `absentees::equal_logs_succeed_a_leader_that_dies_just_after_a_blackout`.
 
-No fix has been tried.
+**Why not shorter logs.** A record can be read before any disk says that it is committed. So a shorter log cannot be told from an old one that lacks such a record.

@@ -26,3 +26,5 @@ A second look found two things that this argument had left out.
 For a snapshot of the device after a reboot, the argument stands as it is.
 
 A third look asked whether [witnesses](metadata-goes-back.md#witnesses) help. They do for a disk that knows of some broker without a vote, which now answers the roll call with how far the log had got. A disk that knows of nobody, and that nobody reaches, hears no witness.
+
+A fourth look asked whether a wait or a new format would help. No format can, since the snapshot holds whatever was written. The only wait would be for an operator after every reboot of a cluster of one, which is one ordinary fault.

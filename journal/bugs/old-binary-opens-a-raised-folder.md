@@ -1,11 +1,13 @@
 # old-binary-opens-a-raised-folder
 
-**Status:** open, not reproduced. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** A broker that has yet to hear of a raise stores transactions in a folder that an older binary still opens.
+**Found by:** an independent check of 0.3.0, by reading.
 
-**Met:** in rare faults.
+**How it showed.** In a test of the store, a follower that had not heard of the raise stored a transaction in a folder of format 9. An older binary would open that, and drop the transaction from its checkpoint.
 
-**Found by:** an independent check of 0.3.0. It read the journal and the code, and no test shows this yet.
+**The cause.** Only the broker's own metadata raised the folder's format.
 
-**Cause:** `Follower::append`; `Replicas::handle_image`. A follower with late metadata stores transactions in a folder of format 9. An old binary may open it, and drop them from the checkpoint (U3).
+**The fix.** Each change of a log names the version that it needs, and the folder is marked with that before the change is written.
+
+**The tests.** `starts::a_follower_that_has_missed_a_raise_marks_its_folder_with_the_first_transaction`.

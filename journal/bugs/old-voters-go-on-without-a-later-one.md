@@ -1,18 +1,25 @@
 # old-voters-go-on-without-a-later-one
 
-**Status:** open, no time. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
 
-**What is left:** If most disks go back to snapshots, they go on without hearing brokers that know better, and records are deleted or set aside.
+**What is left:** If the voters go back to snapshots while every broker that knows better is away, old replicas give offsets out again. The records are set aside, with an alarm, when their holder returns. Lost users and ACLs stay lost, and so do configs unless a late voter has them.
 
 **Met:** in rare faults.
 
-**Test:** `old-voters-go-on-without-a-later-one`, `old-replicas-lead-beside-the-new-ones`.
+**Test:** `old_replicas_wait_though_no_broker_that_is_up_knows_better`.
 
 **Found by:** an independent check of 0.3.0.
 
-- `old-voters-go-on-without-a-later-one`: P38, N59. A voter of three dies, and the fourth broker takes its vote. A topic's retention is lifted. After a blackout two voters come back from snapshots, beside the one that had died. The fourth, which has everything, starts a minute later. On 0.3.0 it says: "the confirmed retention is gone, 0 of 100 records are left, and 0 files are set aside: Healthy. Every partition takes writes, and has all its copies."
-- `old-replicas-lead-beside-the-new-ones`: P38, P9. A partition moves from three voters to three other brokers. After a blackout the voters come back from snapshots. The new replicas have all their records, and start first. On 0.3.0 it says: "110 records were acknowledged, and offset 100 is given out again: Degraded. Every partition takes writes, but acknowledged records may be lost."
+**How it showed.** In `old-voters-go-on-without-a-later-one`, two voters on snapshots and a former voter elected without the one that had replaced it. When that returned 1,200 decisions later, an old retention deleted all its 100 records, and the status was Healthy.
+In `old-replicas-lead-beside-the-new-ones`, the voters went back to before a move, and the old replicas gave offset 100 out again while the new ones were up.
 
-**Cause, and a fix to try:** `quorum/src/consensus` waits only for old voters. Wait for every registered broker.
+**The cause.** A witness was compared only with the last 1,024 entries, nothing waited for it, and what it knew was thrown away with its log.
 
-No fix has been tried.
+**The fix.** [Every broker is heard after a blackout](../hearing-every-broker.md). Nothing expires until then. Elections wait for all that are up, and for the absent ones too if any has shown that decisions are lost.
+The alarm comes however late the witness is, and a late voter that is sent a snapshot puts its configs back. Both cases hold.
+
+**Why the rest stays.** While every broker that knows better is away, those that are up see what they would after a plain blackout with dead machines, which must not stop the cluster.
+
+**The tests.** The two cases, `absentees::a_dead_broker_holds_expiry_after_a_blackout_only_until_a_disk_runs_short`, and four scripts in `lost_decisions.rs`.
+
+**The cost.** After a blackout that a broker does not survive, leaders come up to 5 s later, and disks fill until `shoal gone` or until one runs short.

@@ -1,17 +1,15 @@
 # proxy-never-asks-the-last-broker
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** The proxy keeps the survivor of a take-over shut if it had been fenced.
-
-**Met:** in rare faults.
-
-**Test:** `proxy-never-asks-the-last-broker`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `proxy-never-asks-the-last-broker`: P82. Broker 3 is fenced, and then the others are lost. It returns and takes over, so it is fenced no more. On 0.3.0 it says: "30 s after its verdict was 200, the proxy still shut its clients out"
+**How it showed.** In `proxy-never-asks-the-last-broker`, a fenced broker returned and took over. The proxy went on shutting its clients out.
 
-**Cause, and a fix to try:** In `deploy/haproxy-config`, `verdicts` tracks its own verdicts. Add each broker again as an untracked backup.
+**The cause.** The proxy asked for verdicts only at brokers that it took to be unfenced, and those were all lost.
 
-No fix has been tried.
+**The fix.** It also asks any broker that has lately shown itself in touch with a controller. Plain backup servers would not do, since the lost brokers are never marked down.
+
+**The tests.** The case.
+
+**The cost.** One more request a second to each broker. An existing configuration must be generated again.

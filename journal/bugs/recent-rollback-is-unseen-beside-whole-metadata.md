@@ -1,17 +1,15 @@
 # recent-rollback-is-unseen-beside-whole-metadata
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** If every copy goes back to a snapshot of the last 21 s, records are gone and the status is Healthy.
-
-**Met:** in rare faults.
-
-**Test:** `recent-rollback-is-unseen-beside-whole-metadata`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
-- `recent-rollback-is-unseen-beside-whole-metadata`: P42. The power fails 5 s after a write. The three copies come back from snapshots, and the five voters have all that they had. On 0.3.0 it says: "it is Healthy, and 100 of 110 acknowledged records are there"
+**How it showed.** In `recent-rollback-is-unseen-beside-whole-metadata`, the power failed 5 s after a write, and the three copies came back from snapshots. Ten records were gone, and the status was Healthy.
 
-**Cause, and a fix to try:** `GATHER_FOR` in `controller/src/disks.rs`. Record each second.
+**The cause.** The controller gathered the counts of synced frames for 20 s before it recorded them.
 
-No fix has been tried.
+**The fix.** It records them each second, so such copies wait for a newer disk or an override. No write waits for the controller, so the last three seconds stay part of [a limit](rollback-unseen.md).
+
+**The tests.** The case, and `restores::snapshots_of_every_copy_wait_for_an_operator_if_they_lack_a_write_of_three_seconds_ago`.
+
+**The cost.** While records are written, the metadata gets up to one entry a second in place of one in 20 s. Each costs every broker up to two syncs. An idle cluster still writes none.

@@ -1,11 +1,15 @@
 # regrown-partition-inherits-a-commit
 
-**Status:** open, not reproduced. **Kind:** B.
-
-**What is left:** A partition that is added after the metadata has gone back can inherit a forgotten partition's commits. It must be added before the group's coordinator has loaded its offsets.
-
-**Met:** in rare faults.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** reading the fix of [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md).
 
-The controller refuses while a coordinator has no leader, but only until the alarm is acknowledged, and it cannot see whether a leader has finished loading. The same goes for a new topic wherever the numbers have not leapt: below cluster version 11, and without a take-over. Keeping the first epoch of its partition with each commit would close it.
+**How it showed.** In a script, the metadata forgot a partition, which was added again while its group's coordinator was away. The group then had the forgotten partition's commit.
+
+**The cause.** A coordinator dropped such commits only if their partition did not exist when it had loaded them.
+
+**The fix.** The coordinators' epochs leap with the alarm, as they do with a take-over. From cluster version 11, a cluster that has had an alarm or has unheard brokers records the lowest of those epochs with each new partition. A commit that was stored in an earlier one is dropped.
+
+**The tests.** `lost_decisions::a_partition_that_is_added_while_its_coordinator_is_away_inherits_no_forgotten_commit`.
+
+**The cost.** The coordinators load their logs again after that alarm.

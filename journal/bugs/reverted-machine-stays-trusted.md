@@ -1,6 +1,6 @@
 # reverted-machine-stays-trusted
 
-**Status:** open, no time. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
 
 **What is left:** A machine that is reverted to a snapshot with its memory goes on as trusted, if no broker that remembers more is in reach. What it has forgotten is then lost, until a holder returns, sets it aside, and raises an alarm. Take snapshots without memory. `own_word::a_reverted_machine_is_noticed_though_every_witness_has_restarted` shows it.
 
@@ -37,4 +37,12 @@ store something before each acknowledgement would make every write depend on the
 
 A reverted machine's monotonic clock has lost time, which others could notice. But so has that of a machine that was only paused, and the requirements demand that a stall of 2 s moves no leader, while a snapshot can be put back in less.
 
-This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.
+## Narrowed again
+
+The metadata now [has each disk's count within 3 s](recent-rollback-is-unseen-beside-whole-metadata.md), where a restart of every voter used to lose up to 21 s of it. Three further rules were weighed and not built.
+
+| Rule | Why not |
+|---|---|
+| A run is a suspect unless a witness has an unbroken count of its pongs | It would satisfy the script, but not see a snapshot and a revert between two pings. |
+| A run is a suspect once its clocks part | A paused machine's do too, and a reverted one's may be set right only minutes later. |
+| A third broker stores each high watermark before the acknowledgement | It would close this for replicas, but a topic of two copies would need three brokers for each write. |

@@ -2,7 +2,7 @@
 
 **Status:** limit. **Kind:** A.
 
-**What is left:** If the devices of every copy are rolled back, or their files overwritten in place, and the snapshots are from the last 21 s of writes or every broker's metadata goes back too, what was written since is gone with no alarm. Whoever rolls them back must tell the topics' owners. `own_word::a_rollback_of_every_copy_raises_an_alarm` shows it.
+**What is left:** If the devices of every copy are rolled back, or their files overwritten in place, and the snapshots are from the last 3 s of writes or every broker's metadata goes back too, what was written since is gone with no alarm. Whoever rolls them back must tell the topics' owners. `own_word::a_rollback_of_every_copy_raises_an_alarm` shows it.
 
 **Met:** in rare faults.
 
@@ -22,3 +22,5 @@ Where the metadata has not gone back, [it now tells](two-old-disks-outvote.md#th
 
 A second look found that "no broker has any other memory" had been taken too widely. If the voters' metadata goes back, any broker without a vote whose folder did not, and any voter's machine that has not rebooted, now
 [raises the alarm](metadata-goes-back.md#witnesses), provided that a decision was lost. The argument stands for what it names: every disk that stored anything is put back, and the power has failed.
+
+The window beside whole metadata [was 21 s](recent-rollback-is-unseen-beside-whole-metadata.md). To close it, some other disk would have to store each write's count before its acknowledgement. In a cluster of three there is no other disk, and in a larger one that disk can be put back too.

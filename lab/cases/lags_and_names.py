@@ -13,9 +13,7 @@ from shoal_rig.shell import until
 from transactions import begin, producer, servers
 
 
-@case
-def old_broker_expires_while_the_alarm_says_that_nothing_does(cluster):
-    """U1, P7. Amid an upgrade, retention is lifted while the new broker is down. That one takes over, and the old ones return."""
+def take_over_beside_old_brokers(cluster):
     old_cluster(cluster, 3, LAST_RELEASE), roll(cluster, cluster.shoal, [1] if FAULT else [1, 2, 3])
     place(cluster, "w", [2, 3, 1], 20_000), time.sleep(2), cluster.end(1)
     must(cluster, "topic set w retention.ms=-1"), must(cluster, "produce w", "invoice\n" * 100), time.sleep(22)
@@ -24,9 +22,29 @@ def old_broker_expires_while_the_alarm_says_that_nothing_does(cluster):
     for broker in 2, 3:
         start_as(cluster, broker, LAST_RELEASE if FAULT else cluster.shoal)
     time.sleep(15)
+
+
+def expired_under_the_alarm(cluster):
     start = until(60, lambda: partition_of(cluster, "w")["start"])
-    if start and "nothing expires" in cluster.cli("status").stdout:
-        return f"{start} of 100 records were deleted while the status said that nothing expires"
+    return start and f"{start} of 100 records were deleted while the status said that nothing expires"
+
+
+@case
+def old_broker_expires_while_the_alarm_says_that_nothing_does(cluster):
+    """U1, P7. Amid an upgrade, retention is lifted while the new broker is down. That one takes over, and the old ones return."""
+    take_over_beside_old_brokers(cluster)
+    if verdict := expired_under_the_alarm(cluster):
+        return verdict
+    must(cluster, "topic set w retention.ms=-1"), must(cluster, "losses acknowledge")
+    must(cluster, "produce w", "invoice\n")
+    assert len(cluster.read("w")) == 101
+
+
+@case
+def old_controller_expires_while_the_alarm_says_that_nothing_does(cluster):
+    """The same, but the new broker then dies, and an old one becomes the controller."""
+    take_over_beside_old_brokers(cluster), cluster.end(1)
+    return expired_under_the_alarm(cluster)
 
 
 @case

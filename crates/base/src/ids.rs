@@ -64,7 +64,7 @@ impl LeaderEpoch {
 
 /// Drawn at random when a broker first uses a folder for its logs, and kept in that folder. A broker that
 /// registers with another one has lost its disk, or has started without it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DiskId(pub NonZeroU32);
 
 /// A record's position in its partition. The end of a log is the offset after its last record.

@@ -82,7 +82,10 @@ impl Client {
     ) -> Result<T> {
         let give_up = Instant::now() + self.config().patience;
         let mut doubt = !matches!(target, Target::Any) && self.address(target).is_none();
+        let mut needs_controller = false;
         loop {
+            let target =
+                if needs_controller && matches!(target, Target::Any) { Target::Controller } else { target };
             let mut was_sent = false;
             let attempt = async {
                 if doubt {
@@ -91,7 +94,11 @@ impl Client {
                 read(self.attempt(target, request, &mut was_sent).await?)
             };
             match attempt.await {
-                Err(error) if may_repeat(&error, was_sent) && Instant::now() < give_up => doubt = true,
+                Err(error) if may_repeat(&error, was_sent) && Instant::now() < give_up => {
+                    doubt = true;
+                    // The controller may answer us, though it has not answered that broker.
+                    needs_controller = matches!(error, Error::Refused { message: Some(it), .. } if it.contains(shoal_status::DID_NOTHING));
+                }
                 outcome => return outcome,
             }
             sleep(self.config().retry_backoff).await;

@@ -161,6 +161,8 @@ fn register(
     is_heir: bool,
 ) -> Option<Change> {
     let registered = image.broker(new.id).map(Broker::incarnation);
+    // Lost decisions may have taken its replicas away.
+    let is_heir = is_heir && image.possible_holders().all(|it| it != new.id);
     let change = match image.broker(new.id) {
         Some(before) if before.registration.disk_id() != new.disk_id() => Change::ChangedDisk,
         Some(before) if is_heir && !image.has_leapt_since(before) => Change::Resumed,

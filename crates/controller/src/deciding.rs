@@ -42,6 +42,7 @@ impl Parts {
             || self.floating.is_due(now.at)
             || self.health.deadline().is_some_and(|at| at <= now.at)
             || self.frames.deadline().is_some_and(|at| at <= now.at)
+            || self.witnesses.deadline().is_some_and(|at| at <= now.at)
             || self.tiers.deadline().is_some_and(|at| at <= now.at)
             || self.creations.deadline().is_some_and(|at| at <= now.at)
             || self.refill_at.is_some_and(|at| at <= now.at);
@@ -66,6 +67,7 @@ impl Parts {
 
     /// Acts on what brokers have asked and reported, and holds the elections that follow.
     fn hear_brokers(&mut self, now: Now, draft: &mut Draft) {
+        self.witnesses.review(draft);
         let mut requests = self.inbox.take_requests();
         self.frames.record_before(draft, &requests);
         self.floating.hear(draft, &mut requests);
@@ -80,7 +82,7 @@ impl Parts {
         for (id, follower) in self.health.review_leaders(draft, &mut self.resignations) {
             self.repair.handle_cut_off(now.at, id, follower);
         }
-        self.reports.hold_elections(draft, &self.resignations);
+        self.reports.hold_elections(draft, &self.resignations, self.witnesses.shortest_election(draft));
         names::hear(draft, &deletions);
         self.creations.review(now.at, draft.image());
     }
@@ -116,6 +118,7 @@ impl Parts {
             Request::GiveUp(lost) => losses::give_up(draft, from.id, lost),
             Request::ReportUnreadable { found, as_of } => self.unreadable.hear(draft, from, found, as_of),
             Request::ReportDeletions(report) => deletions.push((from.id, report)),
+            Request::RecallConfigs(recalled) => admin::recall_configs(draft, from.id, recalled),
             Request::ReportMissingTopic(name) => missing_topics::hear(draft, &name),
             Request::ReportSetAside(files) => losses::hear_set_aside(draft, from.id, files),
             Request::ReportCrampedLog(log) => brokers::note_cramped_log(draft, from.id, log),

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, mark};
+use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, Version, mark};
 use shoal_metadata::{BrokerState, Copied, LogDisk, Partition, Record, Registration, ReplicaState, Request};
 
 use crate::draft::Draft;
 use crate::{names, words};
 
 /// The reports of so long share one record, however many brokers there are. A cluster without writes has none.
-const GATHER_FOR: Duration = Duration::from_secs(20);
+const GATHER_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Frames {
@@ -108,9 +108,13 @@ pub fn register(draft: &mut Draft, registration: &Registration) {
         draft.push(Record::DisksMoved);
     }
     let (image, last) = (draft.image(), draft.image().disk_of(registration.id));
+    let is_from_after_stop = match image.version >= Version::THIRD {
+        true => registration.disk.is_some_and(|disk| disk.copy == Some(Copied::AfterStop)),
+        false => image.broker_state(registration.id) == Some(BrokerState::Stopped),
+    };
     // A take-over, which is also how backups are adopted, has raised the alarm for whatever is missing.
-    let is_accounted_for = image.broker_state(registration.id) == Some(BrokerState::Stopped)
-        || image.broker(registration.id).is_some_and(|it| image.has_leapt_since(it));
+    let is_accounted_for =
+        is_from_after_stop || image.broker(registration.id).is_some_and(|it| image.has_leapt_since(it));
     let disk = registration.disk.map(|disk| {
         last.map_or(LogDisk { copy: None, ..disk }, |last| disk.following(last, is_accounted_for))
     });

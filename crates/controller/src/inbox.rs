@@ -100,6 +100,7 @@ impl Inbox {
             Request::GiveUp(lost) => lost.len(),
             Request::ReportVerified(verified) => verified.len(),
             Request::ReportDeletions(report) => report.topics.len(),
+            Request::RecallConfigs(recalled) => recalled.given.len(),
             Request::ReleaseIps(removed) => removed.len(),
             Request::Register { .. }
             | Request::Claim(_)

@@ -36,6 +36,7 @@ mod resignation;
 mod routine;
 mod tiers;
 mod voters;
+mod witnesses;
 
 use std::collections::BTreeMap;
 
@@ -60,6 +61,7 @@ pub use crate::repair::LoadMoves;
 use crate::repair::Repair;
 use crate::resignation::Resignations;
 use crate::tiers::TierRequests;
+use crate::witnesses::Witnesses;
 
 #[derive(Debug, Default)]
 pub struct Decision {
@@ -84,6 +86,7 @@ struct Parts {
     distrusted: Distrusted,
     unreadable: UnreadableReports,
     frames: Frames,
+    witnesses: Witnesses,
     tiers: TierRequests,
     health: Health,
     resignations: Resignations,
@@ -106,6 +109,7 @@ impl Controller {
             distrusted: Distrusted::default(),
             unreadable: UnreadableReports::default(),
             frames: Frames::default(),
+            witnesses: Witnesses::default(),
             tiers: TierRequests::default(),
             health: Health::new(now.at),
             resignations: Resignations::default(),
@@ -126,6 +130,12 @@ impl Controller {
         self.history.note_own_restart(now.at);
     }
 
+    /// To be called before each decision, with whether the log rests on the disks of restarted voters, and with the
+    /// [unheard](Image::unheard) brokers that have since said what they know.
+    pub fn handle_witnesses(&mut self, may_have_gone_back: bool, heard: Vec<BrokerId>) {
+        self.parts.witnesses.hear(may_have_gone_back, heard);
+    }
+
     pub fn handle_request(&mut self, now: Now, from: Sender, request: Request) {
         match request {
             Request::ReportOwedCompactions(owed) => {
@@ -138,6 +148,7 @@ impl Controller {
 
     pub fn handle_usage(&mut self, now: Now, image: &Image, from: Sender, report: &UsageReport) {
         self.parts.repair.handle_usage(now.at, image, from, report);
+        self.parts.witnesses.hear_usage(image, report.disk);
     }
 
     pub fn handle_health(
@@ -199,6 +210,7 @@ impl Controller {
             self.parts.repair.deadline(),
             self.parts.floating.deadline(),
             self.parts.frames.deadline(),
+            self.parts.witnesses.deadline(),
             self.parts.tiers.deadline(),
             self.parts.refill_at,
         ])

@@ -1,9 +1,9 @@
 //! Holding a deleted topic's name until nobody can answer for that topic. [`NameHold`] says who must know first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Version};
+use shoal_base::{BrokerId, DiskId, Moment, Version};
 use shoal_metadata::{
     Admin, Broker, BrokerState, DeletionReport, Image, NameHold, Record, Refusal, RefusalKind, Registration,
     Topic,
@@ -20,6 +20,12 @@ const MOST_WAITING: usize = 10_000;
 
 pub fn hold(draft: &mut Draft, topic: &Topic) {
     let hold = NameHold::of(draft.image(), topic);
+    let blank = topic.partitions.iter().filter(|it| it.is_all_blank()).flat_map(|it| &it.replicas);
+    let missing = blank.filter_map(|it| Some((it.broker, it.missing_disk?)));
+    let displaced = missing.filter(|(_, disk)| draft.image().displaced_disks.contains(disk));
+    for (member, disk) in BTreeMap::from_iter(displaced) {
+        draft.push(Record::NameAwaitsDisk(topic.id, member, disk));
+    }
     record(draft, topic.name.clone(), hold);
 }
 
@@ -61,10 +67,12 @@ pub fn disregard_twin(draft: &mut Draft, new: &Registration) {
     let has_ended = image.broker(id).is_some_and(|old| {
         old.health.broker_state == BrokerState::Stopped || old.registration.peer_address == new.peer_address
     });
-    if has_ended || old_disk == new.disk_id() {
+    let is_twin = !has_ended && old_disk != new.disk_id();
+    let disk_to_await = old_disk.filter(|_| is_twin && image.version >= Version::THIRD);
+    note_displaced(draft, disk_to_await, new.disk_id());
+    if !is_twin {
         return;
     }
-    let disk_to_await = old_disk.filter(|_| image.version >= Version::THIRD);
     edit_holds_for(draft, id, |draft, hold| match disk_to_await {
         _ if hold.awaited_disk(draft.image(), id).is_some() => {}
         Some(disk) => draft.push(Record::NameAwaitsDisk(hold.topic, id, disk)),
@@ -74,6 +82,17 @@ pub fn disregard_twin(draft: &mut Draft, new: &Registration) {
             hold.in_sync_sets = others.collect();
         }
     });
+}
+
+/// A disk stays on the list until it is back, or no replica misses it.
+fn note_displaced(draft: &mut Draft, displaced: Option<DiskId>, present: Option<DiskId>) {
+    let (image, before) = (draft.image(), &draft.image().displaced_disks);
+    if displaced.is_some() || present.is_some_and(|it| before.contains(&it)) {
+        let missed = image.partitions().flat_map(|(_, it)| &it.replicas).filter_map(|it| it.missing_disk);
+        let kept = missed.filter(|&it| before.contains(&it) && Some(it) != present);
+        let after = BTreeSet::from_iter(kept.chain(displaced));
+        draft.push(Record::DisplacedDisksChanged(after.into_iter().collect()));
+    }
 }
 
 fn edit_holds_for(draft: &mut Draft, member: BrokerId, edit: impl Fn(&mut Draft, &mut NameHold)) {

@@ -60,18 +60,31 @@ impl Reports {
         self.heard.retain(|&id, _| image.partition(id).is_some_and(|partition| partition.leader.is_none()));
     }
 
-    pub fn hold_elections(&mut self, draft: &mut Draft, resignations: &Resignations) {
+    /// None ends before it has lasted for `shortest`, or at all if that is `None`.
+    pub fn hold_elections(
+        &mut self,
+        draft: &mut Draft,
+        resignations: &Resignations,
+        shortest: Option<Duration>,
+    ) {
         let (stirred, mut recovered) = (mem::take(&mut self.stirred), Vec::new());
         stirred.iter().for_each(|&id| self.find_old_disks(draft, id));
         for id in stirred {
             let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
             let Some(before) = before.cloned() else { continue };
             absentees::give_up_overdue(draft, &before, self.waited(draft, id));
+            if shortest.is_none_or(|shortest| self.waited(draft, id) < shortest) {
+                continue;
+            }
             let Some((winner, report)) = self.winner(draft, resignations, id, &before) else { continue };
             let unheard = self.unheard(draft.image(), id, &before, &report);
             let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
             floors::even_out(draft, id, &report, &reports);
-            let epoch = self.crown(draft, id, &before, before.clone(), winner);
+            let mut after = before.clone();
+            for equal in after.replicas.iter_mut().filter(|it| self.is_equal(draft.image(), it, &report)) {
+                equal.replica_state = ReplicaState::Trusted;
+            }
+            let epoch = self.crown(draft, id, &before, after, winner);
             if !unheard.is_empty() {
                 draft.edit_election_history(id, |election_history| {
                     election_history.add_election(epoch, report.end.max(0))
@@ -165,6 +178,21 @@ impl Reports {
     fn is_witness(&self, image: &Image, id: PartitionId, replica: &Replica, winner: &LogReport) -> bool {
         let report = self.of(image, id, replica.broker).filter(|report| report.reach() <= winner.reach());
         report.is_some_and(|report| replica.missing_disk.is_none() && !report.is_blank())
+    }
+
+    /// Whether the replica has the winner's very log, so that it can succeed a winner that dies before it has vouched.
+    fn is_equal(&self, image: &Image, replica: &Replica, winner: &LogReport) -> bool {
+        let contents = |it: &LogReport| (it.reach(), it.last_epoch, it.start, it.promised, it.committed);
+        let is_whole = |it: &LogReport| it.stamp.is_some() && it.last_epoch.is_some() && !it.was_trusted;
+        // Lost decisions may have given an epoch out twice, and records that were given up leave holes.
+        let may_differ = image.losses().are_settings_in_doubt() || !image.skips(winner.partition).is_empty();
+        replica.is_in_sync()
+            && !may_differ
+            && image.has_sound_disk(replica)
+            && image.broker(replica.broker).is_some_and(|it| it.is_live() && it.unreadable.copies == 0)
+            && self
+                .of(image, winner.partition, replica.broker)
+                .is_some_and(|it| is_whole(&it) && contents(&it) == contents(winner))
     }
 
     /// Whether some copy, in sync or not, knows of committed records beyond this log's end.

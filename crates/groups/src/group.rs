@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, Moment, TopicId, Undecodable, decode, or_default};
+use shoal_base::{Account, LeaderEpoch, Moment, PartitionId, TopicId, Undecodable, decode, or_default};
 use shoal_metadata::{Image, Topic};
 
 use crate::classic::Classic;
@@ -34,6 +34,8 @@ struct Standing {
 
 #[derive(Default)]
 pub struct Group {
+    /// Until it is resumed: the coordinator's epoch at its last record about each partition.
+    last_written_in: std::collections::BTreeMap<PartitionId, LeaderEpoch>,
     /// Whose share its memory comes from: the first user that used it and was bound by ACLs. A group lasts as long as its
     /// standing or any of its offsets, so each of those records says it.
     pub owner: Account,
@@ -225,7 +227,7 @@ impl Group {
             let is_abandoned = self.standing.as_ref().is_none_or(|it| it.empty.as_ref().is_some_and(is_old));
             is_old(committed) && is_abandoned
         };
-        let (mut is_any_spared, is_in_doubt) = (false, image.losses().are_settings_in_doubt());
+        let (mut is_any_spared, is_in_doubt) = (false, image.holds_expiry());
         self.offsets.delete_if(cx, |id, Entry { committed, .. }| {
             // Its group may be running at the source.
             let is_mirrored = image.topic(id.topic).is_some_and(Topic::is_mirrored);
@@ -269,9 +271,18 @@ impl Group {
         }
     }
 
-    pub fn restore(&mut self, key: Key<'_>, value: Option<&[u8]>, fence: Fence) -> Result<(), Undecodable> {
+    pub fn restore(
+        &mut self,
+        written_in: LeaderEpoch,
+        key: Key<'_>,
+        value: Option<&[u8]>,
+        fence: Fence,
+    ) -> Result<(), Undecodable> {
         fn read<T: DeserializeOwned>(value: Option<&[u8]>) -> Result<Option<T>, Undecodable> {
             value.map(decode).transpose()
+        }
+        if let Key::Offset(id) | Key::Pending(_, id) = key {
+            self.last_written_in.insert(id, written_in);
         }
         match key {
             Key::Group => {
@@ -308,8 +319,13 @@ impl Group {
     pub fn resume(&mut self, cx: &mut Context) {
         // Metadata that has gone back may have forgotten a partition, and would give its id to a new one.
         let image = cx.world.image;
-        self.offsets.delete_if(cx, |id, _| image.partition(id).is_none());
-        let unknown = self.pending.partitions().into_iter().filter(|&id| image.partition(id).is_none());
+        let written_in = std::mem::take(&mut self.last_written_in);
+        let is_forgotten = |id| {
+            image.partition(id).is_none()
+                || written_in.get(&id).is_some_and(|&epoch| epoch < image.first_epochs.of_commits(id))
+        };
+        self.offsets.delete_if(cx, |id, _| is_forgotten(id));
+        let unknown = self.pending.partitions().into_iter().filter(|&id| is_forgotten(id));
         self.pending.drop_partitions(cx, &unknown.collect());
         self.classic.resume(cx);
         self.consumer.resume(cx);

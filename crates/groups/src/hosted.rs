@@ -79,7 +79,7 @@ impl shoal_coordinator::Shard for Hosted {
         self.producers.forget_until(self.load_began);
         let overtaken = self.former.filter(|term| term.epoch < written_in);
         let fence = Fence::against_all(self.load_began, overtaken.map(|term| term.ended).unwrap_or_default());
-        self.shard.restore(key, value, fence)
+        self.shard.restore(written_in, key, value, fence)
     }
 
     fn resume(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas) {

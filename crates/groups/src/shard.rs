@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_base::{
-    Account, BrokerId, Marker, Moment, PartitionId, Threshold, decode, earliest, encode, threshold,
+    Account, BrokerId, LeaderEpoch, Marker, Moment, PartitionId, Threshold, decode, earliest, encode,
+    threshold,
 };
 use shoal_coordinator::{Turn, read_key};
 use shoal_metadata::Image;
@@ -61,10 +62,18 @@ impl Shard {
         }
     }
 
-    pub fn restore(&mut self, key: &[u8], value: Option<&[u8]>, fence: Fence) -> Option<()> {
+    pub fn restore(
+        &mut self,
+        written_in: LeaderEpoch,
+        key: &[u8],
+        value: Option<&[u8]>,
+        fence: Fence,
+    ) -> Option<()> {
         match read_key::<(&str, Key)>(key)? {
             (_, Key::Clock) => self.saved_time = Some(decode(value?).ok()?),
-            (name, key) => self.groups.entry(name.into()).or_default().restore(key, value, fence).ok()?,
+            (name, key) => {
+                self.groups.entry(name.into()).or_default().restore(written_in, key, value, fence).ok()?
+            }
         }
         Some(())
     }

@@ -24,6 +24,8 @@ pub struct Author(pub u64);
 impl Author {
     /// Of a topic that is created on first use.
     pub const BROKERS: Self = Self(0);
+    /// Of a lost decision that is put back.
+    pub const WITNESSES: Self = Self(u64::MAX);
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 //! above all that were deleted, and epochs [catch up with the date](LeaderEpoch::at_date) wherever decisions may be lost.
 
 use imbl::OrdMap;
-use shoal_base::{LeaderEpoch, TopicId};
+use shoal_base::{LeaderEpoch, PartitionId, TopicId};
 
 use crate::Record;
 
@@ -17,6 +17,8 @@ pub struct FirstEpochs {
     pub(crate) unused: LeaderEpoch,
     /// Of the topics that did not begin at zero.
     pub(crate) of_topics: OrdMap<TopicId, LeaderEpoch>,
+    /// See [`Record::CommitsCountFrom`].
+    pub(crate) of_commits: OrdMap<TopicId, OrdMap<u32, LeaderEpoch>>,
 }
 
 impl FirstEpochs {
@@ -29,6 +31,12 @@ impl FirstEpochs {
         self.of_topics.get(&topic).copied().unwrap_or_default()
     }
 
+    /// What a coordinator has stored under this id in an earlier epoch is of a partition that the metadata has forgotten.
+    pub fn of_commits(&self, id: PartitionId) -> LeaderEpoch {
+        let growth = self.of_commits.get(&id.topic).and_then(|growths| growths.get_prev(&id.index));
+        growth.map(|(_, &epoch)| epoch).unwrap_or_default()
+    }
+
     /// What makes new partitions begin above this epoch, unless they do already.
     pub fn passing(&self, used: LeaderEpoch) -> Option<Record> {
         let unused = used.next().min(HIGHEST);
@@ -37,6 +45,11 @@ impl FirstEpochs {
 
     pub(crate) fn records(&self) -> impl Iterator<Item = Record> {
         let of_topics = self.of_topics.iter().map(|(&topic, &epoch)| Record::TopicBegan(topic, epoch));
-        of_topics.chain([Record::EpochsUsedBefore(self.unused)])
+        let of_commits = self.of_commits.iter().flat_map(|(&topic, growths)| {
+            growths
+                .iter()
+                .map(move |(&index, &epoch)| Record::CommitsCountFrom(PartitionId { topic, index }, epoch))
+        });
+        of_topics.chain(of_commits).chain([Record::EpochsUsedBefore(self.unused)])
     }
 }

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use shoal_base::{
     BrokerId, ClusterId, DiskId, Incarnation, LeaderEpoch, PartitionId, TopicId, Undecodable, Version,
     decode_next,
@@ -57,6 +57,9 @@ pub struct Image {
     pub cramped_logs: OrdMap<BrokerId, PartitionId>,
     /// The absent brokers for which no election waits. A snapshot has them at its end.
     pub gone: BTreeSet<BrokerId>,
+    unheard: OrdSet<BrokerId>,
+    /// Their brokers may still run behind a cut, though other machines have taken their ids.
+    pub displaced_disks: OrdSet<DiskId>,
     /// The active cluster version.
     pub version: Version,
     pub fences: Fences,
@@ -93,7 +96,8 @@ shoal_base::stored_form! {
         next_topic: TopicId,
         partition_count: usize,
     }
-    without drained_disks, awaited_disks, cramped_logs, gone, version, fences, first_epochs, tiers, copy_notes
+    without drained_disks, awaited_disks, cramped_logs, gone, unheard, displaced_disks, version, fences,
+        first_epochs, tiers, copy_notes
 }
 
 impl Image {
@@ -112,6 +116,12 @@ impl Image {
         let listening = self.brokers().filter(|it| !it.listeners.is_empty());
         records.extend(listening.map(|it| Record::ListenersReported(it.id(), it.listeners.clone())));
         records.extend(self.gone.iter().copied().map(Record::BrokerGone));
+        if !self.unheard.is_empty() {
+            records.push(Record::UnheardChanged(self.unheard.iter().copied().collect()));
+        }
+        if !self.displaced_disks.is_empty() {
+            records.push(Record::DisplacedDisksChanged(self.displaced_disks.iter().copied().collect()));
+        }
         records.extend(self.topics().filter(|it| it.began_narrow).map(|it| Record::TopicBeganNarrow(it.id)));
         records.extend(self.drained_disks.iter().map(|(&id, &disk)| Record::DiskDrained(id, Some(disk))));
         records.extend(self.cramped_logs.iter().map(|(&id, &log)| Record::CrampedLogReported(id, Some(log))));
@@ -154,6 +164,16 @@ impl Image {
 
     pub fn is_gone(&self, id: BrokerId) -> bool {
         self.gone.contains(&id)
+    }
+
+    /// The brokers that have yet to say, since a blackout, whether they know of decisions that the voters have lost.
+    pub fn unheard(&self) -> &OrdSet<BrokerId> {
+        &self.unheard
+    }
+
+    /// Whether nothing may expire, because a setting may be one that had been replaced.
+    pub fn holds_expiry(&self) -> bool {
+        !self.unheard.is_empty() || self.losses.are_settings_in_doubt()
     }
 
     /// The disk with which a broker of this id was drained and removed.
@@ -309,6 +329,7 @@ impl Image {
     /// record may be outdated too, so no log from before is cut without being set aside.
     pub fn leap_past_lost_decisions(&mut self, unix_ms: i64) {
         self.registrations += LEAP;
+        self.unheard.clear();
         // Groups and transactions know topics by id. An older broker would take the skipped ones for deleted.
         if self.version >= Version::THIRD {
             let by_date = LeaderEpoch::at_date(unix_ms).0.cast_unsigned();
@@ -326,6 +347,15 @@ impl Image {
         let of_new = self.first_epochs.passing(self.first_epochs.unused.leap(LEAP, unix_ms));
         let records = Vec::from_iter(self.partitions().flat_map(leap).chain(of_new));
         records.into_iter().for_each(|record| self.apply(record, &mut Delta::default()));
+    }
+
+    /// For when the metadata has gone back without a take-over: takes the groups' coordinators past the epochs of the lost
+    /// history, so that [its commits can be told](FirstEpochs::of_commits).
+    pub fn leap_of_coordinators(&self, unix_ms: i64) -> impl Iterator<Item = Record> {
+        self.topic_named(Topic::OF_GROUPS).into_iter().flat_map(Topic::partitions).map(move |(id, share)| {
+            let (epoch, version) = (share.epoch.leap(LEAP, unix_ms), share.version.wrapping_add(1));
+            Record::PartitionChanged(id, Partition { epoch, version, ..share.clone() })
+        })
     }
 
     /// A record about something that does not exist changes nothing, on every broker alike.
@@ -380,6 +410,9 @@ impl Image {
             Record::VersionsReported(id, versions) => self.edit_broker(id, |it| it.versions = versions),
             Record::EpochsUsedBefore(epoch) => self.first_epochs.unused = epoch,
             Record::TopicBegan(id, epoch) => _ = self.first_epochs.of_topics.insert(id, epoch),
+            Record::CommitsCountFrom(id, epoch) => {
+                _ = self.first_epochs.of_commits.entry(id.topic).or_default().insert(id.index, epoch)
+            }
             Record::HookReported(id, fails) => self.edit_broker(id, |broker| broker.hook_fails = fails),
             Record::RefusalsReported(id, refusals) => self.edit_broker(id, |it| it.refusals = refusals),
             Record::RoomForecast(id, lacks) => self.edit_broker(id, |it| it.is_irreplaceable = lacks),
@@ -406,8 +439,14 @@ impl Image {
                     });
                 }
             }
-            Record::BrokerGone(id) => self.gone.extend(self.brokers.contains_key(&id).then_some(id)),
+            Record::UnheardChanged(ids) => self.edit_doubts(delta, |it| it.unheard = ids.into()),
+            Record::DisplacedDisksChanged(disks) => self.displaced_disks = disks.into(),
+            Record::BrokerGone(id) => {
+                self.edit_doubts(delta, |it| _ = it.unheard.remove(&id));
+                self.gone.extend(self.brokers.contains_key(&id).then_some(id));
+            }
             Record::BrokerRemoved(id) => {
+                self.edit_doubts(delta, |it| _ = it.unheard.remove(&id));
                 self.brokers.remove(&id);
                 self.gone.remove(&id);
                 self.tiers.troubles.remove(&id);
@@ -536,7 +575,7 @@ impl Image {
             Record::SetAsideChanged(id, files) => self.edit_broker(id, |broker| broker.set_aside = *files),
             Record::UnreadableChanged(id, found) => self.edit_broker(id, |broker| broker.unreadable = *found),
             Record::LossRaised(event) => {
-                self.edit_losses(delta, |losses| losses.raise(event.text.clone()));
+                self.edit_doubts(delta, |it| it.losses.raise(event.text.clone()));
                 self.events.add(event);
             }
             Record::Tiering(change) => {
@@ -551,7 +590,14 @@ impl Image {
             Record::Decided { index, author, subjects } => {
                 subjects.into_iter().for_each(|subject| self.fences.raise(subject, index, author))
             }
-            Record::LossesAcknowledged(through) => self.edit_losses(delta, |it| it.acknowledge(through)),
+            Record::LossesAcknowledged(through) => self.edit_doubts(delta, |it| {
+                let were_in_doubt = it.losses.are_settings_in_doubt();
+                it.losses.acknowledge(through);
+                // An operator has checked the settings, whatever else anybody may know.
+                if were_in_doubt && !it.losses.are_settings_in_doubt() {
+                    it.unheard.clear();
+                }
+            }),
         }
     }
 
@@ -611,6 +657,7 @@ impl Image {
     fn remember_deletion(&mut self, topic: &Topic) {
         self.deleted_names.remember(&topic.name);
         self.first_epochs.of_topics.remove(&topic.id);
+        self.first_epochs.of_commits.remove(&topic.id);
         self.tiers.forget_topic(topic.id);
         let later = self.copy_notes.range((Some(topic.uuid), String::new())..).map(|(key, _)| key.clone());
         for key in Vec::from_iter(later.take_while(|key| key.0 == Some(topic.uuid))) {
@@ -622,10 +669,10 @@ impl Image {
         }
     }
 
-    fn edit_losses(&mut self, delta: &mut Delta, edit: impl FnOnce(&mut Losses)) {
-        let were_in_doubt = self.losses.are_settings_in_doubt();
-        edit(&mut self.losses);
-        if self.losses.are_settings_in_doubt() != were_in_doubt {
+    fn edit_doubts(&mut self, delta: &mut Delta, edit: impl FnOnce(&mut Self)) {
+        let held_expiry = self.holds_expiry();
+        edit(self);
+        if self.holds_expiry() != held_expiry {
             delta.topics.extend(self.topics.keys());
         }
     }

@@ -28,6 +28,7 @@ mod page;
 mod partition;
 mod partitions;
 mod quotas;
+mod recalled;
 mod record;
 mod request;
 mod tiers;
@@ -60,6 +61,7 @@ pub use mirror::{CommitCopy, CopyNote, MIRROR_TAG, Mirror, MirrorChange, Promoti
 pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};
 pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
+pub use recalled::RecalledConfigs;
 pub use record::Record;
 pub use request::{
     Absence, Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Reach, Refusal,

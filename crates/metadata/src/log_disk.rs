@@ -5,7 +5,7 @@
 //! that was taken after the last report, but another broker's log may.
 //!
 //! Copied files that reach the last report may be a folder that was moved, or a backup from just before the last writes.
-//! They are taken for a backup unless their broker had stopped cleanly, or an operator has said what they are.
+//! They are taken for a backup unless they are from after a clean stop, or an operator has said what they are.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use shoal_base::DiskId;
@@ -59,6 +59,8 @@ pub enum Copied {
     MayBeBackup,
     /// A broker says so after `shoal adopt --moved`. On record, it accounts for the copy that the next run starts on.
     AllWereMoved,
+    /// From cluster version 11, a broker says so if its folder has the seal of the last run's clean stop. It is never on record.
+    AfterStop,
 }
 
 impl LogDisk {
@@ -81,7 +83,7 @@ impl LogDisk {
         let is_copy = expected.is_some_and(|it| it.id == self.mark.id && !self.mark.has_files_of(it));
         let is_unexplained = match last.copy {
             Some(Copied::MayBeBackup) => true,
-            Some(Copied::AllWereMoved) => false,
+            Some(Copied::AllWereMoved | Copied::AfterStop) => false,
             None => !is_accounted_for && !self.mark.has_files_of(last.mark),
         };
         let copy = (is_copy && is_unexplained).then_some(Copied::MayBeBackup);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Offset, PartitionId, Retention};
+use shoal_base::{BrokerId, Offset, PartitionId, Retention, Version};
 
 use crate::{Event, Image, Record, Topic};
 
@@ -97,10 +97,16 @@ impl Image {
     pub fn retention_of(&self, topic: &Topic) -> Retention {
         let retention = Retention { grace: self.settings().retention_grace, ..topic.config.retention };
         // Nobody can configure the brokers' own topics.
-        match self.losses().are_settings_in_doubt() && !Topic::is_internal(&topic.name) {
+        match self.holds_expiry() && !Topic::is_internal(&topic.name) {
             true => retention.suspended(),
             false => retention,
         }
+    }
+
+    /// Whether the broker's binary would let records expire though the settings are in doubt, if it had a read index.
+    pub fn ignores_doubt(&self, id: BrokerId) -> bool {
+        self.broker(id).is_some_and(|it| it.versions.newest < Version::THIRD)
+            && self.losses().are_settings_in_doubt()
     }
 
     /// What its replicas may drop from their own disks now.
@@ -122,7 +128,7 @@ impl Unreadable {
 
 #[cfg(test)]
 mod tests {
-    use shoal_base::{TopicId, Version};
+    use shoal_base::TopicId;
     use uuid::Uuid;
 
     use super::*;

@@ -110,6 +110,12 @@ pub enum Record {
     CrampedLogReported(BrokerId, Option<PartitionId>),
     /// Another machine has this broker's id. To the hold on this deleted topic's name, only a run on this disk is that broker.
     NameAwaitsDisk(TopicId, BrokerId, DiskId),
+    /// These are now the [unheard](crate::Image::unheard) brokers.
+    UnheardChanged(Vec<BrokerId>),
+    /// These are now the [displaced](crate::Image::displaced_disks) disks.
+    DisplacedDisksChanged(Vec<DiskId>),
+    /// This partition and the later ones of its topic were added when every coordinator of groups had reached this epoch.
+    CommitsCountFrom(PartitionId, LeaderEpoch),
 }
 
 impl Record {
@@ -117,6 +123,9 @@ impl Record {
     pub fn since(&self) -> Version {
         match self {
             Self::CrampedLogReported(..) | Self::NameAwaitsDisk(..) => Version::THIRD,
+            Self::UnheardChanged(_) | Self::DisplacedDisksChanged(_) | Self::CommitsCountFrom(..) => {
+                Version::THIRD
+            }
             Self::Tiering(change) => change.since(),
             Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::SECOND,
             Self::CopyNoted(_) => crate::CopyNote::SINCE,

@@ -89,6 +89,8 @@ pub enum Request {
     ReportCrampedLog(Option<PartitionId>),
     /// From cluster version 11, in place of [`Self::ReportLogs`]. Each comes with its [`LogReport::last_epoch`].
     ReportLogsAndEpochs(Vec<(LogReport, Option<LeaderEpoch>)>),
+    /// From cluster version 11.
+    RecallConfigs(crate::RecalledConfigs),
 }
 
 impl Request {
@@ -116,6 +118,7 @@ impl Request {
             | Self::ReportMissingTopic(_)
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
+            | Self::RecallConfigs(_)
             | Self::ReportOwedCompactions(_)
             | Self::Tiering(_)
             | Self::ReportDropped(_) => true,

@@ -27,10 +27,18 @@ impl Image {
             true => partition.replicas.iter().any(could_lead),
             false => !self.has_only_forgetful_disks(partition),
         };
-        match partition.leader.is_none() && could_elect() {
-            true => partition.holders().filter(|&it| is_absent(it) && !self.is_gone(it)).collect(),
-            false => Vec::new(),
+        if partition.leader.is_some() || !could_elect() {
+            return Vec::new();
         }
+        let strangers = self.possible_holders().filter(|&it| partition.holders().all(|holder| holder != it));
+        partition.holders().chain(strangers).filter(|&it| is_absent(it) && !self.is_gone(it)).collect()
+    }
+
+    /// Once decisions are known to be lost, any partition may have moved to a broker that is unheard.
+    pub fn possible_holders(&self) -> impl Iterator<Item = BrokerId> {
+        let unheard =
+            Some(self.unheard()).filter(|it| !it.is_empty() && self.losses().are_settings_in_doubt());
+        unheard.into_iter().flatten().copied()
     }
 
     /// All such brokers, each with the number of partitions that wait for it.

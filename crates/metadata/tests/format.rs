@@ -140,6 +140,9 @@ fn one_of_each_kind() -> Vec<Record> {
         ),
         Record::CrampedLogReported(BrokerId(1), Some(PartitionId { topic: TopicId(0), index: 0 })),
         Record::NameAwaitsDisk(topic, broker, shoal_base::DiskId(NonZero::new(43).unwrap())),
+        Record::UnheardChanged(vec![broker]),
+        Record::DisplacedDisksChanged(vec![shoal_base::DiskId(NonZero::new(44).unwrap())]),
+        Record::CommitsCountFrom(id, LeaderEpoch(45)),
     ]
 }
 

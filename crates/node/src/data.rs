@@ -113,6 +113,7 @@ impl DataPlane {
         let id = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
         let heir_of = store.begin_run(disk, config.registration.incarnation)?;
         let mark = DiskMark { id, birth: Store::birth(disk), frames: store.frames() };
+        let sealed_by = Identity::sealed_by(disk, mark.frames)?;
         let disk = LogDisk { overtaken: Identity::overtaken(disk, mark.frames)?, ..LogDisk::new(mark) };
         Ok(Self {
             api: Api::new(config.registration.id, config.seed, config.policy.clone())
@@ -127,7 +128,7 @@ impl DataPlane {
             congested: false,
             is_shedding: false,
             modes: Modes::default(),
-            outputs: vec![DataOutput::Control(FromData::Recovered { disk, heir_of })],
+            outputs: vec![DataOutput::Control(FromData::Recovered { disk, heir_of, sealed_by })],
             from_api: Vec::new(),
             from_replicas: Vec::new(),
         })

@@ -50,6 +50,13 @@ pub struct Config {
     pub seed: u64,
 }
 
+/// The metadata that a broker had, until it was given another history's.
+pub struct LostHistory {
+    pub image: shoal_metadata::Image,
+    /// The index of the last entry that is in both.
+    pub shared_until: u64,
+}
+
 /// What a join list with host names stands for at present.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct JoinList {

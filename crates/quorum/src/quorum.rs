@@ -157,6 +157,20 @@ impl Quorum {
         self.member().is_some_and(|member| member.consensus.may_have_forgotten())
     }
 
+    /// While we lead: whether that rests on the disks of restarted voters, so that other brokers may know of lost decisions.
+    pub fn may_have_gone_back(&self) -> bool {
+        self.member().is_some_and(|member| member.consensus.may_have_gone_back(&member.state))
+    }
+
+    /// While we lead: those of [`Image::unheard`] that need be no longer.
+    pub fn heard_witnesses(&self) -> Vec<BrokerId> {
+        self.member().map(Member::heard_witnesses).unwrap_or_default()
+    }
+
+    pub fn lost_history(&self) -> Option<&crate::LostHistory> {
+        self.member()?.lost_history.as_ref()
+    }
+
     /// Whether we have handed over, but should stay until the quorum is able to take us back.
     pub fn awaits_anchors(&self) -> bool {
         self.member().is_some_and(|member| member.consensus.awaits_anchors(self.now, &member.state))

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use shoal_base::{BrokerId, ClusterId, Threshold, or_default, threshold};
+use shoal_base::{BrokerId, ClusterId, Threshold, Version, or_default, threshold};
 use shoal_metadata::{Delta, Image, Record};
 
 use crate::log::Position;
@@ -15,6 +15,7 @@ const GREATEST_EXPANSION: usize = 255;
 const LARGEST_UNPACKED: usize = 1 << 30;
 /// The first byte of a [`Change::Records`].
 const RECORDS: u8 = 0;
+const TERMS_KEPT: usize = 1000;
 const ENTRIES_IN_32_BITS: Threshold<u64> =
     threshold!("quorum: entries whose index fits 32 bits", (1 << 32) - 1, 8);
 const TERMS_IN_31_BITS: Threshold<u64> = threshold!("quorum: terms that fit Kafka's field", (1 << 31) - 1, 1);
@@ -55,6 +56,8 @@ pub enum Change {
     /// Differs from the voters before it by one at most. The voters change only while there are no anchors.
     Voters(Vec<VoterAddress>),
     Anchors(Anchors),
+    /// Only a snapshot has this, from cluster version 11.
+    TermEnds(Vec<Position>),
 }
 
 /// Packed, this is a snapshot.
@@ -69,6 +72,9 @@ pub struct State {
     /// for the reason that `consensus/membership_change.rs` gives.
     pub on_probation: Option<BrokerId>,
     pub anchors: Anchors,
+    /// The last entry of each earlier term, oldest first. They go back no further than the last take-over.
+    #[serde(skip)]
+    pub term_ends: Vec<Position>,
 }
 
 /// A snapshot of format 7 or earlier ends before the date, and one of format 8 before the supplement. Nothing goes by the date.
@@ -85,7 +91,10 @@ struct Snapshot {
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let supplement = vec![Change::Records(self.image.supplement())];
+        let mut supplement = vec![Change::Records(self.image.supplement())];
+        if self.image.version >= Version::THIRD && !self.term_ends.is_empty() {
+            supplement.push(Change::TermEnds(self.term_ends.clone()));
+        }
         Snapshot { state: self.clone(), date_ms: None, supplement }.serialize(to)
     }
 }
@@ -112,6 +121,7 @@ impl State {
             voters: Vec::new(),
             on_probation: None,
             anchors: Anchors::None,
+            term_ends: Vec::new(),
         }
     }
 
@@ -125,6 +135,7 @@ impl State {
             voters,
             on_probation: None,
             anchors: Anchors::None,
+            term_ends: Vec::new(),
         }
     }
 
@@ -134,6 +145,23 @@ impl State {
 
     pub fn position(&self) -> Position {
         Position { term: self.term, index: self.index() }
+    }
+
+    /// Whether this entry is known not to be among those that have built the state.
+    pub fn lacks(&self, entry: Position) -> bool {
+        let mut ends = self.term_ends.iter().copied().chain([self.position()]).enumerate();
+        match ends.find(|(_, end)| entry.index <= end.index) {
+            // Nothing says where the oldest term began.
+            Some((0, end)) => entry.term > end.term,
+            Some((_, end)) => entry.term != end.term,
+            None => true,
+        }
+    }
+
+    /// The index of the last entry that has built both states.
+    pub fn shared_with(&self, other: &Self) -> u64 {
+        let ends = self.term_ends.iter().chain(&other.term_ends).copied();
+        ends.filter(|&end| !self.lacks(end) && !other.lacks(end)).map(|end| end.index).max().unwrap_or(0)
     }
 
     pub fn voter_ids(&self) -> Vec<BrokerId> {
@@ -160,6 +188,10 @@ impl State {
                 _ => self.change(shoal_base::decode(&plain).map_err(|_| Unreadable)?)?,
             }
         }
+        if term != self.term {
+            self.term_ends.drain(..self.term_ends.len().saturating_sub(TERMS_KEPT - 1));
+            self.term_ends.push(self.position());
+        }
         self.image.index += 1;
         self.term = term;
         Ok(())
@@ -173,6 +205,7 @@ impl State {
             Change::Voters(voters) if voters.is_empty() => return Err(Unreadable),
             Change::Voters(voters) => self.seat(voters),
             Change::Anchors(anchors) => self.anchors = anchors,
+            Change::TermEnds(ends) => self.term_ends = ends,
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_base::{BrokerId, Stall, Version};
+use shoal_base::{BrokerId, Stall};
 use shoal_metadata::words::{self, count};
 use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image, NameHold, Task};
 
@@ -136,16 +136,30 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "nothing expires or is compacted, since settings may have gone back".to_owned(),
             "Disks fill meanwhile. Check each topic's retention and cleanup.policy, and `shoal settings`; then run `shoal losses acknowledge`.",
         );
-        let old = from.image.brokers().filter(|it| !it.versions.contains(Version::THIRD));
-        if let old @ [_, ..] = &Vec::from_iter(old.map(Broker::id))[..] {
+        let old =
+            Vec::from_iter(from.image.brokers().map(Broker::id).filter(|&it| from.image.ignores_doubt(it)));
+        if !old.is_empty() {
             found(
                 format!(
-                    "records may be deleted all the same, since the binary of {} is too old to pause",
-                    words::brokers(old)
+                    "the binary of {} is too old to pause, so it takes no admin requests, and deletes records if it becomes the controller",
+                    words::brokers(&old)
                 ),
-                "Check retention at once, or keep them stopped until they are upgraded.",
+                "Check retention at once, by way of an upgraded broker, or keep the others stopped until they are upgraded.",
             );
         }
+    }
+    let unheard = Vec::from_iter(from.image.unheard().iter().copied().filter(|&it| !from.image.is_live(it)));
+    if !unheard.is_empty() && !losses.are_settings_in_doubt() && partitions.offline == 0 {
+        let ids = Vec::from_iter(unheard.iter().map(BrokerId::to_string)).join(" ");
+        found(
+            format!(
+                "nothing expires or is compacted without word from {} since the blackout",
+                words::brokers(&unheard)
+            ),
+            &format!(
+                "That ends by itself once a disk runs short. If no voter's disk was put back to a snapshot, `shoal gone {ids}` ends it now."
+            ),
+        );
     }
     ObjectStore::of(from.image).into_iter().for_each(|store| store.list_findings(from.image, &mut found));
     for log in cramped_logs(from.image) {

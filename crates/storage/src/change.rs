@@ -1,7 +1,7 @@
 //! What the WAL records. A live store and a recovering one apply the very same changes.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
+use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId, Version};
 
 use crate::log::{History, Label, PastProducers, Provenance, SharedTransactions, Transferred};
 
@@ -61,6 +61,15 @@ impl Change {
             Self::Append { arrived, .. } => arrived.uptime_ms.max(0).cast_unsigned(),
             Self::Uptime(uptime_ms) => *uptime_ms,
             _ => 0,
+        }
+    }
+
+    /// Whoever has sent us this had reached that cluster version, even if our own metadata has not.
+    pub fn since(&self) -> Version {
+        match self {
+            Self::Append { batch, .. } if batch.0.header().is_transactional() => Version::SECOND,
+            Self::RestartWith { .. } | Self::AdoptWith(..) | Self::Transactions(..) => Version::SECOND,
+            _ => Version::FIRST,
         }
     }
 

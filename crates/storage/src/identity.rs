@@ -17,6 +17,7 @@ const BROKER: &str = "id.broker.";
 const CLUSTER: &str = "id.cluster.";
 const DISK: &str = "id.disk.";
 const RUN: &str = "id.run.";
+const STOPPED: &str = "id.stopped.";
 const SHORT_OF: &str = "id.was-short-of.";
 
 /// Each is `None` in a folder that has not been used yet.
@@ -65,15 +66,41 @@ impl Identity {
         disk.sync_names()
     }
 
-    /// Puts the name of this run on the disk, and returns the one that it had. Files that were copied over the folder
-    /// may have left several, and then none counts. A full disk may be left without one.
-    pub(crate) fn replace_run(disk: &dyn Disk, run: Incarnation) -> io::Result<Option<Incarnation>> {
-        let (found, name) = (disk.list()?, format!("{RUN}{}", run.0));
-        let found = Vec::from_iter(found.into_iter().filter(|name| name.starts_with(RUN)));
-        found.iter().try_for_each(|name| disk.remove(name))?;
-        disk.open(&name).map(drop).map_err(Trouble::Passing).or_else(Trouble::unless_full)?;
-        disk.sync_names()?;
+    /// Files that were copied over the folder may have left the names of several, and then none counts.
+    pub(crate) fn last_run(disk: &dyn Disk) -> io::Result<Option<Incarnation>> {
+        let found = names_with(disk, RUN)?;
         Ok(find(&found, RUN).filter(|_| found.len() == 1).map(Incarnation))
+    }
+
+    /// Puts the name of this run on the disk, in one step if it had `last`. A full disk may be left without one.
+    pub(crate) fn replace_run(
+        disk: &dyn Disk,
+        last: Option<Incarnation>,
+        run: Incarnation,
+    ) -> io::Result<()> {
+        let name = format!("{RUN}{}", run.0);
+        let named = match last {
+            Some(last) => disk.rename(&format!("{RUN}{}", last.0), &name),
+            None => disk.open(&name).map(drop),
+        };
+        named.map_err(Trouble::Passing).or_else(Trouble::unless_full)?;
+        keep_only(disk, RUN, &name)
+    }
+
+    /// The last write of a clean stop. A copy of the folder that has it, and so many frames, has all that this run has synced.
+    pub(crate) fn seal(disk: &dyn Disk, run: Incarnation, frames: u64) -> io::Result<()> {
+        let name = format!("{STOPPED}{}.{frames}", run.0);
+        disk.open(&name).map(drop).map_err(Trouble::Passing).or_else(Trouble::unless_full)?;
+        keep_only(disk, STOPPED, &name)
+    }
+
+    /// The runs whose seals a folder with so many frames bears out.
+    pub fn sealed_by(disk: &dyn Disk, frames: u64) -> io::Result<Vec<Incarnation>> {
+        let read = |name: &String| {
+            let (run, synced) = name.strip_prefix(STOPPED)?.split_once('.')?;
+            (synced.parse::<u64>().ok()? <= frames).then_some(Incarnation(run.parse().ok()?))
+        };
+        Ok(disk.list()?.iter().filter_map(read).collect())
     }
 
     /// The last count of frames that the disk was found to be short of, among those that it has reached again.
@@ -98,4 +125,13 @@ impl Identity {
 
 fn find<T: FromStr>(names: &[String], prefix: &str) -> Option<T> {
     names.iter().find_map(|name| name.strip_prefix(prefix)?.parse().ok())
+}
+
+fn names_with(disk: &dyn Disk, prefix: &str) -> io::Result<Vec<String>> {
+    Ok(disk.list()?.into_iter().filter(|name| name.starts_with(prefix)).collect())
+}
+
+fn keep_only(disk: &dyn Disk, prefix: &str, kept: &str) -> io::Result<()> {
+    names_with(disk, prefix)?.iter().filter(|name| *name != kept).try_for_each(|name| disk.remove(name))?;
+    disk.sync_names()
 }

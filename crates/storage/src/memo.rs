@@ -35,13 +35,20 @@ impl Memo {
         frames: u64,
         is_sound: bool,
     ) -> io::Result<(Self, Vec<Incarnation>)> {
-        let last = Identity::replace_run(disk, me)?;
-        let is_honoured =
-            |it: &Note<Vec<_>>| is_sound && it.line.last() == last.as_ref() && it.frames <= frames;
+        let last = Identity::last_run(disk)?;
+        let is_honoured = |it: &Note<Vec<_>>| {
+            is_sound && last.is_some_and(|run| it.line.contains(&run)) && it.frames <= frames
+        };
         let earlier = decode(&disk.memo()).ok().filter(is_honoured).map_or(Vec::new(), |note| note.line);
         let line = Vec::from_iter(earlier.iter().take(LONGEST_LINE - 1).chain([&me]));
+        // The memo names both runs before the folder changes from one to the other.
         disk.leave_memo(&encode(&Note { line, frames }));
+        Identity::replace_run(disk, last, me)?;
         Ok((Self(Some((me, Arc::new(Mutex::new(frames))))), earlier))
+    }
+
+    pub fn run(&self) -> Option<Incarnation> {
+        self.0.as_ref().map(|(run, _)| *run)
     }
 
     /// The disk has synced so many frames, or a checkpoint in their place.

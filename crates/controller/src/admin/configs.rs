@@ -2,9 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_base::TopicId;
-use shoal_metadata::{ConfigKind, ListEdit, Record, RefusalKind, Settings, TopicConfig, check_keys_exist_in};
+use shoal_base::{BrokerId, TopicId};
+use shoal_metadata::{
+    Author, ConfigKind, ListEdit, RecalledConfigs, Record, RefusalKind, Settings, TopicConfig,
+    check_keys_exist_in,
+};
 
+use super::subjects::subject_of_config;
 use super::{Answer, find_topic, refuse};
 use crate::draft::Draft;
 use crate::tiers;
@@ -65,6 +69,39 @@ pub fn cluster(draft: &mut Draft, changes: Changes, replace: bool) -> Answer {
         draft.note(note);
     }
     Ok(())
+}
+
+/// Puts back what a lost history had decided, but for each key that has been decided since.
+pub fn recall(
+    draft: &mut Draft,
+    witness: BrokerId,
+    RecalledConfigs { shared_until, given }: RecalledConfigs,
+) {
+    let image = draft.image().clone();
+    for (uuid, then) in given.into_iter().filter(|_| image.losses().are_settings_in_doubt()) {
+        let (id, now) = match uuid.map(|uuid| image.topic_with_uuid(uuid)) {
+            None => (None, &image.settings().given),
+            Some(Some(topic)) => (Some(topic.id), &topic.config.given),
+            Some(None) => continue,
+        };
+        let subject = |key: &String| subject_of_config(id, key);
+        let is_lost = |key: &&String| {
+            then.get(*key) != now.get(*key)
+                && image.fences.against(Author::BROKERS, subject(key)) <= shared_until
+        };
+        let keys = then.keys().chain(now.keys()).filter(is_lost);
+        let changes = Changes::from_iter(keys.map(|key| (key.clone(), then.get(key).cloned())));
+        let subjects = Vec::from_iter(changes.keys().map(subject));
+        let answer = match id {
+            _ if changes.is_empty() => continue,
+            Some(id) => topic(draft, id, changes, false),
+            None => cluster(draft, changes, false),
+        };
+        if answer.is_ok() {
+            draft.push(Record::Decided { index: image.index + 1, author: Author::WITNESSES, subjects });
+            draft.note(format!("that is a lost decision, which broker {witness} remembered"));
+        }
+    }
 }
 
 fn merge(before: &Given, changes: Changes, replace: bool) -> Given {

@@ -23,6 +23,7 @@ use shoal_metadata::{
     Acl, Admin, Author, Fenced, FencingToken, Image, Partition, Record, Refusal, RefusalKind, Topic,
 };
 
+pub use self::configs::recall as recall_configs;
 pub use self::effort::{EFFORT_A_DECISION, rest_after};
 pub use self::fencing_tokens::check_fencing_token;
 use self::grave::is_grave;

@@ -36,6 +36,11 @@ impl Subject<'_> {
     }
 }
 
+/// Of a topic, or with `None` of the cluster.
+pub fn subject_of_config(topic: Option<TopicId>, key: &str) -> SubjectId {
+    topic.map_or(Subject::Setting(key), |topic| Subject::Config(topic, key)).id()
+}
+
 #[derive(Default)]
 pub struct Subjects {
     pub decided: Vec<SubjectId>,

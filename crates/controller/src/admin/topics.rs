@@ -142,6 +142,18 @@ fn check_no_commit_awaits(image: &Image) -> Answer {
     Ok(())
 }
 
+/// Only a cluster that has lost decisions, or may have, gives a partition's id out twice.
+fn disown_earlier_commits(draft: &mut Draft, first_added: shoal_base::PartitionId) {
+    let image = draft.image();
+    let shares = image.topic_named(Topic::OF_GROUPS).into_iter().flat_map(Topic::partitions);
+    if image.version >= Version::THIRD
+        && (image.losses().raised > 0 || !image.unheard().is_empty())
+        && let Some(epoch) = shares.map(|(_, share)| share.epoch).min()
+    {
+        draft.push(Record::CommitsCountFrom(first_added, epoch));
+    }
+}
+
 fn check_name(image: &Image, name: &str) -> Answer {
     if !Topic::is_legal_name(name) {
         let message = format!(
@@ -256,6 +268,7 @@ fn add(draft: &mut Draft, id: TopicId, assignment: Assignment) {
     let partitions: Vec<_> = (first..).zip(assignment.lists).map(settled).collect();
     let added = first..first + partitions.len() as u32;
     draft.push(Record::PartitionsAdded(id, partitions));
+    disown_earlier_commits(draft, shoal_base::PartitionId { topic: id, index: first });
     if assignment.by_hand {
         draft.push(Record::PartitionsPinned(id, added));
     }

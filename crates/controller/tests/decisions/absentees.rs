@@ -160,3 +160,22 @@ fn an_heir_keeps_its_replica_state_but_not_its_epoch() {
     world.resume(2);
     assert_eq!(world.show(), "1 2? 3");
 }
+
+#[test]
+fn a_dead_broker_holds_expiry_after_a_blackout_only_until_a_disk_runs_short() {
+    let mut world = world();
+    world.admin(Admin::RaiseVersion(shoal_base::Versions::SUPPORTED.newest)).unwrap();
+    for heard in [Vec::new(), crate::world::ids(0..3)] {
+        world.controller.handle_witnesses(true, heard);
+        world.commit();
+    }
+    world.fence([3]);
+    world.replace_controller();
+    world.capacities.insert(BrokerId(1), 1000);
+    for (bytes, is_held) in [(500, true), (950, false)] {
+        world.sizes.insert(P, bytes);
+        world.report_disks();
+        world.wait(AN_HOUR);
+        assert_eq!(world.image.holds_expiry(), is_held);
+    }
+}

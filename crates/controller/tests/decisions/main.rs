@@ -13,6 +13,7 @@ mod repair;
 mod room;
 mod scale;
 mod traffic;
+mod twins;
 mod versions;
 mod voters;
 mod world;

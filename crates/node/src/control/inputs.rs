@@ -95,8 +95,8 @@ impl ControlPlane {
                 }
             }
             ControlInput::Data(FromData::PeerHealth(peers)) => self.report_health(now, peers),
-            ControlInput::Data(FromData::Recovered { disk, heir_of }) => {
-                self.lifecycle.handle_disk(disk, heir_of)
+            ControlInput::Data(FromData::Recovered { disk, heir_of, sealed_by }) => {
+                self.lifecycle.handle_disk(disk, heir_of, sealed_by)
             }
             ControlInput::Data(FromData::HealthCheck(health, load)) => {
                 self.excuse_last_turn(now.at);

@@ -43,6 +43,8 @@ pub struct Lifecycle {
     me: Registration,
     /// The earlier runs of which the disk of logs has lost nothing.
     heir_of: Vec<Incarnation>,
+    /// Those whose clean stop it shows, so that it is whole even if it is a copy.
+    sealed_by: Vec<Incarnation>,
     versions: Versions,
     listeners: Listeners,
     frames_told: Option<u64>,
@@ -70,6 +72,7 @@ impl Lifecycle {
         Self {
             me,
             heir_of: Vec::new(),
+            sealed_by: Vec::new(),
             versions,
             listeners,
             frames_told: None,
@@ -107,8 +110,8 @@ impl Lifecycle {
     }
 
     /// This comes before the first health check, and so before the broker registers.
-    pub fn handle_disk(&mut self, disk: LogDisk, heir_of: Vec<Incarnation>) {
-        self.heir_of = heir_of;
+    pub fn handle_disk(&mut self, disk: LogDisk, heir_of: Vec<Incarnation>, sealed_by: Vec<Incarnation>) {
+        (self.heir_of, self.sealed_by) = (heir_of, sealed_by);
         (self.me.disk, self.frames_told) = (Some(disk), Some(disk.mark.frames));
     }
 
@@ -212,8 +215,12 @@ impl Lifecycle {
     fn admission(&self, replaces: Option<Incarnation>, world: &Circumstances) -> Option<Request> {
         let (mut registration, versions, listeners) =
             (self.me.clone(), self.versions, self.listeners.clone());
-        if let Some(disk) = registration.disk.as_mut().filter(|_| world.were_folders_moved) {
-            disk.copy = Some(Copied::AllWereMoved);
+        if let Some(disk) = &mut registration.disk {
+            let is_sealed = replaces.is_some_and(|run| self.sealed_by.contains(&run));
+            disk.copy = match world.were_folders_moved {
+                true => Some(Copied::AllWereMoved),
+                false => (is_sealed && world.image.version >= Version::THIRD).then_some(Copied::AfterStop),
+            };
         }
         let is_heir = replaces.is_some_and(|run| self.heir_of.contains(&run)) && !world.is_vote_in_doubt;
         let added_in = match world.address {

@@ -25,7 +25,7 @@ use shoal_api::Troubles;
 use shoal_base::{BrokerId, ClusterId, Moment, Now, PeerHealth, Sender, Stall, Work, earliest};
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership, Way};
-use shoal_metadata::{AgeClock, BrokerState, Delta, Image, Issued, QuorumStatus, Request};
+use shoal_metadata::{AgeClock, BrokerState, Delta, Image, Issued, QuorumStatus, RecalledConfigs, Request};
 use shoal_quorum::{self as quorum, Quorum, StartError};
 use shoal_status::Sample;
 
@@ -217,6 +217,7 @@ impl ControlPlane {
         if is_health_check_due {
             self.begin_health_check(now.at);
             self.report_refusals(now);
+            self.recall_configs(now);
             self.leave_client_list(now.at);
             self.outputs.extend(self.addresses.expected().map(ControlOutput::LookForAddress));
         }
@@ -289,6 +290,15 @@ impl ControlPlane {
         if let Some(report) = self.vitals.report(now.at, self.stall(now.at), peers).filter(|_| self.serving) {
             self.membership.send_health(now, report.clone());
             self.ask(now, Request::ReportHealth(report));
+        }
+    }
+
+    fn recall_configs(&mut self, now: Now) {
+        let lost = self.quorum.lost_history();
+        if let Some(recalled) =
+            lost.and_then(|it| RecalledConfigs::of(&it.image, it.shared_until, self.image()))
+        {
+            self.ask(now, Request::RecallConfigs(recalled));
         }
     }
 
@@ -512,9 +522,11 @@ impl ControlPlane {
             active_controller.expect_verdict(now, self.quorum.image());
         }
         let could_propose = self.quorum.can_propose();
-        let read_indexes = active_controller
-            .read_indexes
-            .take_due(&self.quorum, Issued { term: active_controller.term, at: now.at });
+        let read_indexes = active_controller.read_indexes.take_due(
+            self.me.id,
+            &self.quorum,
+            Issued { term: active_controller.term, at: now.at },
+        );
         let replies = active_controller.poll(self.clock.correct(now), &mut self.quorum);
         self.stirred |= could_propose && !self.quorum.can_propose();
         for (via, read_index) in read_indexes {

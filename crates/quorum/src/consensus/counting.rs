@@ -49,14 +49,18 @@ pub struct Electorate<'a> {
 impl Electorate<'_> {
     pub fn is_enough(&self, votes: &[Vote]) -> bool {
         let is_accounted_for = |id| self.gone.contains(id) || votes.iter().any(|vote| vote.from == *id);
-        let trusted: fn(&Vote) -> bool = |vote| vote.trusted;
         votes.len() == self.voters.len().max(1)
-            || self.is_majority(votes, trusted)
-                && self.anchors_among(votes, |_| true) >= self.required_anchors()
-            || self.rests_on_anchors(votes, trusted)
+            || self.has_enough_trusted(votes)
             || self.voters.iter().all(is_accounted_for)
                 && (self.is_majority(votes, Vote::seems_whole)
                     || self.rests_on_anchors(votes, Vote::seems_whole))
+    }
+
+    /// Whether these are enough however many suspects have gone back.
+    pub fn has_enough_trusted(&self, votes: &[Vote]) -> bool {
+        let trusted: fn(&Vote) -> bool = |vote| vote.trusted;
+        self.is_majority(votes, trusted) && self.anchors_among(votes, |_| true) >= self.required_anchors()
+            || self.rests_on_anchors(votes, trusted)
     }
 
     /// An emptied voter has copied its state from the others, so it cannot tell whether they are still the voters. Of a

@@ -67,6 +67,14 @@ impl Consensus {
         self.is_voter() && self.past.line.is_empty()
     }
 
+    /// Whether so many voters have restarted that the log may have gone back with their disks.
+    pub fn may_have_gone_back(&self, state: &State) -> bool {
+        let mut runs = self.peers.values().map(|peer| peer.sender).chain([self.me]);
+        let votes = || Vec::from_iter(self.voters.iter().map(|id| self.vote_of(*id)));
+        runs.any(|run| state.image.broker(run.id).is_some_and(|it| it.incarnation() != run.incarnation))
+            && !self.electorate(&[]).has_enough_trusted(&votes())
+    }
+
     /// Call after every entry that is applied.
     pub fn note_entry(&mut self, state: &State) {
         if self.runs.note(state, &state.voter_ids()) && self.is_voter() {

@@ -22,7 +22,7 @@ use crate::message::{Body, LARGEST_COUNT, Message, News};
 use crate::spread::{Calling, CatchUp, ControllerHeartbeats, Push, Relay};
 use crate::state::{State, Unreadable, is_readable, unpack};
 use crate::store::{Stored, Writer};
-use crate::{Config, JoinList, Output, listed};
+use crate::{Config, JoinList, LostHistory, Output, listed};
 
 /// How long a restarted only voter gives later voters to call it.
 const LISTEN: Duration = Duration::from_secs(1);
@@ -54,6 +54,8 @@ pub struct Member {
     /// An operator has told this run that the cluster's copied folders were only moved.
     pub were_folders_moved: bool,
     witness: Witness,
+    /// Until an operator has checked the settings.
+    pub lost_history: Option<LostHistory>,
     outbox: Vec<(SocketAddr, Body)>,
 }
 
@@ -83,6 +85,7 @@ impl Member {
             take_over: config.take_over.map(|term| TakeOver::new(now, term)),
             were_folders_moved: false,
             witness: Witness::default(),
+            lost_history: None,
             outbox: Vec::new(),
         }
     }
@@ -197,7 +200,7 @@ impl Member {
             | Body::Alone { .. } => {}
             Body::Nudge => push = if self.is_in_tree() { Push::Due } else { push },
             Body::Call { witnessed, .. } => {
-                self.hear_witness(from.id, witnessed);
+                self.hear_witness(from, witnessed);
                 self.outbox.push((from.address, self.answer_call(now)));
                 // A broker that has moved can be asked only where it calls from.
                 let on_record = self.state.address_of(from.id);
@@ -208,7 +211,7 @@ impl Member {
                 self.outbox.push((from.address, Body::Present { dialed, to: by, witnessed }))
             }
             Body::Present { dialed, to, witnessed } if to == self.me.incarnation => {
-                self.hear_witness(from.id, witnessed);
+                self.hear_witness(from, witnessed);
                 self.note_answer(now, from, news);
                 self.handle_present(from, dialed, news)
             }
@@ -326,7 +329,11 @@ impl Member {
 
     fn install(&mut self, now: Moment, snapshot: State) {
         if self.consensus.restart_from(now, &snapshot) {
-            self.state = snapshot;
+            let before = mem::replace(&mut self.state, snapshot);
+            if self.state.lacks(before.position()) {
+                let shared_until = self.state.shared_with(&before);
+                self.lost_history = Some(LostHistory { image: before.image, shared_until });
+            }
             self.note_applied(now, Delta::everything(), true);
         }
     }

@@ -139,6 +139,7 @@ impl Member {
         state.image.apply(Record::of_lost_decisions(unix_ms, &text), &mut Delta::default());
         state.seat(vec![VoterAddress { id: self.me.id, address: self.me.address }]);
         state.anchors = Anchors::None;
+        state.term_ends.clear();
         self.is_restart = false;
         self.heartbeats.expire(now);
         self.consensus.give_up_forgotten();

@@ -3,10 +3,14 @@
 //! If every voter that held a decision has gone back, or is said to be gone, somebody may still remember how far the log
 //! had got: a broker without a vote has that beside its identity, a machine in its memo, and a late voter in its log. Each
 //! says so whenever it calls. A leader that turns out to lack such a decision raises the alarm, and an only voter does not stand.
+//!
+//! After a blackout the metadata lists the brokers that are [unheard](shoal_metadata::Image::unheard). The leader calls
+//! their roll, and tells the controller who has answered.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Now};
+use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender};
 use shoal_metadata::Record;
 
 use super::Member;
@@ -15,6 +19,7 @@ use crate::state::Change;
 
 /// A decision is written down this much later, together with all that follow it meanwhile.
 const WRITE_AFTER: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Witness {
@@ -25,6 +30,12 @@ pub struct Witness {
     accusation: Option<(BrokerId, Position, u64)>,
     /// The last term in which we have proposed the alarm.
     alarmed_in: u64,
+    /// The furthest word that came before this run had registered, for the case that it is elected meanwhile.
+    early_word: Option<(BrokerId, Position)>,
+    /// The runs that we have heard as the leader, of brokers that are unheard on record.
+    heard: BTreeMap<BrokerId, Incarnation>,
+    /// When we last asked the others, and by the state of which index.
+    asked: (Moment, u64),
 }
 
 impl Witness {
@@ -38,24 +49,63 @@ impl Witness {
 }
 
 impl Member {
-    pub(super) fn hear_witness(&mut self, who: BrokerId, decision: Position) {
-        self.consensus.note_witness(who, decision.index);
-        let log = self.consensus.log();
-        let is_lacking = decision.index >= log.base().index && log.position(decision.index) != Some(decision);
-        if let Some(term) =
-            self.consensus.leading().filter(|term| is_lacking && *term > self.witness.alarmed_in)
-        {
+    pub(super) fn hear_witness(&mut self, who: Sender, decision: Position) {
+        self.consensus.note_witness(who.id, decision.index);
+        if self.witness.early_word.is_none_or(|(_, furthest)| decision.index > furthest.index) {
+            self.witness.early_word = Some((who.id, decision));
+        }
+        if self.consensus.leading().is_some() && self.state.image.unheard().contains(&who.id) {
+            self.witness.heard.insert(who.id, who.incarnation);
+        }
+        self.compare_with_log(who.id, decision);
+    }
+
+    fn compare_with_log(&mut self, who: BrokerId, decision: Position) {
+        let Some(term) = self.consensus.leading().filter(|term| *term > self.witness.alarmed_in) else {
+            return;
+        };
+        let ours = self.consensus.log().position(decision.index);
+        if ours.map_or_else(|| self.state.lacks(decision), |ours| ours != decision) {
             self.witness.accusation = Some((who, decision, term));
         }
     }
 
     pub(super) fn bear_witness(&mut self, time: Now) {
-        if self.state.image.is_current(self.me.id, self.me.incarnation) {
+        let image = &self.state.image;
+        let is_registered = image.is_current(self.me.id, self.me.incarnation);
+        let owes_its_word = image.unheard().contains(&self.me.id) && self.state.lacks(self.witness.knows);
+        if is_registered && (!owes_its_word || image.losses().are_settings_in_doubt()) {
             self.witness.knows = self.state.position();
         }
-        self.hear_witness(self.me.id, self.witness.knows);
+        self.lost_history.take_if(|_| is_registered && !image.holds_expiry());
+        self.hear_witness(self.me, self.witness.knows);
+        if let Some((who, decision)) = self.witness.early_word.filter(|_| !is_registered) {
+            self.compare_with_log(who, decision);
+        }
         self.write_down(time.at);
         self.raise_alarm(time);
+        self.ask_the_unheard(time.at);
+    }
+
+    fn has_answered(&self, id: BrokerId) -> bool {
+        self.witness.heard.get(&id).is_some_and(|run| self.state.image.is_current(id, *run))
+    }
+
+    /// The unheard brokers whose registered runs have answered. Any alarm that they call for is in the log.
+    pub fn heard_witnesses(&self) -> Vec<BrokerId> {
+        let unheard = self.state.image.unheard().iter().copied();
+        unheard.filter(|id| self.has_answered(*id) && self.witness.accusation.is_none()).collect()
+    }
+
+    fn ask_the_unheard(&mut self, now: Moment) {
+        let (image, leads) = (&self.state.image, self.consensus.leading().is_some());
+        self.witness.heard.retain(|id, _| leads && image.unheard().contains(id));
+        let (asked_at, asked_by) = self.witness.asked;
+        if leads && (now >= asked_at + ASK_EVERY || asked_by != image.index) {
+            self.witness.asked = (now, image.index);
+            let awaited = image.unheard().iter().filter(|id| image.is_live(**id) && !self.has_answered(**id));
+            self.call_roll(Vec::from_iter(awaited.filter_map(|id| self.state.address_of(*id))));
+        }
     }
 
     pub(super) fn awaited_for_history(&self, now: Moment) -> Option<String> {
@@ -121,6 +171,7 @@ impl Member {
             decision.index
         );
         let alarm = Record::of_lost_decisions(time.unix_ms, &text);
-        self.consensus.propose(time.at, &Change::Records(vec![alarm]));
+        let records = self.state.image.leap_of_coordinators(time.unix_ms).chain([alarm]).collect();
+        self.consensus.propose(time.at, &Change::Records(records));
     }
 }

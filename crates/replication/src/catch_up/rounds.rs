@@ -22,7 +22,7 @@ const READS_IN_FLIGHT: Threshold<usize> = threshold!("replication: reads for one
 impl CatchUp {
     pub(super) fn feed_rounds(&mut self, cx: &mut Context, roles: &mut Roles, to: BrokerId) {
         let is_ready = |cx: &mut Context| {
-            let least_hurry = cx.pace.least_hurry();
+            let least_hurry = least_hurry(cx, to);
             cx.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, ROUND_BYTES.get()))
         };
         if is_ready(cx) && self.feed_round(cx, roles, to, next_laggard) && is_ready(cx) {
@@ -40,16 +40,16 @@ impl CatchUp {
         cx: &mut Context,
         roles: &mut Roles,
         to: BrokerId,
-        next: fn(&Context, &Roles, BrokerId, &mut Backlog) -> Option<PartitionId>,
+        next: fn(Hurry, &Roles, BrokerId, &mut Backlog) -> Option<PartitionId>,
     ) -> bool {
         let Some(peer) = cx.links.peer(to) else { return false };
         let (who, Some(link_id), Some(link)) = (peer.who, peer.link(), &mut peer.link) else { return false };
         let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), ROUND_BYTES.get());
         while left > 0
-            && let Some(id) = next(cx, roles, to, &mut backlog)
+            && let least_hurry = least_hurry(cx, to)
+            && let Some(id) = next(least_hurry, roles, to, &mut backlog)
         {
             let Some(Role::Leader(leader)) = roles.get_mut(&id) else { continue };
-            let least_hurry = cx.pace.least_hurry();
             match leader.feed(cx, to, left, least_hurry) {
                 Fed::Piece { batches, bytes, hurry, more } => {
                     left = left.saturating_sub(bytes + batches * BATCH_OVERHEAD);
@@ -79,13 +79,18 @@ impl CatchUp {
     }
 }
 
-fn next_laggard(cx: &Context, _: &Roles, _: BrokerId, backlog: &mut Backlog) -> Option<PartitionId> {
+fn least_hurry(cx: &mut Context, to: BrokerId) -> Hurry {
+    let is_resting = cx.links.peer(to).is_some_and(|peer| peer.is_resting(cx.now.at));
+    if is_resting { Hurry::Urgent } else { cx.pace.least_hurry() }
+}
+
+fn next_laggard(least_hurry: Hurry, _: &Roles, _: BrokerId, backlog: &mut Backlog) -> Option<PartitionId> {
     let may_read = backlog.loading.len() < READS_IN_FLIGHT.get();
-    let queues = backlog.queues[cx.pace.least_hurry() as usize..].iter_mut().rev();
+    let queues = backlog.queues[least_hurry as usize..].iter_mut().rev();
     queues.filter(|_| may_read).find_map(VecDeque::pop_front)
 }
 
-fn next_awaited(_: &Context, roles: &Roles, to: BrokerId, backlog: &mut Backlog) -> Option<PartitionId> {
+fn next_awaited(_: Hurry, roles: &Roles, to: BrokerId, backlog: &mut Backlog) -> Option<PartitionId> {
     while let Some(id) = backlog.awaited.pop_front() {
         let is_awaited = matches!(roles.get(&id), Some(Role::Leader(leader)) if leader.awaits(to));
         if is_awaited && backlog.loading.len() < READS_IN_FLIGHT.get() {

@@ -27,7 +27,7 @@ pub(super) struct Round {
     /// The link's total of bytes sent after it.
     end: u64,
     size: usize,
-    sent_at: Moment,
+    pub sent_at: Moment,
 }
 
 impl Backlog {

@@ -40,6 +40,12 @@ const STILL_RECEIVING: Duration = Duration::from_millis(250);
 /// How long a follower that we have dropped stays out, so that one which flaps does not stall writes again and again.
 const PROBATION: HoldDown = HoldDown::of_millis(500, 16_000);
 
+/// For how long a peer is sent no old records that writes can do without, after one, two or more links in a row have hung
+/// on a round. Where only large packets are lost, each try holds up the small writes that share the link.
+const RESTS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(15), Duration::from_secs(45)];
+/// A link that hangs so soon after a rest counts as the next in a row.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
+
 pub struct Peer {
     pub who: Sender,
     pub link: Option<Link>,
@@ -54,6 +60,8 @@ pub struct Peer {
     on_trial_since: Option<Moment>,
     /// When it was last dropped for being slow, and its relapses until then.
     dropped: Option<(Moment, u32)>,
+    /// When its last rest ends, and which of [`RESTS`] that is.
+    rest: Option<(Moment, usize)>,
     pub harm: Harm,
 }
 
@@ -90,6 +98,7 @@ impl Peer {
             suspected: true,
             on_trial_since: None,
             dropped: None,
+            rest: None,
             harm: Harm::default(),
         };
         peer.dial_after(now, Duration::ZERO);
@@ -265,8 +274,17 @@ impl Peer {
         });
     }
 
+    pub fn is_resting(&self, now: Moment) -> bool {
+        self.rest.is_some_and(|(until, _)| now < until)
+    }
+
     pub(super) fn disconnected(&mut self, now: Moment) {
-        self.link = None;
+        let oldest_round = self.link.take().and_then(|link| Some(link.backlog.rounds.front()?.sent_at));
+        if oldest_round.is_some_and(|sent_at| now - sent_at > UNREACHABLE / 2) {
+            let last = self.rest.filter(|&(until, _)| now < until + RELAPSE_WITHIN);
+            let step = last.map_or(0, |(_, step)| (step + 1).min(RESTS.len() - 1));
+            self.rest = Some((now + RESTS[step], step));
+        }
         self.on_trial_since.get_or_insert(*self.silent_since.get_or_insert(now));
         // A peer whose metadata lags ours greets us and hangs up, which must not become a tight loop.
         self.dial_after(now, self.dialed_at.map_or(Duration::ZERO, |at| (at + FIRST_REDIAL) - now));

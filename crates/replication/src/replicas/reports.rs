@@ -9,7 +9,6 @@ use std::time::Duration;
 use super::Replicas;
 use crate::role::Role;
 
-/// The controller records these only a few times a minute, but also whenever a decision could turn on them.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 impl Replicas {

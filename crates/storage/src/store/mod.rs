@@ -153,7 +153,7 @@ impl Store {
 
     /// The folder is marked with this cluster version before any later change is stored.
     pub fn set_version(&mut self, version: Version) {
-        self.wal.set_version(version);
+        self.wal.raise_version(version);
     }
 
     /// Marks the folder as one that has gone back, before it counts any further frame.
@@ -431,6 +431,7 @@ impl Store {
             self.stop_receiving(id);
         }
         let useless = self.apply(id, &change);
+        self.wal.raise_version(change.since());
         self.wal.push(id, &change);
         self.remove_when_synced(useless);
     }

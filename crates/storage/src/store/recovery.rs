@@ -227,7 +227,10 @@ impl Store {
 
     /// Blocks. It is for a clean stop, after which damage to the last write cannot pass for a write that was torn.
     pub fn note_stop(&self, disk: &dyn Disk) -> io::Result<()> {
-        self.wal.note_reach(disk)
+        self.wal.note_reach(disk)?;
+        // Only a run that has registered knows the cluster version.
+        let run = self.memo.run().filter(|_| self.wal.version() >= shoal_base::Version::THIRD);
+        run.map_or(Ok(()), |run| Identity::seal(disk, run, self.frames()))
     }
 
     /// Finds the segments that no log names. If the state is not `known`, they may be all that is left of it, and so

@@ -219,8 +219,12 @@ impl Wal {
     }
 
     /// The next write marks the folder first.
-    pub fn set_version(&mut self, version: Version) {
-        self.version = version;
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    pub fn raise_version(&mut self, version: Version) {
+        self.version = self.version.max(version);
     }
 
     /// A checkpoint holds and counts the frames that it overtakes, so it must not come before that note or mark either.

@@ -66,3 +66,19 @@ fn more_frames_of_another_history_make_no_heir() {
     second.fill(1);
     assert!(start(&second, first.disk.copy(), 3).1.is_empty());
 }
+
+#[test]
+fn a_run_that_dies_at_any_step_of_its_start_leaves_an_heir() {
+    let first = first_run();
+    for step in 0.. {
+        let mut second = Rig::on(first.disk.copy());
+        second.disk.leave_memo(&first.disk.memo());
+        second.disk.fail_calls(second.disk.calls() + step..u64::MAX);
+        let has_begun = second.store.begin_run(&second.disk, Incarnation(2)).is_ok();
+        second.disk.fail_calls(0..0);
+        assert_eq!(start(&second, second.disk.copy(), 3).1.first(), Some(&1), "at step {step}");
+        if has_begun {
+            break;
+        }
+    }
+}

@@ -380,3 +380,18 @@ fn a_start_leaves_files_alone_whose_names_only_resemble_a_segments() {
     rig.wait(5);
     names.iter().for_each(|name| assert!(rig.disk.open_existing(name).is_ok(), "{name}"));
 }
+
+#[test]
+fn a_follower_that_has_missed_a_raise_marks_its_folder_with_the_first_transaction() {
+    let mut rig = Rig::new(keep_all());
+    let is_marked = |rig: &Rig| rig.disk.list().unwrap().iter().any(|name| name.ends_with("format.10"));
+    rig.fill(1);
+    assert!(!is_marked(&rig));
+    let mut batch = shoal_base::NewBatch::wrap(&[7; 30], 1, 0, None);
+    batch.set_transactional();
+    let batch = batch.place(rig.log().end(), Default::default());
+    rig.store.append(rig.now, P, batch);
+    rig.store.set_version(shoal_base::Version::FIRST);
+    rig.fill(1);
+    assert!(is_marked(&rig));
+}

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{BrokerState, LogDisk, Partition, Replica, ReplicaState};
+use shoal_metadata::{BrokerState, Image, LogDisk, Partition, Replica, ReplicaState};
 use shoal_node::quorum::Situation;
 use shoal_storage::Identity;
 
@@ -232,6 +232,7 @@ impl World {
             }
             if self.now - outage.0 > NEW_LEADER_WITHIN
                 && self.has_successor(id, partition)
+                && !self.may_have_moved(&image, id, partition)
                 && self.has_steady_majority()
             {
                 broken!(
@@ -242,6 +243,15 @@ impl World {
                 );
             }
         }
+    }
+
+    /// Decisions are known to be lost, and a broker that has no replica on record is down, or has the log.
+    fn may_have_moved(&self, image: &Image, id: PartitionId, partition: &Partition) -> bool {
+        let may_hold =
+            |broker| self.process(broker).is_none_or(|it| it.data.replicas().store().log(id).is_some());
+        image.losses().are_settings_in_doubt()
+            && !self.checks.has_taken_over
+            && self.brokers().any(|broker| partition.replica(broker).is_none() && may_hold(broker))
     }
 
     /// A broker whose disk hangs, or that its peers or its clients cannot reach, is not live.

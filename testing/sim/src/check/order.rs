@@ -72,7 +72,8 @@ impl Order {
             _ => {}
         }
         if let Some(first) = self.images.get(&index) {
-            if first != image {
+            // A voter that has kept the lost decisions starts from them.
+            if first != image && self.abandoned.get(&index) != Some(image) {
                 info!("first seen: {first:?}\nnow seen: {image:?}");
                 broken!(
                     OneOrder,

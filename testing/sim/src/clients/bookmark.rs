@@ -54,6 +54,11 @@ impl Sim {
         BrokerId(self.insist(&request, 3, |answer| answer.error_code == 0).await.node_id.0)
     }
 
+    /// The story has given a reason for its commits so far to go.
+    pub fn waive_commits(&self, bookmark: &Bookmark) {
+        self.world().checks.bookmarks.doom(bookmark);
+    }
+
     /// Commits, once, an offset higher than any before it.
     pub async fn commit(&self, connection: &mut Connection, bookmark: &Bookmark) -> Result<Offset, Trouble> {
         self.commit_as(connection, bookmark, Committer::outsider()).await

@@ -128,3 +128,38 @@ fn reboots_in_turn_need_no_operator_beside_a_machine_that_is_down() {
         }
     });
 }
+
+/// The winner of the election after a blackout never reaches its followers.
+async fn lose_the_winner(sim: &shoal_sim::Sim, partition: &shoal_sim::TopicPartition) {
+    let epoch = sim.state_of(partition).unwrap().epoch;
+    blackout(sim);
+    sim.cut(&[A], &[B, C]);
+    sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+    let has_registered = |broker| sim.image_of(broker).is_some_and(|image| image.index > 0);
+    let has_won = || sim.state_of(partition).is_some_and(|it| it.leader == Some(A) && it.epoch > epoch);
+    sim.expect(FAILOVER, "A is elected", || [A, B, C].into_iter().all(has_registered) && has_won()).await;
+    sim.cut_power(A);
+}
+
+#[test]
+fn equal_logs_succeed_a_leader_that_dies_just_after_a_blackout() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        lose_the_winner(sim, &partition).await;
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a shorter log leads")]
+fn shorter_logs_succeed_a_leader_that_dies_just_after_a_blackout() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.cut(&[A], &[B, C]);
+        producer.enqueue(1).await;
+        producer.work_for(shoal_sim::ms(50)).await;
+        lose_the_winner(sim, &partition).await;
+        sim.expect(FAILOVER, "a shorter log leads", || sim.leader_of(&partition).is_some_and(|it| it != A))
+            .await;
+    });
+}

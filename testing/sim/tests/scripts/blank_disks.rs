@@ -101,6 +101,7 @@ fn a_record_that_two_old_disks_have_outvoted_is_set_aside() {
         apart_going_on(async move |sim| {
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
             let copies = [A, B].map(|broker| sim.copy_disks(broker));
+            lose_counts_of_frames(sim);
             producer.write().await;
             sim.sleep(quiet_for).await;
             blackout(sim);

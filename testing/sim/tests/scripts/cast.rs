@@ -6,7 +6,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::{CreateTopicsRequest, TopicName};
 use shoal_base::{BrokerId, Offset, PartitionId};
-use shoal_metadata::{Image, ReplicaState};
+use shoal_metadata::{Image, ReplicaState, Request};
 pub use shoal_sim::Way;
 use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
@@ -135,5 +135,12 @@ pub fn apart_going_on(story: impl AsyncFnOnce(&Sim) + Clone + 'static) {
             way.prepare(sim).await;
             story(sim).await;
         });
+    }
+}
+
+/// From now on the metadata learns nothing of how far the disks have got, so writes lead to no entry.
+pub fn lose_counts_of_frames(sim: &Sim) {
+    for broker in sim.brokers() {
+        sim.lose_requests(broker, |it| matches!(it, Request::ReportFrames(_)));
     }
 }

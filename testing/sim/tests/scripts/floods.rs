@@ -102,6 +102,7 @@ fn whatever_is_sent_without_rights_changes_nothing_and_keeps_nobody_waiting() {
             let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
             sim.set_quota("producer_byte_rate", Some(10_000)).await;
             sim.sleep(secs(10)).await;
+            lose_counts_of_frames(sim);
             let before = sim.image().index;
             let longest = longest_wait_beside(sim, &mut producer, &flood).await;
             assert!(longest < ms(40), "a write waited {longest:?} beside {:?}", flood.tenant);

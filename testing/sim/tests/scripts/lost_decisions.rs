@@ -1,6 +1,8 @@
 //! What a cluster does, and says, when its decisions are lost or cannot be made.
 
-use shoal_sim::{Drive, JobKind, secs};
+use shoal_base::BrokerId;
+use shoal_metadata::Topic;
+use shoal_sim::{Bookmark, Drive, JobKind, Sim, TopicPartition, secs};
 
 use crate::cast::*;
 use crate::restores::back_up;
@@ -58,5 +60,139 @@ fn a_controller_whose_decisions_do_not_commit_is_not_ready() {
         sim.sleep(secs(8)).await;
         sim.expect_throughout(secs(5), "it is not ready", || sim.unready(controller).is_some()).await;
         others.iter().for_each(|&it| sim.delay_jobs(it, JobKind::Metadata, secs(0)));
+    });
+}
+
+fn start_all_but(sim: &Sim, late: &[BrokerId]) {
+    sim.all_but(late).into_iter().for_each(|broker| sim.start(broker));
+}
+
+/// By the time that C returns, the entry that it knows of is long out of the voters' memory.
+#[test]
+fn a_retention_that_has_gone_back_deletes_nothing_while_its_only_witness_is_away() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        written(sim, "busy", &[A, B]).await;
+        sim.configure_topic("t", &[("retention.ms", 10_000.to_string())]).await;
+        sim.sleep(secs(2)).await;
+        let backups = back_up(sim);
+        sim.configure_topic("t", &[("retention.ms", (-1).to_string())]).await;
+        sim.sleep(FOR_GOOD).await;
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups[..C.0 as usize]);
+        start_all_but(sim, &[C]);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+        let start = || sim.log_of(A, &partition).unwrap().start;
+        sim.expect_throughout(FOR_GOOD, "the record stays", || start() == 0).await;
+        for number in 0..1100 {
+            sim.configure_topic("busy", &[("retention.ms", (1_000_000_000 + number).to_string())]).await;
+        }
+        sim.start(C);
+        sim.expect(FAILOVER, "an alarm is raised", || sim.image().losses().are_settings_in_doubt()).await;
+        sim.expect_throughout(FOR_GOOD, "the record still stays", || start() == 0).await;
+    });
+}
+
+#[test]
+fn records_expire_again_after_a_blackout_once_a_dead_broker_is_gone() {
+    apart_going_on(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        sim.configure_topic("t", &[("retention.ms", 10_000.to_string())]).await;
+        blackout(sim);
+        start_all_but(sim, &[C]);
+        let has_expired = || sim.log_of(A, &partition).is_some_and(|log| log.start == 1);
+        sim.expect(secs(60), "the record expires", has_expired).await;
+    });
+}
+
+/// The partition moves from two voters to A and B, and then the voters go back.
+fn forget_a_move(late: &'static [BrokerId]) {
+    apart(async move |sim| {
+        let (partition, mut producer) = written(sim, "t", &[BrokerId(0), BrokerId(1)]).await;
+        let backups = back_up(sim);
+        sim.reassign(&partition, Some(&[A, B])).await.unwrap();
+        sim.sleep(secs(5)).await;
+        assert_eq!(producer.write().await, 1);
+        sim.sleep(secs(3)).await;
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups[..A.0 as usize]);
+        backups[..A.0 as usize].iter().for_each(|backup| sim.restore(backup, &[Drive::Logs]));
+        start_all_but(sim, late);
+        sim.sleep(FOR_GOOD).await;
+        assert_eq!(sim.leader_of(&partition), None, "the old replicas lead");
+        sim.heal();
+        sim.sleep(secs(5)).await;
+        sim.force_leader(&partition).await.unwrap();
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 2);
+    });
+}
+
+#[test]
+fn old_replicas_do_not_lead_if_any_broker_that_is_up_knows_of_lost_decisions() {
+    forget_a_move(&[]);
+    forget_a_move(&[A, B]);
+}
+
+#[test]
+#[should_panic(expected = "the old replicas lead")]
+fn old_replicas_wait_though_no_broker_that_is_up_knows_better() {
+    forget_a_move(&[A, B, C]);
+}
+
+#[test]
+fn a_partition_that_is_added_while_its_coordinator_is_away_inherits_no_forgotten_commit() {
+    apart(async |sim| {
+        let (first, _) = written(sim, "t", &[BrokerId(0), BrokerId(1)]).await;
+        let bookmark = Bookmark { group: "g".into(), partition: TopicPartition { index: 1, ..first } };
+        sim.coordinator(&bookmark).await;
+        let index = shoal_groups::home_of(&sim.image(), "g").unwrap().index as i32;
+        let home = TopicPartition { topic: Topic::OF_GROUPS.into(), index };
+        sim.reassign(&home, Some(&[A, B])).await.unwrap();
+        sim.sleep(FOR_GOOD).await;
+        let backups = back_up(sim);
+        sim.grow_topic("t", 2, false).await.unwrap();
+        while sim.commit(&mut sim.connect(sim.coordinator(&bookmark).await), &bookmark).await.is_err() {}
+        sim.sleep(secs(3)).await;
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups[..A.0 as usize]);
+        sim.waive_commits(&bookmark);
+        start_all_but(sim, &[A, B]);
+        sim.expect(FAILOVER, "an alarm is raised", || sim.image().losses().are_settings_in_doubt()).await;
+        sim.confirm_settings().await;
+        while sim.grow_topic("t", 2, false).await.is_err() {}
+        sim.heal();
+        sim.sleep(FOR_GOOD).await;
+        let mut connection = sim.connect(sim.coordinator(&bookmark).await);
+        assert_eq!(sim.committed(&mut connection, &bookmark).await, Ok(None));
+    });
+}
+
+#[test]
+fn a_late_voter_puts_back_the_lost_configs_that_nobody_has_decided_since() {
+    apart_going_on(async |sim| {
+        let [.., late] = voters::<5>(sim).await;
+        let set =
+            async |topic, ms: u64| sim.configure_topic(topic, &[("retention.ms", ms.to_string())]).await;
+        written(sim, "t", &[A, B]).await;
+        written(sim, "busy", &[A, B]).await;
+        let mut backups = back_up(sim);
+        backups.remove(late.0 as usize);
+        set("t", 7_000_000_000).await;
+        set("busy", 7_000_000_000).await;
+        sim.sleep(secs(3)).await;
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups);
+        start_all_but(sim, &[late]);
+        for number in (0..1100).rev() {
+            set("busy", 1_000_000_000 + number).await;
+        }
+        sim.start(late);
+        let given = |topic| sim.image().topic_named(topic).unwrap().config.given.get("retention.ms").cloned();
+        sim.expect(FAILOVER, "it is put back", || given("t").is_some_and(|it| it == "7000000000")).await;
+        assert_eq!(given("busy").unwrap(), "1000000000");
     });
 }

@@ -1,6 +1,6 @@
 //! A leader that its followers cannot work with is replaced, whatever is cut, and whatever the witnesses say.
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Version, Versions};
 use shoal_metadata::ReplicaState;
 use shoal_sim::{Cut, HANG, JobKind, Producer, Setup, Sim, TopicPartition, ms, script, secs};
 
@@ -228,7 +228,9 @@ fn an_idle_leader_that_is_cut_off_while_a_follower_restarts_is_replaced() {
 
 #[test]
 fn a_leader_that_never_reached_its_restarted_followers_makes_way_for_them() {
-    apart(async |sim| {
+    // From the next version on, the election itself trusts logs that equal the winner's.
+    let versions = Versions { newest: Version::SECOND, ..Versions::SUPPORTED };
+    apart_on(Setup { versions, ..Setup::of(8) }, async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         blackout(sim);
         sim.cut(&[A], &[B, C]);
@@ -372,5 +374,46 @@ fn a_lone_restarted_follower_is_due_to_lead_only_once_its_useless_leader_has_end
         sim.expect(secs(5), "B leads", || sim.leader_of(&partition) == Some(B)).await;
         sim.heal();
         assert_eq!(producer.write().await, 1);
+    });
+}
+
+/// A's link to B carries small writes, and the large records that A lacks of another topic. Counts the stalls of 80 s.
+fn stalls_beside_lost_large_packets(most: usize) {
+    apart(async move |sim| {
+        let (_, mut small) = written(sim, "t", &[A, B]).await;
+        let (_, mut large) = written(sim, "large", &[B, C, A]).await;
+        sim.filter(&[B, C], &[A], Cut::LargePackets);
+        write_large(&mut large).await;
+        small.record_bytes = 20;
+        let (began, mut stalls) = (sim.now(), 0);
+        while sim.now() < began + secs(100) {
+            let at = sim.now();
+            sim.within(FAILOVER, "a small write ends", small.write()).await;
+            stalls += usize::from(at > began + secs(20) && sim.now() > at + secs(1));
+            sim.sleep(ms(50)).await;
+        }
+        assert!(stalls <= most, "small writes stood {stalls} times");
+    });
+}
+
+#[test]
+fn a_copy_that_cannot_catch_up_seldom_holds_up_the_small_writes_on_its_link() {
+    stalls_beside_lost_large_packets(3);
+}
+
+#[test]
+#[should_panic(expected = "small writes stood")]
+fn a_copy_that_cannot_catch_up_never_holds_up_the_small_writes_on_its_link() {
+    stalls_beside_lost_large_packets(0);
+}
+
+#[test]
+fn a_leader_that_never_reached_the_equal_logs_of_its_election_makes_way_for_them() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
+        blackout(sim);
+        sim.cut(&[A], &[B, C]);
+        sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+        sim.within(FAILOVER, "writes resume", producer.write()).await;
     });
 }

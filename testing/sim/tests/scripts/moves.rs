@@ -23,6 +23,7 @@ async fn write_batches(sim: &Sim, partition: &TopicPartition, count: u32) {
 fn the_last_batch_that_it_takes_leaves_a_twentieth_of_the_disk_to_new_writes() {
     for room in (550_000..630_000).step_by(20_000) {
         apart(async move |sim| {
+            lose_counts_of_frames(sim);
             let (resident, moving) =
                 (sim.create_partition("r", &[C, B]).await, sim.create_partition("m", &[A, B]).await);
             write_batches(sim, &resident, 77).await;

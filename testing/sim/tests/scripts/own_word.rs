@@ -177,7 +177,7 @@ fn revert_unwitnessed(since_the_write: Duration) {
 
 #[test]
 fn a_reverted_machine_is_noticed_by_what_the_metadata_knows_of_its_disk() {
-    revert_unwitnessed(RECORDED);
+    revert_unwitnessed(secs(3));
 }
 
 /// Had it just been reverted, that would end its run before it could lead.

@@ -209,3 +209,52 @@ fn an_override_revives_no_doubt_about_a_disk_that_was_restored_earlier() {
         sim.expect(secs(3), "A leads by its sound disk", || sim.leader_of(&other) == Some(A)).await;
     });
 }
+
+#[test]
+fn snapshots_of_every_copy_wait_for_an_operator_if_they_lack_a_write_of_three_seconds_ago() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        let snapshots = [A, B, C].map(|broker| sim.copy_disks(broker));
+        producer.write().await;
+        sim.sleep(secs(3)).await;
+        blackout(sim);
+        sim.waive_all();
+        snapshots.iter().for_each(|snapshot| sim.restore(snapshot, Drive::BOTH));
+        sim.heal();
+        sim.sleep(FOR_GOOD).await;
+        assert!(waiting_for(sim, &partition).contains("less than before"));
+        sim.force_leader(&partition).await.unwrap();
+    });
+}
+
+#[test]
+fn a_copy_from_before_a_clean_stop_does_not_pass_for_a_move_though_the_last_report_is_lost() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A]).await;
+        lose_counts_of_frames(sim);
+        let backup = sim.copy_disks(A);
+        producer.write().await;
+        sim.terminate(A);
+        sim.expect(FAILOVER, "it exits", || !sim.is_up(A)).await;
+        sim.waive_all();
+        sim.restore_files(&backup);
+        sim.start(A);
+        sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        sim.force_leader(&partition).await.unwrap();
+    });
+}
+
+#[test]
+fn a_folder_that_is_moved_after_a_clean_stop_without_a_controller_needs_no_operator() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[A]).await;
+        for broker in [sim.all_but(&[A]), vec![A]].concat() {
+            sim.terminate(broker);
+            sim.expect(FAILOVER, "it exits", || !sim.is_up(broker)).await;
+        }
+        sim.clear_memory(A);
+        sim.restore_folders(&sim.copy_disks(A));
+        sim.heal();
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
+}

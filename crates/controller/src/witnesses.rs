@@ -1,0 +1,117 @@
+//! Hearing every broker after a blackout, since any may know of decisions that the voters' disks have lost.
+//!
+//! Nothing expires while one is [unheard](Image::unheard). Restarted replicas elect no leader while an unheard broker may be
+//! up, nor while one is down if decisions are known to be lost. A dead machine stops nothing else, so expiry goes on
+//! without it once a disk runs short.
+
+use std::mem;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, Version};
+use shoal_metadata::{Broker, BrokerState, DiskUsage, Image, Record};
+
+use crate::draft::Draft;
+use crate::words;
+
+/// By then a broker has answered or been fenced, unless it is cut off from the controller alone.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(5);
+/// A broker tells twice a second of the logs for which the metadata gives it no replica.
+const TIME_TO_REPORT_STRAYS: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Witnesses {
+    may_have_gone_back: bool,
+    must_call_all: bool,
+    called_at: Moment,
+    heard: Vec<BrokerId>,
+    last_heard_at: Moment,
+    is_room_short: bool,
+    due: Option<Moment>,
+}
+
+impl Witnesses {
+    pub fn hear(&mut self, may_have_gone_back: bool, heard: Vec<BrokerId>) {
+        self.must_call_all |=
+            !mem::replace(&mut self.may_have_gone_back, may_have_gone_back) && may_have_gone_back;
+        self.heard = heard;
+        if self.must_call_all || !self.heard.is_empty() {
+            self.due = Some(Moment::START);
+        }
+    }
+
+    pub fn hear_usage(&mut self, image: &Image, disk: DiskUsage) {
+        let is_short = disk.stored_bytes > disk.capacity() / 100 * image.settings().move_disk_percent;
+        if is_short && !image.unheard().is_empty() {
+            (self.is_room_short, self.due) = (true, Some(Moment::START));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.due
+    }
+
+    /// To be called before any broker registers, and so gets an image to act on.
+    pub fn review(&mut self, draft: &mut Draft) {
+        let (image, heard) = (draft.image().clone(), mem::take(&mut self.heard));
+        let mut unheard = Vec::from_iter(image.unheard().iter().filter_map(|&id| image.broker(id)));
+        if mem::take(&mut self.must_call_all)
+            && image.version >= Version::THIRD
+            && image.brokers().count() > 1
+        {
+            // A take-over has raised the alarm for all that the brokers from before it may know.
+            unheard =
+                image.brokers().filter(|it| !image.is_gone(it.id()) && !image.has_leapt_since(it)).collect();
+            (self.called_at, self.is_room_short) = (draft.now(), false);
+        } else if !heard.is_empty() {
+            unheard.retain(|it| !heard.contains(&it.id()));
+            self.last_heard_at = draft.now();
+        }
+        self.due = None;
+        if !unheard.is_empty() && !image.losses().are_settings_in_doubt() {
+            self.excuse_absent(draft, &mut unheard);
+        }
+        let unheard = Vec::from_iter(unheard.into_iter().map(Broker::id));
+        if unheard.iter().ne(image.unheard()) {
+            draft.push(Record::UnheardChanged(unheard));
+        }
+    }
+
+    fn excuse_absent(&mut self, draft: &mut Draft, unheard: &mut Vec<&Broker>) {
+        let (now, image) = (draft.now(), draft.image());
+        let is_full = |it: &Broker| it.health.broker_state == BrokerState::Full;
+        let is_room_short = self.is_room_short || image.brokers().any(is_full);
+        let wait = if is_room_short { Some(Duration::ZERO) } else { image.settings().gone_after };
+        let Some(wait) = wait else { return };
+        let excused_at = |it: &Broker| match it.is_live() {
+            true => draft.history.unchanged_for(it, wait).max(self.answers_due(draft)),
+            false => draft.history.unchanged_for(it, wait),
+        };
+        let excused = Vec::from_iter(unheard.extract_if(.., |it| excused_at(it) <= now).map(Broker::id));
+        self.due = unheard.iter().map(|it| excused_at(it)).min();
+        if is_room_short && !excused.is_empty() {
+            let whom = words::brokers(&excused);
+            draft.note(format!(
+                "records expire again without word from {whom}, since a disk is short of room"
+            ));
+        }
+    }
+
+    fn answers_due(&self, draft: &Draft) -> Moment {
+        self.called_at.max(draft.history.term_began) + TIME_TO_ANSWER
+    }
+
+    /// For how long an election among restarted replicas must have been held. `None` while none may end.
+    pub fn shortest_election(&self, draft: &Draft) -> Option<Duration> {
+        let (now, image) = (draft.now(), draft.image());
+        let may_be_up = |&id: &BrokerId| image.is_live(id);
+        if now < self.answers_due(draft) && image.unheard().iter().any(may_be_up) {
+            None
+        } else if image.losses().are_settings_in_doubt() {
+            let has_heard_all = image.possible_holders().all(|id| may_be_up(&id));
+            (has_heard_all && now >= self.last_heard_at + TIME_TO_REPORT_STRAYS)
+                .then_some(TIME_TO_REPORT_STRAYS)
+        } else {
+            Some(Duration::ZERO)
+        }
+    }
+}
