@@ -29,8 +29,9 @@ import java.util.*; import org.apache.kafka.clients.consumer.*; import org.apach
 import org.apache.kafka.common.*; import org.apache.kafka.common.serialization.*;
 public class Plain { public static void main(String[] a) throws Exception {
   Map<String, Object> config = Map.of("bootstrap.servers", a[1], "auto.offset.reset", "earliest");
-  if (a[0].equals("write")) for (var p = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());; Thread.sleep(300))
-    p.send(new ProducerRecord<>("t", "v"), (m, e) -> System.out.println(e == null ? "ok" : "failed"));
+  if (a[0].startsWith("write")) for (var p = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());; Thread.sleep(300)) {
+    if (a[0].endsWith("both")) p.send(new ProducerRecord<>("other", "v"));
+    p.send(new ProducerRecord<>("t", "v"), (m, e) -> System.out.println(e == null ? "ok" : "failed")); }
   var c = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
   var t = new TopicPartition("t", 0);
   for (c.assign(List.of(t));; System.out.println("lag=" + c.currentLag(t).orElse(-1)))
@@ -89,8 +90,8 @@ def cut_leader_off(cluster, side):
     assert until(20, lambda: cluster.leader("t") in (2, 3)), "there is no new leader"
 
 
-def unless_java_writes(cluster, side):
-    said = java(cluster, "write")
+def unless_java_writes(cluster, side, job="write"):
+    said = java(cluster, job)
     cut_leader_off(cluster, side)
     before = said().count("ok")
     assert put(cluster, "t", batch(b"k", b"v")), "the new leader takes no writes"
@@ -107,6 +108,25 @@ def two_cut_off_brokers_keep_their_producers(cluster):
     In the control, 1 is cut off alone."""
     cluster.segment(5), cluster.grow(5), place(cluster, "t", [1, 2, 3]), place(cluster, "other", [1, 4, 5])
     return unless_java_writes(cluster, [1, 4] if FAULT else [1])
+
+
+@case
+def client_of_a_whole_minority_stays(cluster):
+    """The same cut, and the producer also writes to a partition that only 1 and 4 hold. In the control, 5 holds it too."""
+    cluster.segment(5), cluster.grow(5), place(cluster, "t", [1, 2, 3])
+    place(cluster, "other", [1, 4] if FAULT else [1, 4, 5])
+    return unless_java_writes(cluster, [1, 4], "write both")
+
+
+@case
+def two_cut_off_brokers_keep_librdkafka(cluster):
+    """The same cut, under a producer of librdkafka whose only seed is broker 4. In the control, 1 is cut off alone."""
+    cluster.segment(5), cluster.grow(5), place(cluster, "t", [1, 2, 3]), place(cluster, "other", [1, 4, 5])
+    producer = Producer({"bootstrap.servers": host(4)})
+    producer.produce("t", b"first")
+    assert producer.flush(30) == 0, "the client did not start"
+    cut_leader_off(cluster, [1, 4] if FAULT else [1]), producer.produce("t", b"last")
+    return producer.flush(WAIT) and f"librdkafka wrote nothing for {WAIT} s after the failover"
 
 
 @case

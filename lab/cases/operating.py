@@ -136,6 +136,25 @@ def ready_while_leaving_copy_is_empty(cluster):
 
 
 @case
+def ready_though_out_of_sync(cluster):
+    """P76. Broker 2 gets a new disk, which is slow. The next is stopped once all are ready. The control's disk is quick."""
+    slow_to_copy(cluster, 3, [1, 2, 3]), place(cluster, "busy", [3, 1, 2])
+    must(cluster, "settings set rebuild.bytes.per.second=2MB"), replace_disk(cluster, 2)
+    cluster.longest_gap("busy", batch(b"k", b"v"), 2)
+    if FAULT:
+        cluster.sync_ms[2] = 150
+        cluster.harm(2)
+        assert until(15, lambda: cluster.write("busy", batch(b"k", b"v")) and cluster.metrics(2).get("lag_seconds")), (
+            "it was not found slow"
+        )
+    assert until(180, lambda: all(cluster.http(it, "/readyz") for it in cluster.running)), "it never became ready"
+    held = sum(it.stat().st_size for it in cluster.data(2).rglob("*") if it.is_file()) >> 20
+    cluster.stop(3)
+    if (gap := cluster.longest_gap("t", batch(b"k", b"v"), 12)) > 5:
+        return f"it was ready with {held} MB on its disk, and the next stop kept writes out for {gap} of 12 s"
+
+
+@case
 def drain_of_a_live_broker_never_ends(cluster):
     """P68. A broker that held a single copy has lost its disk. It runs on a new one, and is drained. The command must end."""
     cluster.grow(4), place(cluster, "t", [4]), must(cluster, "produce t", "v\n")

@@ -83,6 +83,7 @@ struct Connection {
     has_shown_purpose: bool,
     has_asked_for_versions: bool,
     has_named_software: bool,
+    answers_in_doubt: u8,
     logged_in_as: Option<String>,
     /// `None` while the cluster has no quotas.
     limits: Option<Box<Limits>>,
@@ -136,6 +137,7 @@ impl Connections {
             has_shown_purpose: false,
             has_asked_for_versions: false,
             has_named_software: false,
+            answers_in_doubt: 0,
             logged_in_as: None,
             limits: None,
             gaps: Gaps::default(),
@@ -202,6 +204,14 @@ impl Connections {
             present_at,
             turn,
         })
+    }
+
+    /// Counts the answers in a row that may have sent its client the wrong way, with the one that is to follow.
+    pub fn count_answers_in_doubt(&mut self, id: ConnectionId, is_in_doubt: bool) -> u8 {
+        let Some(connection) = self.open.get_mut(&id) else { return 0 };
+        connection.answers_in_doubt =
+            if is_in_doubt { connection.answers_in_doubt.saturating_add(1) } else { 0 };
+        connection.answers_in_doubt
     }
 
     pub fn fence(&mut self, id: ConnectionId) -> Option<&mut Fence> {

@@ -384,7 +384,7 @@ impl Api {
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
-            slow_peers: replicas.slow_peers(now),
+            slow_peers: replicas.slow_peers_if_near(now),
             refuses_overdue_writes: replicas.refuses_overdue_writes(),
             has_long_write_stall: replicas.has_long_write_stall(now),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },

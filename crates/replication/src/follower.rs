@@ -15,6 +15,8 @@ pub struct Follower {
     pub session: Session,
     /// Known once the leader has found our log to be a prefix of its own. Until then we take no batch.
     epoch_start: Option<Offset>,
+    /// The last high watermark that the leader has told in this session, which may lie beyond our log.
+    told: Offset,
     /// The leader has asked to be shown our batches from here on, and they are being loaded.
     showing_from: Option<Offset>,
     /// The last high watermark that we have saved in this session. The leader is told once it is synced.
@@ -44,6 +46,7 @@ impl Follower {
             leader,
             session,
             epoch_start: None,
+            told: 0,
             showing_from: None,
             saved: None,
             is_setting_aside: false,
@@ -69,6 +72,11 @@ impl Follower {
 
     pub fn has_begun(&self) -> bool {
         self.epoch_start.is_some()
+    }
+
+    /// Whether it lacks no more than is on its way, so that the leader could have it in sync at once.
+    pub fn is_level(&self, cx: &Context) -> bool {
+        self.epoch_start.is_some_and(|start| start.max(self.told) <= cx.log(self.session.partition).end())
     }
 
     pub fn give_up_repairing(&mut self, cx: &mut Context) {
@@ -104,7 +112,7 @@ impl Follower {
         (self.session.attempt, self.saved, self.asked_clean) = (cx.attempts, None, 0);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
         self.wake_readers(cx);
-        (self.showing_from, self.readers_know) = (None, None);
+        (self.showing_from, self.readers_know, self.told) = (None, None, 0);
     }
 
     fn ask_for_batches(&self, cx: &mut Context) {
@@ -170,6 +178,7 @@ impl Follower {
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
             FromLeader::Readable(high_watermark) if self.has_begun() => {
+                self.told = high_watermark;
                 return cx.store.commit(id, high_watermark);
             }
             FromLeader::Readable(_) => return,
@@ -302,6 +311,7 @@ impl Follower {
     fn commit(&mut self, cx: &mut Context, high_watermark: Offset) {
         let id = self.session.partition;
         if self.epoch_start.is_some() {
+            self.told = high_watermark;
             cx.store.commit(id, high_watermark);
             if high_watermark <= cx.log(id).end() {
                 self.save_commit(cx);

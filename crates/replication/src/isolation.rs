@@ -1,7 +1,8 @@
 //! A broker that hears from nobody has probably been replaced, and would never learn of it. It sends its
 //! clients away, to brokers that know.
 
-use shoal_base::Moment;
+use shoal_base::{BrokerId, Moment, PartitionId};
+use shoal_metadata::Partition;
 
 use crate::context::Context;
 use crate::notice::{Notice, Refusal};
@@ -14,6 +15,8 @@ pub struct Contact {
     pub is_cut_off: bool,
     /// Every peer has fallen silent, which may be the start of being cut off.
     pub peers_just_fell_silent: bool,
+    /// The peers that are out of reach while there is no controller. They may have one, and have replaced us.
+    pub beyond_a_cut: Vec<BrokerId>,
     pinged_at: Moment,
     /// How many peers have been silent for seconds, while there is no controller.
     lost_peers: usize,
@@ -21,7 +24,18 @@ pub struct Contact {
 
 impl Contact {
     pub fn needs_review(&self) -> bool {
-        self.is_cut_off || self.peers_just_fell_silent
+        self.is_cut_off || self.peers_just_fell_silent || !self.beyond_a_cut.is_empty()
+    }
+
+    /// Whether some in-sync replica is beyond a cut.
+    pub fn is_split(&self, partition: &Partition) -> bool {
+        partition.in_sync().any(|id| self.beyond_a_cut.contains(&id))
+    }
+
+    /// If not, clients are told that we are not the leader. No other refusal makes them all look for one.
+    pub fn may_lead(&self, cx: &Context, id: PartitionId) -> bool {
+        !self.is_cut_off
+            && (self.beyond_a_cut.is_empty() || !cx.image.partition(id).is_some_and(|it| self.is_split(it)))
     }
 
     pub fn review(&mut self, cx: &mut Context, roles: &mut Roles) {
@@ -44,6 +58,8 @@ impl Contact {
             }
         }
         self.is_cut_off = cut_off;
+        self.beyond_a_cut =
+            cx.links.peers().filter(|peer| adrift && peer.is_out_of_reach).map(|peer| peer.who.id).collect();
         // An idle session comes to the read barrier only when it is woken, and would else be left with an old end.
         let lost = cx.links.peers().filter(|peer| adrift && peer.silence(&cx.clock) > GIVE_UP).count();
         if std::mem::replace(&mut self.lost_peers, lost) < lost {

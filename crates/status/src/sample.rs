@@ -59,8 +59,8 @@ pub struct Load {
     /// It leads a partition that has long acknowledged no write, because all are overdue.
     pub has_long_write_stall: bool,
     pub refuses_overdue_writes: bool,
-    /// The peers whose answers have lately been slow to come, once this broker has caught up.
-    pub slow_peers: Vec<BrokerId>,
+    /// The peers whose answers have lately been slow to come. `None` while some copy of this broker has far to go.
+    pub slow_peers: Option<Vec<BrokerId>>,
     pub modes: Modes,
     pub shedding: Shedding,
     pub busiest: Option<Busiest>,
@@ -180,12 +180,13 @@ impl Sample {
         let is_rejoining = me.state == ShownState::CatchingUp
             && (self.lagged_ago.is_some_and(|ago| ago < TIME_TO_REJOIN)
                 || self.copies_behind_slow_links() >= me.copies_behind);
-        (me.state != ShownState::Up && me.lag_ms.is_none() && !is_rejoining)
+        let is_only_slow = self.load.slow_peers.is_some() && (me.lag_ms.is_some() || is_rejoining);
+        (me.state != ShownState::Up && !is_only_slow)
             .then(|| format!("{}; {} of {} copies are behind", me.state.name(), me.copies_behind, me.copies))
     }
 
     fn copies_behind_slow_links(&self) -> usize {
-        let is_slow = |leader| self.load.slow_peers.contains(&leader);
+        let is_slow = |leader| self.load.slow_peers.as_ref().is_some_and(|slow| slow.contains(&leader));
         let far = self.image.partitions().filter(|(_, partition)| partition.leader.is_some_and(is_slow));
         let ours = far.filter_map(|(_, partition)| partition.replica(self.me));
         ours.filter(|it| !it.is_in_sync() && it.reassignment_role != ReassignmentRole::Arriving).count()

@@ -9,6 +9,7 @@ use shoal_base::{BrokerId, TopicId};
 use shoal_kafka_codec::messages::MetadataRequest;
 use shoal_kafka_codec::{ErrorCode, Header, Writer};
 use shoal_metadata::{Broker, Delta, Image, Operation, Partition, ResourceKind, Topic};
+use shoal_replication::Replicas;
 use smallvec::SmallVec;
 use uuid::Uuid;
 
@@ -38,7 +39,7 @@ impl Handler for MetadataRequest {
             writer.i32(0); // throttle time
         }
         let controller = api.controller(image, to.listener);
-        let cache = api.metadata.of(to.listener);
+        let cache = api.metadata.of(to.listener, replicas);
         writer.share(&cache.brokers(header, image));
         if header.version >= 1 {
             writer.i32(controller.0);
@@ -49,11 +50,13 @@ impl Handler for MetadataRequest {
             false => NOT_TOLD,
         };
         let mut write_topic = |writer: &mut Writer, topic: &Topic| {
-            writer.share(&cache.topic(header, image, topic));
+            writer.share(&cache.topic(header, replicas, topic));
             end_topic(writer, operations(topic));
         };
         match asked(&self, header.version) {
-            None if rights.is_unbound() && !tell_operations => writer.share(&cache.all_topics(header, image)),
+            None if rights.is_unbound() && !tell_operations => {
+                writer.share(&cache.all_topics(header, replicas))
+            }
             None => {
                 let visible = Vec::from_iter(image.topics().filter(|topic| rights.sees(image, topic)));
                 writer.length(visible.len());
@@ -129,8 +132,11 @@ impl MetadataCache {
         }
     }
 
-    fn of(&mut self, listener: Option<&'static str>) -> &mut Pieces {
-        self.0.entry(listener).or_insert_with(|| Pieces { listener, ..Pieces::default() })
+    fn of(&mut self, listener: Option<&'static str>, replicas: &Replicas) -> &mut Pieces {
+        let beyond_a_cut = replicas.beyond_a_cut();
+        self.0.retain(|_, pieces| pieces.beyond_a_cut == beyond_a_cut);
+        let blank = || Pieces { listener, beyond_a_cut: beyond_a_cut.to_vec(), ..Pieces::default() };
+        self.0.entry(listener).or_insert_with(blank)
     }
 }
 
@@ -138,6 +144,8 @@ impl MetadataCache {
 #[derive(Default)]
 struct Pieces {
     listener: Option<&'static str>,
+    /// As when the pieces were made.
+    beyond_a_cut: Vec<BrokerId>,
     /// Filled on first use.
     live: FxHashSet<BrokerId>,
     brokers: Encodings,
@@ -175,12 +183,13 @@ impl Pieces {
         })
     }
 
-    fn all_topics(&mut self, header: Header, image: &Image) -> Bytes {
+    fn all_topics(&mut self, header: Header, replicas: &Replicas) -> Bytes {
+        let image = replicas.image();
         let mut all = std::mem::take(&mut self.all_topics);
         let encoded = all.get(header, |writer| {
             writer.length(image.topics().count());
             for topic in image.topics() {
-                writer.share(&self.topic(header, image, topic));
+                writer.share(&self.topic(header, replicas, topic));
                 end_topic(writer, NOT_TOLD);
             }
         });
@@ -189,16 +198,17 @@ impl Pieces {
     }
 
     /// Without its end, which may differ from one client to another.
-    fn topic(&mut self, header: Header, image: &Image, topic: &Topic) -> Bytes {
+    fn topic(&mut self, header: Header, replicas: &Replicas, topic: &Topic) -> Bytes {
+        let image = replicas.image();
         if self.live.is_empty() {
             self.live.extend(image.brokers().filter(|broker| serves(broker, self.listener)).map(Broker::id));
         }
         self.topics.entry(topic.id).or_default().get(header, |writer| {
             begin_topic(writer, None, Some(&topic.name), topic.uuid);
             writer.length(topic.partitions.len());
-            topic
-                .partitions
-                .peek_at_each(|index, partition| write_partition(writer, index, partition, &self.live));
+            topic.partitions.peek_at_each(|index, partition| {
+                write_partition(writer, index, partition, &self.live, replicas)
+            });
         })
     }
 }
@@ -242,8 +252,16 @@ fn end_topic(writer: &mut Writer, operations: i32) {
     writer.no_tags();
 }
 
-fn write_partition(writer: &mut Writer, index: u32, partition: &Partition, live: &FxHashSet<BrokerId>) {
-    let leader = partition.leader.filter(|leader| live.contains(leader));
+fn write_partition(
+    writer: &mut Writer,
+    index: u32,
+    partition: &Partition,
+    live: &FxHashSet<BrokerId>,
+    replicas: &Replicas,
+) {
+    // Java would otherwise connect here again at once, and so never ask another broker.
+    let leader =
+        partition.leader.filter(|leader| live.contains(leader) && !replicas.leads_in_vain(partition));
     writer.error(leader.is_none().then_some(ErrorCode::LeaderNotAvailable));
     writer.i32(index as i32);
     writer.i32(leader.map_or(-1, |leader| leader.0));

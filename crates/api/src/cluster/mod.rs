@@ -22,11 +22,19 @@ pub(crate) use api_versions::TooNew;
 pub(crate) use metadata::{MetadataCache, write_broker};
 pub(crate) use missing_topics::MissingTopics;
 
+/// What any stock client needs in order to start, at a cluster that has no controller at all.
+const MOST_ANSWERS_IN_DOUBT: u8 = 5;
+
 impl Api {
     /// Hangs up if this broker hears from no other, or gets no metadata. Its image may be long out of date, and a
     /// client that got any answer would keep asking here instead of trying another broker.
+    ///
+    /// One that hears only some cannot tell whether the rest have a controller. So it answers, but not for ever.
     pub(crate) fn unless_cut_off<'a>(&mut self, call: Call<'a>) -> Option<Call<'a>> {
-        if !call.replicas.is_cut_off() && !self.troubles.lacks_metadata {
+        let in_doubt = self
+            .connections
+            .count_answers_in_doubt(call.to.connection, !call.replicas.beyond_a_cut().is_empty());
+        if !call.replicas.is_cut_off() && !self.troubles.lacks_metadata && in_doubt <= MOST_ANSWERS_IN_DOUBT {
             return Some(call);
         }
         let why = "this broker is cut off from the cluster";

@@ -114,6 +114,11 @@ impl Leader {
         if let Some(peer) = cx.links.peer(with).filter(|_| theirs.end >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, session, theirs.end);
         }
+        // Its first batch may be long in coming, and until then it would take itself for level.
+        let committed = cx.log(id).committed();
+        if (epoch_start..committed).contains(&theirs.end) && !theirs.is_full && !theirs.is_damaged {
+            cx.links.send(with, &Message::ToFollower(session, FromLeader::Readable(committed)));
+        }
         self.tell_high_watermark(cx);
     }
 

@@ -50,6 +50,8 @@ pub struct Peer {
     /// Since when it has owed us an answer, or a link.
     silent_since: Option<Moment>,
     suspected: bool,
+    /// Its last link was silent before it ended. A process that ends closes its links, so this one may still run.
+    pub is_out_of_reach: bool,
     /// When the last link that worked fell silent, if it has ended and no other has stood its trial.
     on_trial_since: Option<Moment>,
     /// When it was last dropped for being slow, and its relapses until then.
@@ -88,6 +90,7 @@ impl Peer {
             redial: FIRST_REDIAL,
             silent_since: Some(now),
             suspected: true,
+            is_out_of_reach: false,
             on_trial_since: None,
             dropped: None,
             harm: Harm::default(),
@@ -249,6 +252,7 @@ impl Peer {
 
     pub(super) fn connected(&mut self, id: LinkId, now: Moment) {
         let (outbox, backlog, answer_times, early) = Default::default();
+        self.is_out_of_reach = false;
         self.link = Some(Link {
             id,
             since: now,
@@ -267,6 +271,7 @@ impl Peer {
 
     pub(super) fn disconnected(&mut self, now: Moment) {
         self.link = None;
+        self.is_out_of_reach = self.silent_since.is_some_and(|since| now - since > SILENCE_ON_TRIAL);
         self.on_trial_since.get_or_insert(*self.silent_since.get_or_insert(now));
         // A peer whose metadata lags ours greets us and hangs up, which must not become a tight loop.
         self.dial_after(now, self.dialed_at.map_or(Duration::ZERO, |at| (at + FIRST_REDIAL) - now));

@@ -9,6 +9,7 @@ mod disk;
 mod expiry;
 mod inbox;
 mod metadata;
+mod nearness;
 pub mod read;
 mod reports;
 mod review;
@@ -68,8 +69,7 @@ pub struct Replicas {
     read_index_asked: Asked,
     frames_reported: Asked,
     must_exit: bool,
-    /// All our copies have been in sync at once since we were last fenced or demoted for our own work.
-    has_caught_up: bool,
+    nearness: nearness::Nearness,
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
     credits: Vec<(LinkId, usize)>,
     /// These are empty between calls.
@@ -102,7 +102,7 @@ impl Replicas {
             read_index_asked: Asked::default(),
             frames_reported: Asked::default(),
             must_exit: false,
-            has_caught_up: false,
+            nearness: nearness::Nearness::default(),
             credits: Vec::new(),
             jobs: Vec::new(),
             points: Vec::new(),

@@ -1,13 +1,12 @@
 //! The one timer of replication. While anything is outstanding it fires every few tens of milliseconds,
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
-use shoal_base::{BrokerId, Now, PartitionId};
-use shoal_metadata::{BrokerState, LogReport, ReplicaState};
+use shoal_base::{Now, PartitionId};
+use shoal_metadata::{LogReport, ReplicaState};
 
 use super::Replicas;
 use crate::asks::{Asks, report_of};
 use crate::notice::Output;
-use crate::peer_health::SLOW_LINK_MATTERS_FOR;
 use crate::role::Role;
 use crate::timeouts::ASK_AGAIN;
 
@@ -22,26 +21,6 @@ impl Replicas {
     pub fn refuses_overdue_writes(&self) -> bool {
         let mut watched = self.cx.watched.iter().filter_map(|id| self.roles.get(id));
         watched.any(|role| matches!(role, Role::Leader(leader) if leader.refuses_overdue_writes()))
-    }
-
-    /// The leaders that may have dropped us for no other reason than a slow link. There are none until we have caught up.
-    pub fn slow_peers(&mut self, now: Now) -> Vec<BrokerId> {
-        let (image, me) = (&self.cx.image, self.cx.me.id);
-        let is_trusted = |&id: &PartitionId| {
-            image
-                .partition(id)
-                .and_then(|it| it.replica(me))
-                .is_none_or(|it| it.replica_state == ReplicaState::Trusted)
-        };
-        self.has_caught_up =
-            image.broker_state(me).is_some_and(|it| it == BrokerState::Serving || it.lag().is_some())
-                && (self.has_caught_up || self.roles.keys().all(is_trusted));
-        let slow = self
-            .cx
-            .links
-            .peers()
-            .filter(|peer| peer.harm.slow_at.is_some_and(|at| now.at - at < SLOW_LINK_MATTERS_FOR));
-        slow.filter(|_| self.has_caught_up).map(|peer| peer.who.id).collect()
     }
 
     pub(super) fn needs_review(&self) -> bool {

@@ -91,7 +91,7 @@ impl Replicas {
 
     pub fn leading(&self, id: PartitionId) -> Result<Leading<'_>, Refusal> {
         match self.roles.get(&id) {
-            Some(Role::Leader(leader)) if !self.contact.is_cut_off => {
+            Some(Role::Leader(leader)) if self.contact.may_lead(&self.cx, id) => {
                 let log = self.cx.log(id);
                 let (epoch, epoch_start) = (leader.epoch, leader.epoch_start);
                 Ok(Leading { epoch, epoch_start, high_watermark: log.committed(), log })
@@ -147,6 +147,16 @@ impl Replicas {
         self.contact.is_cut_off
     }
 
+    /// The peers that may have gone on without this broker, and without those that it still hears.
+    pub fn beyond_a_cut(&self) -> &[BrokerId] {
+        &self.contact.beyond_a_cut
+    }
+
+    /// Whether this broker leads it on record, and cannot serve it without a replica beyond the cut.
+    pub fn leads_in_vain(&self, partition: &shoal_metadata::Partition) -> bool {
+        partition.leader == Some(self.cx.me.id) && self.contact.is_split(partition)
+    }
+
     /// Whether every peer has fallen silent for longer than a rack takes to be fenced. If it is our rack,
     /// other brokers know the new leaders already.
     pub fn may_be_replaced(&self) -> bool {
@@ -165,7 +175,7 @@ impl Replicas {
     fn leader(&mut self, now: Now, id: PartitionId) -> Result<(&mut Leader, &mut Context), Refusal> {
         self.set_time(now);
         match self.roles.get_mut(&id) {
-            Some(Role::Leader(leader)) if !self.contact.is_cut_off => Ok((leader, &mut self.cx)),
+            Some(Role::Leader(leader)) if self.contact.may_lead(&self.cx, id) => Ok((leader, &mut self.cx)),
             _ => Err(why_not_leading(&self.cx.image, id)),
         }
     }
