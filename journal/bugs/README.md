@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (480)
+## Fixed (482)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -120,10 +120,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [own-epoch-ends-too-late](own-epoch-ends-too-late.md), [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
-  [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md), [recreated-for-producer](recreated-for-producer.md),
-  [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
-  [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
-  [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
+  [ready-though-out-of-sync](ready-though-out-of-sync.md), [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md),
+  [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
+  [removed-file-raises-alarm](removed-file-raises-alarm.md), [replay-revives-aborted-records](replay-revives-aborted-records.md),
+  [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
   [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
@@ -181,6 +181,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
   [sync-while-loading](sync-while-loading.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
+  [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md),
   [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
   [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
   [unvouched-leader-stays](unvouched-leader-stays.md), [way-back-pins-kafkajs-to-a-dead-leader](way-back-pins-kafkajs-to-a-dead-leader.md),
@@ -291,7 +292,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (41)
+## There was no time for these (40)
 
 - **Lost data:** [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md),
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
@@ -309,7 +310,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [no-controller-unexplained](no-controller-unexplained.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
-  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md), [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md).
+  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
   [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md),
@@ -324,7 +325,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (51)
+## No test shows these yet (50)
 
 - **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
   [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
@@ -336,8 +337,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [given-up-transaction-state](given-up-transaction-state.md), [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [other-false-alarms](other-false-alarms.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
-  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [ready-though-out-of-sync](ready-though-out-of-sync.md),
-  [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
+  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md),
+  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
 - **Crashes and hangs:** [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
   [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [half-deaf-voter](half-deaf-voter.md),
