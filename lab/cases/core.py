@@ -18,9 +18,10 @@ def latest_offset(broker, topic):
     return None if error else offset
 
 
-def crowd_writes(cluster, producers, each, size):
+def crowd_writes(cluster, producers, each, size, pause=0):
     cluster.grow(3)
     cluster.create("t", "--partitions 1 --set retention.bytes=50MB --set segment.bytes=20MB")
+    assert size < 1 << 20 or not cluster.cli("topic set t max.message.bytes=50MB").returncode
     write = frame(0, 3, pack("hhi", -1, 0, 30_000) + about("t", blob(batch(b"k", os.urandom(size)))))
     leader, closed = cluster.leader("t"), []
     links = [connect(leader, timeout=120) for _ in range(producers)]
@@ -28,7 +29,8 @@ def crowd_writes(cluster, producers, each, size):
     def send(link):
         try:
             for _ in range(each):
-                link.sendall(write)
+                for at in range(0, len(write), 1 << 20):
+                    link.sendall(write[at : at + (1 << 20)]), time.sleep(pause)
         except OSError as error:
             closed.append(error)
 
@@ -49,6 +51,12 @@ def crowd_writes(cluster, producers, each, size):
 def crowd_is_dropped_not_held_back(cluster):
     """450 producers each send three batches of 1 MB with acks=0, and stay connected. The control sends as much from 50."""
     return crowd_writes(cluster, *((450, 3) if FAULT else (50, 27)), 1_000_000)
+
+
+@case
+def crowd_of_huge_writes_is_dropped(cluster):
+    """100 producers each send a batch of 8 MB with acks=0, at 4 MB a second. The control sends as much from 20."""
+    return crowd_writes(cluster, *((100, 1) if FAULT else (20, 5)), 8_000_000, 0.25)
 
 
 @case
