@@ -1,12 +1,12 @@
 # kafkajs-loses-records-in-a-rolling-restart
 
-**Status:** open, tried. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
 
-**What is left:** In a rolling restart, KafkaJS can confirm a `send()` to several partitions of which a part was refused.
+**What is left:** In a rolling restart, KafkaJS can confirm a `send()` of which a part was refused, if some broker only ever gets one partition of a call. Write to one partition in each call.
 
 **Met:** in one fault.
 
-**Test:** `kafkajs-loses-records-in-a-rolling-restart`, `idempotent-kafkajs-skips-records`.
+**Test:** `thinly-split-send-loses-records`.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -14,13 +14,10 @@
 
 **The cause.** [KafkaJS's retry leaves out every broker that has answered](kafkajs-skips-records.md), even the new leader of the refused part.
 
-**What was tried,** in `42ce5e3d`. A new leader refused that client's writes, with an error that it retries, until it must have asked for metadata. The old leader failed a `send()` that raced with the move, with an error that reaches the application.
-Eight senders that name their partitions had lost 34 of 145,000 records. They then lost none of 338,000.
+**The fix.** [Such a send now fails](../split-sends.md), and the next one goes to the new leader. An earlier attempt [lost more, and was undone](reminder-makes-kafkajs-lose-records.md).
 
-**Why it was undone.** KafkaJS runs its partitioner again for a retry. So each needless refusal [lost records without keys](reminder-makes-kafkajs-lose-records.md), even in topics that never moved, which is worse. It also failed one `send()` at each move for producers that write to one partition.
+**The tests.** The case of this name, `idempotent-kafkajs-skips-records`, `split-sends-lose-records-in-a-rolling-restart` and `crates/api/tests/api/split_sends.rs`.
 
-| Option that lost, on reading the client | Why |
-|---|---|
-| Only the final error | KafkaJS then asks for no metadata, and fails for five minutes. |
-| Forward the write | The client never learns of the move, and skips the part when the old leader exits. |
-| Give the new leader another id or rack in the metadata | For its seed broker the client keeps the same object, and still leaves it out. |
+**The cost.** Whenever leaders of its topic move, about one send of such a producer fails, along with those that run beside it. Its application must repeat them.
+
+**Why the rest stays.** A broker that gets one partition in each request sees the same bytes from a producer that is safe. To fail its sends too would break applications that lose nothing today.

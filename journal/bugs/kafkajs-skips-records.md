@@ -1,12 +1,12 @@
 # kafkajs-skips-records
 
-**Status:** open, tried. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
 
-**What is left:** When a leader crashes, KafkaJS 2.2.4 can confirm a `send()` to several partitions although no broker accepted some of its records. Write to one partition in each call.
+**What is left:** When a leader crashes, KafkaJS 2.2.4 can confirm a `send()` to several partitions that was stored only in part, if its request times out or some broker only ever gets one partition of a call. Write to one partition in each call.
 
 **Met:** in one fault.
 
-**Test:** `kafkajs-skips-records`.
+**Test:** `thinly-split-send-skips-records`.
 
 **Found by:** an independent check of `cfeff3c`.
 
@@ -16,5 +16,7 @@ refuses. The retry finds that all its partitions are at a broker that has answer
 **The client is at fault.** The only answer that any broker gave about those records was an error, and the new leader never saw them. Three rolling restarts lost 4, 6 and 6 confirmed records on Shoal, and 2, 4 and 4 on Kafka 4.4.
 One partition for each call lost nothing in eleven soaks.
 
-[A guard for hand-overs](kafkajs-loses-records-in-a-rolling-restart.md) was tried, and undone. It did nothing for a crash, since the successor has answered its own part before anybody knows of that.
-With it in place, six kills lost 2 of 125,028 confirmed records.
+**The fix.** A surviving broker [refuses the metadata that the retry needs](../split-sends.md), so the send fails. The tests are the case of this name, `split-sends-lose-records-in-crashes` and `crates/api/tests/api/split_sends.rs`.
+
+**Why the rest stays.** No broker can see [a thin split](kafkajs-loses-records-in-a-rolling-restart.md). After a time-out, as when a machine loses power, the client retries without asking anybody.
+Records without keys are also at risk in a retry that no move has caused, as after NOT_ENOUGH_REPLICAS. No fix of that was tried.

@@ -148,22 +148,25 @@ def kafkajs_is_refused_for_good_over_a_header(cluster):
 
 
 SENDER = """const { Kafka, Partitioners, logLevel } = require('kafkajs')
-const [brokers, name, kind, calls] = process.argv.slice(1)
+const [brokers, name, traits, calls] = process.argv.slice(1)
+const is = (trait) => traits.split(' ').includes(trait)
 const kafka = new Kafka({ brokers: brokers.split(','), logLevel: logLevel.NOTHING })
-const producer = kafka.producer({ createPartitioner: Partitioners.DefaultPartitioner, ...(kind == 'once' && { retry: { retries: 0 } }) })
+const producer = kafka.producer({
+  createPartitioner: Partitioners.DefaultPartitioner, idempotent: is('idempotent'), ...(is('once') && { retry: { retries: 0 } })
+})
 let isOver = false, call = 0
 process.stdin.on('end', () => (isOver = true)).resume()
 async function sends() {
   while (!isOver && call < +calls) {
     const id = call++, began = Date.now()
-    const values = [...Array({ keyed: 6, keyless: 4 }[kind] || 1).keys()].map((n) => `${name}.${id}.${n}`)
-    const messages = values.map((value) => (kind == 'keyless' ? { value } : { key: value, value }))
+    const values = [...Array(is('keyed') ? 6 : is('keyless') ? 4 : 1).keys()].map((n) => `${name}.${id}.${n}`)
+    const messages = values.map((value) => (is('keyless') ? { value } : { key: value, value }))
     const outcome = await producer.send({ topic: 't', messages }).then(() => 'ok', (e) => e.type || e.name)
     console.log(outcome, Date.now() - began, ...values)
-    await new Promise((wake) => setTimeout(wake, kind == 'parallel' ? 100 * Math.random() : 10))
+    await new Promise((wake) => setTimeout(wake, is('parallel') ? 100 * Math.random() : 10))
   }
 }
-producer.connect().then(() => Promise.all([...Array(kind == 'parallel' ? 20 : 1)].map(sends))).then(() => process.exit())"""
+producer.connect().then(() => Promise.all([...Array(is('parallel') ? 20 : 1)].map(sends))).then(() => process.exit())"""
 
 
 class Sender:
@@ -223,6 +226,35 @@ def new_kafkajs_loses_records_after_a_move(cluster):
     assert cluster.healthy()
     time.sleep(20)
     return unless_clean(tally(cluster, [it for n in range(10) for it in Sender(cluster, f"p{n}", "keyless", 1).wait()]))
+
+
+def split_sends_through(cluster, stop):
+    cluster.grow(3), cluster.create("t", "--partitions 12")
+    kinds = ["single", "keyed", "keyless", "keyed parallel", "keyless parallel", "keyed idempotent", "keyless idempotent"]
+    senders = {kind: Sender(cluster, kind.replace(" ", "-"), kind) for kind in kinds}
+    for broker in (1, 2, 3):
+        time.sleep(6)
+        if FAULT:
+            stop(broker), cluster.start(broker)
+            assert cluster.healthy()
+    time.sleep(10)
+    sends = {kind: sender.end() for kind, sender in senders.items()}
+    counts = {kind: tally(cluster, it) | {"goes on": it[-1][0] == "ok"} for kind, it in sends.items()}
+    wrong = {kind: it for kind, it in counts.items() if it["lost"] or not it["goes on"] or kind == "single" and it["failed sends"]}
+    return wrong and f"confirmed records are lost, or sends fail for no reason: {wrong}"
+
+
+@case
+def split_sends_lose_records_in_a_rolling_restart(cluster):
+    """P2. Seven producers of KafkaJS write with and without keys, idempotence and parallel sends, while each broker is restarted.
+    Each must go on, and one that sends a record at a time must see no error."""
+    return split_sends_through(cluster, cluster.stop)
+
+
+@case
+def split_sends_lose_records_in_crashes(cluster):
+    """The same, but the brokers are killed."""
+    return split_sends_through(cluster, lambda broker: (cluster.end(broker), time.sleep(3)))
 
 
 @case

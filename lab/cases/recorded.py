@@ -102,8 +102,20 @@ def idempotent_kafkajs_skips_records(cluster):
     return kafkajs_loses_records(cluster, cluster.stop, "idempotent")
 
 
-def kafkajs_loses_records(cluster, stop, *words):
-    cluster.grow(3), cluster.create("t", "--partitions 6")
+@case
+def thinly_split_send_loses_records(cluster):
+    """They are stopped cleanly, and each of six brokers leads one partition."""
+    return kafkajs_loses_records(cluster, cluster.stop, brokers=6)
+
+
+@case
+def thinly_split_send_skips_records(cluster):
+    """The same, but they are killed."""
+    return kafkajs_loses_records(cluster, lambda broker: (cluster.end(broker), time.sleep(3)), brokers=6)
+
+
+def kafkajs_loses_records(cluster, stop, *words, brokers=3):
+    cluster.grow(brokers), cluster.create("t", "--partitions 6")
     environment = os.environ | {"NODE_PATH": f"{TARGET}/node-client/node_modules"}
     with open(told := cluster.folder / "confirmed", "w") as out:
         line = ["node", f"{PROGRAMS}/recorded/sender.js", addresses(cluster), *words]

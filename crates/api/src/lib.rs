@@ -48,7 +48,9 @@ use shoal_status::{Load, Meter, Modes};
 use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed, RepeatedDeletions};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
-use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing};
+use crate::data::{
+    Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends,
+};
 use crate::fence::{Point, Probe};
 use crate::groups::{Arrivals, Groups};
 use crate::handler::{Call, Handler};
@@ -125,6 +127,7 @@ pub struct Api {
     connections: Connections,
     logins: Logins,
     produces: Produces,
+    split_sends: SplitSends,
     participant: Participant,
     pace: Pace,
     fetches: Fetches,
@@ -159,6 +162,7 @@ impl Api {
             connections: Connections::default(),
             logins: Logins::new(policy),
             produces: Produces::default(),
+            split_sends: SplitSends::default(),
             participant: Participant::new(seed),
             pace: Pace::default(),
             fetches: Fetches::new(seed),
@@ -193,6 +197,7 @@ impl Api {
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.forget(connection);
+        self.split_sends.forget(connection);
         self.arrivals.forget(connection);
         self.transactions.hang_ups.forget(connection);
         self.probed.remove(&connection);
@@ -352,6 +357,7 @@ impl Api {
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         (self.registered, self.index) = (true, replicas.image().index);
         self.metadata.invalidate(delta);
+        self.split_sends.handle_image(now.at, replicas.image(), delta);
         self.arrivals.handle_image(replicas.image());
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
@@ -433,12 +439,14 @@ impl Api {
         self.forwarded_requests.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.repeated_deletions.poll(now.at, self.quorum.controller);
+        self.split_sends.poll(now.at, &mut self.connections);
         self.connections.poll(now.at);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
                 self.logins.forget(connection);
                 self.fetches.handle_gone(connection);
                 self.gate.forget(connection);
+                self.split_sends.forget(connection);
                 self.transactions.hang_ups.forget(connection);
                 self.probed.remove(&connection);
                 self.groups.coordinator.handle_given_up(connection.0);
@@ -456,6 +464,7 @@ impl Api {
         earliest([
             self.connections.deadline(),
             self.fetches.deadline(),
+            self.split_sends.deadline(),
             self.participant.deadline(),
             self.lookups.deadline(),
             self.forwarded_requests.deadline(),

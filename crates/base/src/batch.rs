@@ -120,7 +120,7 @@ impl<'a> BatchHeader<'a> {
         self.is_transactional().then(|| self.producer())
     }
 
-    fn producer(self) -> ProducerEpoch {
+    pub fn producer(self) -> ProducerEpoch {
         let (id, epoch) = (self.field(PRODUCER_ID), self.field(PRODUCER_EPOCH));
         ProducerEpoch { id: i64::from_be_bytes(id), epoch: i16::from_be_bytes(epoch) }
     }

@@ -66,6 +66,8 @@ pub enum Shown {
     NewEpoch,
     /// It begins a transaction. A request with its sequence failed for good, and its producer has aborted since.
     Redone,
+    /// Its producer takes back the sequence of a send that has failed, even if its batch was stored.
+    WindsBack,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -52,7 +52,14 @@ impl Handler for MetadataRequest {
             writer.share(&cache.topic(header, image, topic));
             end_topic(writer, operations(topic));
         };
-        match asked(&self, header.version) {
+        let asked = asked(&self, header.version);
+        let found = asked.iter().flatten().filter_map(|key| key.find(image).ok());
+        let stops_a_retry = api.split_sends.stops(now.at, &to, found, replicas);
+        match asked {
+            Some(keys) if stops_a_retry => {
+                writer.length(keys.len());
+                keys.iter().for_each(|key| write_missing(&mut writer, key, ErrorCode::UnknownServerError));
+            }
             None if rights.is_unbound() && !tell_operations => writer.share(&cache.all_topics(header, image)),
             None => {
                 let visible = Vec::from_iter(image.topics().filter(|topic| rights.sees(image, topic)));
@@ -98,7 +105,10 @@ impl Handler for MetadataRequest {
             writer.error(None);
         }
         writer.no_tags();
-        api.connections.reply(to, writer.finish());
+        match stops_a_retry {
+            true => api.split_sends.refuse(now.at, to, writer.finish()),
+            false => api.connections.reply(to, writer.finish()),
+        }
     }
 }
 

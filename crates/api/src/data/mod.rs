@@ -12,6 +12,7 @@ mod offset_for_leader_epoch;
 mod pace;
 mod produce;
 mod recompression;
+mod split_sends;
 mod throttling;
 mod timestamps;
 mod transactions;
@@ -26,6 +27,7 @@ pub(crate) use produce::{Produce, Produces};
 pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
 use shoal_replication::Isolation;
+pub(crate) use split_sends::SplitSends;
 pub(crate) use throttling::ProduceQuota;
 pub(crate) use transactions::{Markers, Participant, coordinator_of};
 

@@ -21,11 +21,12 @@ use smallvec::SmallVec;
 use super::copies::{Copied, admit_copy};
 use super::leadership::Hints;
 use super::recompression::Target;
+use super::split_sends::may_be_of_kafkajs;
 use super::throttling::ProduceQuota;
 use super::timestamps;
 use super::transactions::{Participant, Writers};
 use crate::Api;
-use crate::connections::{Connections, Responder};
+use crate::connections::{ConnectionId, Connections, Responder};
 use crate::failure::Failure;
 use crate::handler::{Call, Handler};
 use crate::request::Unparsed;
@@ -51,6 +52,8 @@ pub(crate) struct Produce {
     transactional_id: Option<Box<str>>,
     acks: i16,
     timeout: Duration,
+    /// Whether it may be part of a [split send](super::split_sends): first by its bytes, and then by its connection too.
+    may_be_split: bool,
     /// Of the whole request, which is what a quota counts.
     bytes: usize,
     /// The quota that it was charged to.
@@ -70,6 +73,8 @@ struct Entry {
     bytes: u32,
     /// In its topic's codec it would be too large.
     has_outgrown: bool,
+    /// See [`Shown::WindsBack`].
+    winds_back: bool,
 }
 
 enum Stage {
@@ -94,6 +99,7 @@ impl Produce {
             transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
+            may_be_split: false,
             bytes: frame.len(),
             quota: None,
             throttled_until: Moment::START,
@@ -121,8 +127,10 @@ impl Produce {
                     None => check(records, acks, header.version, &mut allowance).map(Stage::Checked),
                 };
                 let stage = stage.unwrap_or_else(Stage::Failed);
-                let sequence =
-                    if let Stage::Checked(it) = &stage { it.batch.header().sequence() } else { None };
+                let batch = if let Stage::Checked(it) = &stage { Some(it.batch.header()) } else { None };
+                let sequence = batch.and_then(BatchHeader::sequence);
+                request.may_be_split |= acks != 0
+                    && batch.is_some_and(|it| may_be_of_kafkajs(header.version, request.timeout, it));
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -131,12 +139,32 @@ impl Produce {
                     stage,
                     bytes: records.len() as u32,
                     has_outgrown: false,
+                    winds_back: false,
                 });
             }
             body.skip_tags()?;
         }
         body.skip_tags()?;
         Ok(Decoded { memory: request.entries.len() * ENTRY_BYTES, message: request })
+    }
+
+    /// KafkaJS takes one partition's refusal for that of all, so none is stored if one has moved.
+    fn review_split(&mut self, connection: ConnectionId, replicas: &Replicas, api: &mut Api) {
+        let found =
+            || self.entries.iter().filter_map(|it| Some((it.topic.find(replicas.image()).ok()?, it.index)));
+        let written = Vec::from_iter(found().map(|(topic, _)| topic));
+        self.may_be_split = api.split_sends.note_write(connection, &written, &mut api.connections);
+        let mut ids = found().filter_map(|(topic, index)| topics::partition_of(topic, index).ok());
+        if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
+            self.refuse_as_misdirected();
+        }
+        self.entries.iter_mut().for_each(|it| it.winds_back = self.may_be_split);
+    }
+
+    fn refuse_as_misdirected(&mut self) {
+        for entry in &mut self.entries {
+            entry.stage = Stage::Failed(ErrorCode::NotLeaderOrFollower.into());
+        }
     }
 
     /// Those that may still be appended, with their places.
@@ -179,6 +207,9 @@ impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         api.pace.note_request(now.at, to.connection, replicas);
         let quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout());
+        if self.may_be_split {
+            self.review_split(to.connection, replicas, api);
+        }
         let vacancy = api.produces.waiting.vacant_entry();
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
@@ -216,9 +247,7 @@ impl Handler for Produce {
     }
 
     fn turn_away(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
-        for entry in &mut self.entries {
-            entry.stage = Stage::Failed(ErrorCode::NotLeaderOrFollower.into());
-        }
+        self.refuse_as_misdirected();
         self.answer(to, now, replicas, api);
     }
 
@@ -388,7 +417,11 @@ impl Entry {
         };
         let given_up =
             connections.given_up(to.connection).filter(|it| it.is_replaced_by(id, sequence, first_record));
-        let shown = if shown == Shown::None && given_up.is_some() { Shown::Replacement } else { shown };
+        let shown = match shown {
+            Shown::None if given_up.is_some() => Shown::Replacement,
+            Shown::None if self.winds_back => Shown::WindsBack,
+            shown => shown,
+        };
         // One that is turned away at once has replaced nothing yet.
         replicas.append_shown(now, id, batch, shown, waiter)?;
         given_up.into_iter().for_each(|it| it.forget(id, sequence));
@@ -542,6 +575,8 @@ impl Produce {
         if errors().any(|it| it == ErrorCode::NetworkException) {
             // A client that is still there connects again, and repeats the write.
             connections.close(to, LEFT_CONNECTION);
+        } else if self.may_be_split && errors().any(|it| it == ErrorCode::NotLeaderOrFollower) {
+            connections.close(to, "KafkaJS would leave records out of its retry");
         } else if self.acks != 0 {
             let frame = self.encode(now, &to, replicas);
             connections.reply(to, frame);

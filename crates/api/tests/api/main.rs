@@ -23,5 +23,6 @@ mod requests;
 mod retries;
 mod rights;
 mod samples;
+mod split_sends;
 mod transaction_coordinator;
 mod versions;

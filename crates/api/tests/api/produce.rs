@@ -8,7 +8,7 @@ use crate::cluster::{Client, Cluster, TOPIC, partition, registration};
 use crate::locked::allowing;
 use crate::requests::{batch, produce, small};
 
-fn outcomes(response: &ProduceResponse) -> Vec<(i16, i64)> {
+pub fn outcomes(response: &ProduceResponse) -> Vec<(i16, i64)> {
     let partitions = response.responses.iter().flat_map(|topic| &topic.partition_responses);
     partitions.map(|partition| (partition.error_code, partition.base_offset)).collect()
 }

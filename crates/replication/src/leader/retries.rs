@@ -11,7 +11,7 @@
 //! | Perhaps used, by an evicted producer | | | `Unknowable`, or new as a [`Shown::Replacement`], [`Shown::NewEpoch`] or [`Shown::Redone`] |
 //! | Used | Has no batch here yet | | `Reused`, or new as a [`Shown::Redone`] |
 //! | Used, but not by one batch since the last marker | Open | | `Reused` |
-//! | Used, but not by one remembered batch | None | | `OutOfOrder` |
+//! | Used, but not by one remembered batch | None | | `OutOfOrder`, or new as a [`Shown::WindsBack`] if the last began with it |
 //! | Used | | The same, or with headers repeated | A retry |
 //! | Used, and its checksum is lost | | The same date, and the same as far as any is left | A retry |
 //! | Used | | Other headers, or too little left to compare | `Unknowable`, or new as a [`Shown::Replacement`] |
@@ -82,12 +82,14 @@ impl Leader {
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
         let is_used = header.is_transactional() && log.has_used(sequence);
+        let is_wound_back = shown == Shown::WindsBack && log.begins_as_last(sequence);
         let settled = match (check, shown) {
             (_, Shown::Redone) if is_used && began.is_none() => Some(Next),
             (Duplicate { .. }, _) if began.is_some() || !header.is_transactional() => None,
             (Duplicate { .. }, _) => Some(Reused),
             _ if is_used => Some(Reused),
             (OutOfOrder, Shown::First) | (Unknowable, Shown::Redone) => Some(Next),
+            (OutOfOrder, _) if is_wound_back => Some(Next),
             (Unknowable, Shown::NewEpoch) if sequence.first == 0 => Some(Next),
             _ => Some(check),
         };
@@ -102,7 +104,7 @@ impl Leader {
             Verdict::Retry(original) => original.into(),
             Verdict::Unknowable if shown != Shown::Replacement => Unknowable,
             Verdict::OtherRecords if header.is_transactional() => Reused,
-            _ if is_last => Next,
+            _ if is_last || is_wound_back => Next,
             _ => OutOfOrder,
         }))
     }

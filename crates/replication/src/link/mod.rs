@@ -45,6 +45,10 @@ impl Links {
         self.peers.get_mut(&id)
     }
 
+    pub fn is_down(&self, id: BrokerId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.link().is_none())
+    }
+
     pub fn peers(&mut self) -> impl Iterator<Item = &mut Peer> {
         self.peers.values_mut()
     }

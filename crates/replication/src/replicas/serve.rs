@@ -153,6 +153,11 @@ impl Replicas {
         self.contact.peers_just_fell_silent
     }
 
+    /// Whether we should have a link to that broker, and have none.
+    pub fn lacks_link_to(&self, broker: BrokerId) -> bool {
+        self.cx.links.is_down(broker)
+    }
+
     /// Those that [`Self::next_notice`] is about to give.
     pub fn coming_notices(&self) -> impl Iterator<Item = &Notice> {
         self.cx.notices.iter()

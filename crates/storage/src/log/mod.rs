@@ -245,6 +245,11 @@ impl Log {
         self.state.producers.check(sequence)
     }
 
+    /// Whether its producer's last batch had the same first sequence.
+    pub fn begins_as_last(&self, sequence: Sequence) -> bool {
+        self.state.producers.begins_as_last(sequence)
+    }
+
     /// Whether its producer has written this far in this epoch.
     pub fn has_used(&self, sequence: Sequence) -> bool {
         self.state.producers.has_used(sequence)

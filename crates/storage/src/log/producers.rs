@@ -382,6 +382,11 @@ impl Producers {
         })
     }
 
+    pub fn begins_as_last(&self, sequence: Sequence) -> bool {
+        let newest = self.known.get(sequence.producer).and_then(|producer| producer.sent.last());
+        newest.is_some_and(|newest| (newest.epoch, newest.first) == (sequence.epoch, sequence.first))
+    }
+
     /// The batches that had this sequence, newest first.
     pub fn originals(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
         let asked = (sequence.epoch, sequence.first, sequence.last.wrapping_add(1) & i32::MAX);

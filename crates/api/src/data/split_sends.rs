@@ -1,0 +1,157 @@
+//! Makes a `send()` of KafkaJS fail where its retry would lose records.
+//!
+//! That retry leaves out every broker that has answered, whatever it now leads, and whatever the partitioner now gives it.
+//! So no part of a send that is split among brokers may be retried, and yet the client must learn of the new leader:
+//!
+//! 1. The old leader hangs up instead of refusing, as a dead one does. KafkaJS then takes its metadata for expired.
+//! 2. It asks another broker for metadata before it retries. That one refuses for good, which fails the send.
+//! 3. The next send asks again before it writes anything, and is answered.
+//!
+//! Only a connection that has written to several partitions in one request is treated so.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHasher};
+use shoal_base::{BatchHeader, Frame, LeaderEpoch, Moment, ProducerEpoch, TopicId};
+use shoal_metadata::{Delta, Image, Topic};
+use shoal_replication::Replicas;
+
+use crate::ConnectionId;
+use crate::connections::{Connections, Responder};
+
+const VERSION_OF_PRODUCE: i16 = 7;
+const VERSION_OF_METADATA: i16 = 6;
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// By then it has asked for metadata of its own accord.
+const DEFAULT_METADATA_AGE: Duration = Duration::from_mins(5);
+/// Sends that fail meanwhile await the same answer, and so fail with it.
+const REFUSAL_WAITS: Duration = Duration::from_millis(300);
+/// In a row. An old leader that does not hang up leaves the client no other way to new metadata than a retry.
+const MOST_REFUSALS: u8 = 3;
+
+/// Other clients give no epoch where they give no id. An idempotent one may be taken for it, but only if its version of
+/// Metadata agrees too does it meet more than a hang-up.
+pub(super) fn may_be_of_kafkajs(version: i16, timeout: Duration, batch: BatchHeader<'_>) -> bool {
+    version == VERSION_OF_PRODUCE
+        && batch.leader_epoch() == LeaderEpoch(0)
+        && match batch.producer() {
+            ProducerEpoch { id: -1, epoch } => epoch == 0,
+            _ => timeout == DEFAULT_TIMEOUT,
+        }
+}
+
+#[derive(Default)]
+pub(crate) struct SplitSends {
+    senders: FxHashMap<ConnectionId, Sender>,
+    /// Those that they have written to.
+    topics: FxHashMap<TopicId, Leaders>,
+    /// Soonest first, and at most one for each connection.
+    refusals: VecDeque<(Moment, Responder, Frame)>,
+}
+
+struct Sender {
+    /// It knows of the moves until then.
+    told: Moment,
+    /// Since its last refusal.
+    has_written: bool,
+    refusals: u8,
+}
+
+struct Leaders {
+    hash: u64,
+    moved: Moment,
+}
+
+impl SplitSends {
+    /// Takes a write of KafkaJS, with the topic of each of its partitions. Returns whether its connection splits sends.
+    pub(super) fn note_write(
+        &mut self,
+        connection: ConnectionId,
+        topics: &[&Topic],
+        connections: &mut Connections,
+    ) -> bool {
+        if topics.len() > 1
+            && !connections.has_named_software(connection)
+            && let Some(told) = connections.fence(connection).map(|it| it.opened.at)
+        {
+            self.senders.entry(connection).or_insert(Sender { told, has_written: true, refusals: 0 });
+        }
+        let Some(sender) = self.senders.get_mut(&connection) else { return false };
+        sender.has_written = true;
+        for topic in topics {
+            self.topics
+                .entry(topic.id)
+                .or_insert_with(|| Leaders { hash: hash_of(topic), moved: Moment::START });
+        }
+        true
+    }
+
+    /// Whether this request for metadata may precede a retry, and is to be refused.
+    pub fn stops<'a>(
+        &mut self,
+        now: Moment,
+        to: &Responder,
+        mut topics: impl Iterator<Item = &'a Topic>,
+        replicas: &Replicas,
+    ) -> bool {
+        let sender =
+            self.senders.get_mut(&to.connection).filter(|_| to.header.version == VERSION_OF_METADATA);
+        let Some(sender) = sender else { return false };
+        let is_news = |it: &Leaders| sender.told < it.moved && now < it.moved + DEFAULT_METADATA_AGE;
+        let stops = sender.has_written
+            && sender.refusals < MOST_REFUSALS
+            && topics.any(|it| self.topics.get(&it.id).is_some_and(is_news) || may_soon_move(it, replicas));
+        if stops {
+            (sender.has_written, sender.refusals) = (false, sender.refusals + 1);
+        } else {
+            (sender.told, sender.refusals) = (now, 0);
+        }
+        stops
+    }
+
+    pub fn refuse(&mut self, now: Moment, to: Responder, answer: Frame) {
+        self.refusals.push_back((now + REFUSAL_WAITS, to, answer));
+    }
+
+    pub fn handle_image(&mut self, now: Moment, image: &Image, delta: &Delta) {
+        let stirred =
+            delta.topics.iter().chain(&delta.stirred_topics).filter(|it| self.topics.contains_key(it));
+        let all = self.topics.keys().take_while(|_| delta.everything);
+        for id in BTreeSet::from_iter(stirred.chain(all).copied()) {
+            match image.topic(id).map(hash_of) {
+                None => _ = self.topics.remove(&id),
+                Some(hash) if hash == self.topics[&id].hash => {}
+                Some(hash) => _ = self.topics.insert(id, Leaders { hash, moved: now }),
+            }
+        }
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.senders.remove(&connection);
+    }
+
+    pub fn poll(&mut self, now: Moment, connections: &mut Connections) {
+        while let Some((_, to, answer)) = self.refusals.pop_front_if(|it| it.0 <= now) {
+            connections.reply(to, answer);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.refusals.front().map(|it| it.0)
+    }
+}
+
+fn hash_of(topic: &Topic) -> u64 {
+    let mut hasher = FxHasher::default();
+    topic.partitions.peek_at_each(|_, partition| partition.leader.hash(&mut hasher));
+    hasher.finish()
+}
+
+/// A client sees a crash as soon as we do, and before the controller has decided anything.
+fn may_soon_move(topic: &Topic, replicas: &Replicas) -> bool {
+    let mut is_lost = false;
+    topic.partitions.peek_at_each(|_, it| is_lost |= it.leader.is_some_and(|it| replicas.lacks_link_to(it)));
+    is_lost
+}
