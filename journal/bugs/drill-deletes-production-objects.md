@@ -2,11 +2,11 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** A copy of a cluster that starts from cloned volumes, or that is wrongly adopted with `--moved`, can still delete the original's objects. So can a drill of a cluster that has yet to reach version 11. Give those a copy of the store.
+**What is left:** A clone of a cluster's volumes can delete the original's objects if it starts while the original is down, cannot write to the store, or is below version 11. So can a copy that is wrongly adopted with `--moved`. Give those a copy of the store.
 
 **Met:** in rare faults.
 
-**Test:** `unadopted-copy-deletes-production-objects`
+**Test:** `clone-that-starts-first-deletes-production-objects`
 
 **Found by:** an independent check of 0.3.0.
 
@@ -14,6 +14,11 @@ In `drill-deletes-production-objects`, backups are adopted on other machines wit
 
 **Cause.** A copy has the cluster's id and its marker, and the marker was all that a broker asked of a store.
 
-**Fix.** [The store has an owner](../store-owner.md). The drill reads it, and changes nothing.
+**Fix.** [The store has an owner](../store-owner.md). An adopted copy lacks its cards, at any cluster version. A clone finds its original's pulse.
 
-**Cost.** After a real recovery or a take-over, uploads wait until an operator puts the object that the status names.
+**The tests.** That case, `unadopted-copy-deletes-production-objects`, `drill-before-the-raise-deletes-production-objects`, and the scripts of `store_owner`.
+
+**Why the rest stays.** While the original is silent, its clone sees exactly what a cluster sees that returns from a blackout, and that must need no operator.
+
+**Cost.** After a real recovery or a take-over, uploads wait until an operator puts the object that the status names. A cluster that had one under 0.3.0 needs that object once, when it is upgraded.
+After a restart of all brokers, objects are deleted 15 to 30 s later.

@@ -106,10 +106,27 @@ def deed_from_before_the_raise_serves_only_the_owner(cluster):
     return harm_of_a_drill(cluster)
 
 
-def harm_of_a_drill(cluster):
+@case
+def drill_before_the_raise_deletes_production_objects(cluster):
+    """Production is still the last release. A drill adopts its backups with this one, deletes the tiered topic, and then raises
+    its own cluster version. In the control the drill has a copy of the store."""
+    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    store = with_store(cluster, 3)
+    fill(cluster, 0, 200), await_cold(cluster, 200), cluster.end(1, 2, 3, how=signal.SIGTERM)
+    for broker in 1, 2, 3:
+        sh(f"cp -a {cluster.data(broker)} {cluster.data(broker)}.backup"), cluster.start(broker)
+    assert cluster.healthy()
+    sh(f"cp -a {store} {store}.copy")
+    cluster.shoal, cluster.environment["SHOAL_OBJECT_STORE"] = new, str(store) if FAULT else f"{store}.copy"
+    return harm_of_a_drill(cluster, "raise-version 11")
+
+
+def harm_of_a_drill(cluster, *later):
     await_cold(cluster, 200), adopt_backups(cluster, 4)
     assert until(40, lambda: cli_at(cluster, 4, "topic delete t --yes").returncode == 0)
-    time.sleep(15), cluster.end(4, 5, 6)
+    for command in later:
+        assert not time.sleep(5) and cli_at(cluster, 4, command).returncode == 0
+    time.sleep(30), cluster.end(4, 5, 6)
     read = len(cluster.cli("consume t", seconds=20).stdout.split())
     return read < 200 and f"production reads {read} of its 200 acknowledged records"
 

@@ -43,18 +43,27 @@ def unadopted_copy_deletes_production_objects(cluster):
     return delete_in_a_copy(cluster, "adopt --moved")
 
 
-def delete_in_a_copy(cluster, adoption):
+@case
+def clone_that_starts_first_deletes_production_objects(cluster):
+    """The same, but production is started again only once the copy has run for 40 s."""
+    return delete_in_a_copy(cluster, "adopt --moved", head_start=40 * FAULT)
+
+
+def delete_in_a_copy(cluster, adoption, head_start=0):
     with_store(cluster, 3)
     values = fill(cluster, 0, 100)
     await_cold(cluster, 50)
     cluster.end(1, 2, 3, how=signal.SIGTERM)
     for broker in 1, 2, 3:
-        sh(f"cp -a {cluster.data(broker)} {cluster.data(broker + 3)}"), cluster.start(broker)
-    assert cluster.healthy()
+        sh(f"cp -a {cluster.data(broker)} {cluster.data(broker + 3)}"), head_start or cluster.start(broker)
+    assert head_start or cluster.healthy()
     join = ",".join(f"{host(copy)}:9093" for copy in (4, 5, 6))
     for copy in 4, 5, 6:
         start(cluster, copy, id=copy - 3, join=join)
     assert (adopted := cluster.tell_seeds(adoption, join)).returncode == 0, adopted.stderr
+    if head_start:
+        time.sleep(head_start), cluster.start(1), cluster.start(2), cluster.start(3)
+        assert cluster.healthy()
     if FAULT:
         assert until(40, lambda: cli_at(cluster, 4, "topic delete t --yes").returncode == 0)
     time.sleep(30)

@@ -34,7 +34,7 @@ def drill_in_containers_deletes_production_objects(cluster):
         drill.harm(broker), drill.start(broker)
     assert (adopted := drill.tell_seeds("adopt")).returncode == 0, adopted.stderr
     assert not FAULT or until(40, lambda: drill.cli("topic delete t --yes").returncode == 0)
-    time.sleep(20), drill.end(1, 2, 3)
+    time.sleep(35), drill.end(1, 2, 3)
     assert LIBC.setns(home, 0) == 0 and cluster.leader("t") > 0
     read = cluster.cli("consume t", seconds=20).stdout.split()
     return read != values and f"production reads {len(read)} of its 100 acknowledged records"
@@ -55,7 +55,7 @@ def drill_takes_the_store_from_a_real_recovery(cluster):
     assert not FAULT or until(40, lambda: cli_at(cluster, 4, "topic delete t --yes").returncode == 0)
     advice = until(60, lambda: re.search(r"(\S+/owner/given-to-[\d-]+)", cli_at(cluster, 7, "status").stdout))
     assert advice, "the status does not say how to hand the store over"
-    (store / advice[1]).touch(), time.sleep(15)
+    (store / advice[1]).touch(), time.sleep(30)
     read = cli_at(cluster, 7, "consume t").stdout.split()
     if read != values:
         return f"the recovered production reads {len(read)} of its 100 acknowledged records"

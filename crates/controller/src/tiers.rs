@@ -86,6 +86,15 @@ fn hear(draft: &mut Draft, from: Sender, request: TierRequest) {
         TierRequest::ReportEmptied(uuid) if tiers.deleted_topics.contains(&uuid) => {
             push(draft, TierChange::Emptying(uuid, false));
         }
+        TierRequest::BranchFrom(lineage)
+            if lineage == draft.image().lineage() && draft.image().version >= Version::THIRD =>
+        {
+            push(draft, TierChange::Branched(draft.unix_ms().max(lineage.unix_ms.max(0) + 1)));
+            draft.note_trouble(format!(
+                "broker {} has found that another copy of this cluster is running, and has the object store",
+                from.id
+            ));
+        }
         _ => {}
     }
 }

@@ -128,12 +128,13 @@ impl StoreId {
     }
 }
 
-/// Tells apart the clusters that have gone on from copies of one. It changes with each take-over and each adoption of backups.
+/// Tells apart the clusters that have gone on from copies of one. It changes with each take-over, each adoption of backups, and when a
+/// clone finds that its original is running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lineage {
     pub leaps: u32,
     /// The date of the last, or 0 if that was before cluster version 11, or before there was a store.
-    /// The raise to version 11 replaces a 0 by its own date, negated, if there were leaps.
+    /// The raise to version 11 replaces a 0 by its own date, negated, if there were leaps and there is a store.
     pub unix_ms: i64,
 }
 
@@ -186,6 +187,8 @@ pub enum TierRequest {
     /// The sender leads these in these epochs.
     Move(Vec<TierProposal>),
     ReportEmptied(Uuid),
+    /// From cluster version 11: another cluster of this lineage holds the store.
+    BranchFrom(Lineage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

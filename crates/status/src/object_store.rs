@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use shoal_base::Version;
 use shoal_metadata::words::{self, count};
 use shoal_metadata::{Image, StoreTrouble};
 
@@ -65,7 +66,8 @@ impl ObjectStore {
                     self.marker
                 ),
                 StoreTrouble::NotOwned => format!(
-                    "This cluster reads it, but uploads and deletes nothing, which is right for a drill. If the other cluster will never run again, or this store is a copy of its store, put any object at {}/owner/{}.",
+                    "This cluster reads it, but {} nothing, which is right for a drill. If the other cluster will never run again, or this store is a copy of its store, put any object at {}/owner/{}.",
+                    if image.version < Version::THIRD { "deletes" } else { "uploads and deletes" },
                     image.cluster.0,
                     image.lineage().deed()
                 ),

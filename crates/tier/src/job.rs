@@ -1,12 +1,12 @@
 //! Work for the object store, as it is handed out and comes back. All that is done for each byte is done here, off the deciding thread.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_base::{Batches, BrokerId, Offset, mark};
+use shoal_base::{Batches, Offset, mark};
 use shoal_metadata::BadObject;
 use shoal_storage::{Aborted, History};
 
@@ -14,12 +14,14 @@ use crate::leading::Step;
 use crate::listing::{Listed, Listing, PAGE};
 use crate::name::{Name, key_after};
 use crate::object::{Block, Index, open, seal};
-use crate::owner::{Right, RollCall};
+use crate::owner::{Rights, Roll, RollCall};
+use crate::pulse::Beat;
 use crate::reads::Finding;
-use crate::{leading, owner, reads, upkeep};
+use crate::{leading, owner, pulse, reads, upkeep};
 
 /// No more are ever under way at once.
-pub const MOST_JOBS: usize = reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS + owner::MOST_JOBS;
+pub const MOST_JOBS: usize =
+    reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS + owner::MOST_JOBS + pulse::MOST_JOBS;
 /// Stores list and delete no more in one request.
 pub const MOST_KEYS: usize = 1000;
 /// For one job. Each takes a request, and a job that takes long makes the store count as away.
@@ -52,6 +54,8 @@ pub(crate) enum Work {
     PutMarker,
     FindMarker,
     RollCall(Box<RollCall>),
+    Beat(Beat),
+    FeelPulse,
     Upload(Box<Name>, Vec<Batches>, Vec<Aborted>, History),
     /// With a time, it may skip objects that have nothing as late, among those before `before`.
     List {
@@ -88,11 +92,13 @@ pub(crate) enum Work {
 }
 
 impl Work {
-    pub fn right(&self) -> Right {
-        match self {
-            Self::Upload(..) | Self::Displace(_) | Self::Survey { may_copy: true, .. } => Right::Upload,
-            Self::Sweep { .. } | Self::Empty(_) => Right::Delete,
-            _ => Right::Read,
+    pub fn rights(&self) -> Rights {
+        Rights {
+            delete: matches!(self, Self::Sweep { .. } | Self::Empty(_) | Self::Displace(_)),
+            upload: matches!(
+                self,
+                Self::Upload(..) | Self::Survey { may_copy: true, .. } | Self::Displace(_)
+            ),
         }
     }
 }
@@ -107,8 +113,9 @@ pub(crate) enum Outcome {
     /// The same job is to be handed out again.
     Unfinished,
     Listing(Listing),
-    /// Of this run's cards. `None` if the store is another cluster's.
-    Authors(Option<BTreeSet<BrokerId>>),
+    Roll(Roll),
+    /// `None` if there has never been one.
+    Pulse(Option<Bytes>),
     /// Nothing is left to set aside, or to delete, up to this key.
     Surveyed(String),
     /// The log lacks an object that begins at this offset, and that has not been set aside.
@@ -148,6 +155,7 @@ impl Job {
     pub fn kind(&self) -> &'static str {
         match self.work {
             Work::RollCall(_) => "tier: roll calls",
+            Work::Beat(_) | Work::FeelPulse => "tier: jobs for the pulse",
             Work::Scrub(..) => "tier: steps of the scrub",
             _ => "tier: jobs",
         }
@@ -161,6 +169,8 @@ impl Job {
             Work::PutMarker
             | Work::FindMarker
             | Work::RollCall(_)
+            | Work::Beat(_)
+            | Work::FeelPulse
             | Work::Upload(..)
             | Work::List { .. }
             | Work::Scrub(..)
@@ -177,7 +187,9 @@ impl Place<'_> {
         match work {
             Work::PutMarker => self.store.put(self.marker, MARKER_TEXT.into())?,
             Work::FindMarker => self.find_marker()?,
-            Work::RollCall(call) => return self.call_roll(&call).map(Outcome::Authors),
+            Work::RollCall(call) => return self.call_roll(&call).map(Outcome::Roll),
+            Work::Beat(beat) => self.beat(&beat)?,
+            Work::FeelPulse => return self.doubting(|| self.feel_pulse()),
             Work::Upload(name, pieces, aborted, history) => {
                 self.find_marker()?;
                 match self.rivals_of(&name, &pieces, &history)? {
@@ -245,7 +257,7 @@ impl Place<'_> {
             Outcome::Listing(page) => page.holder_of(page.after).is_none(),
             Outcome::Blocks(blocks) => blocks.iter().any(Option::is_none),
             Outcome::Scrubbed(_, findings) => findings.iter().any(|it| matches!(it, Finding::Bad(_))),
-            outcome => matches!(outcome, Outcome::Bad { .. }),
+            outcome => matches!(outcome, Outcome::Bad { .. } | Outcome::Pulse(None)),
         };
         if is_bad { self.with_marker(read) } else { Ok(outcome) }
     }
@@ -265,12 +277,16 @@ impl Place<'_> {
         Ok(())
     }
 
-    /// `None` if the object is missing.
-    fn read(&self, name: &Name, range: Range<u64>) -> Result<Option<Bytes>, Failure> {
-        match self.store.get(&name.key(self.folder), Some(range)) {
+    pub fn get_if_there(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
+        match self.store.get(key, range) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            found => Ok(Some(found?)),
+            found => found.map(Some),
         }
+    }
+
+    /// `None` if the object is missing.
+    fn read(&self, name: &Name, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        self.get_if_there(&name.key(self.folder), Some(range))
     }
 
     fn read_index(&self, name: &Name) -> Result<Outcome, Failure> {

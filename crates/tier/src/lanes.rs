@@ -1,7 +1,7 @@
 //! The jobs that are under way, and what their outcomes say about the store.
 //!
-//! Each kind of job has a lane with its own back-off, since a store may refuse one kind and serve the others. An idle broker
-//! asks the store nothing, so a failure is forgotten once nothing has been tried for a while.
+//! Each kind of job has a lane with its own back-off, since a store may refuse one kind and serve the others. Most lanes of
+//! an idle broker ask nothing, so a failure is forgotten once nothing has been tried for a while.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use shoal_base::{Moment, earliest, mark};
 use shoal_metadata::StoreTrouble;
 
 use crate::job::{Failure, Job, Work};
-use crate::owner::Right;
+use crate::owner::Rights;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -29,18 +29,20 @@ pub enum Lane {
     Upkeep,
     /// The cards that say who may change the store.
     Owner,
+    /// Its failures are not reported, since no record waits for it.
+    Pulse,
     Scrubs,
 }
 
 #[derive(Default)]
 pub struct Lanes {
     pub marker: Arc<str>,
-    pub right: Right,
+    pub rights: Rights,
     pub jobs: Vec<Job>,
     handed_out: u64,
     /// By their numbers, so the oldest is the first.
     under_way: BTreeMap<u64, (Lane, Moment)>,
-    failing: [Option<Failing>; 6],
+    failing: [Option<Failing>; 7],
     pub failures: u64,
 }
 
@@ -57,7 +59,7 @@ impl Lanes {
 
     /// Returns the job's number.
     pub fn begin(&mut self, now: Moment, lane: Lane, folder: &Arc<str>, work: Work) -> u64 {
-        assert!(work.right() <= self.right, "only the owner of a shared store changes it");
+        assert!(self.rights.cover(work.rights()), "only the owner of a shared store changes it");
         self.handed_out += 1;
         let (number, marker, folder) = (self.handed_out, Arc::clone(&self.marker), Arc::clone(folder));
         self.under_way.insert(number, (lane, now));
@@ -105,7 +107,8 @@ impl Lanes {
             failing.take_if(|it| it.last + FORGOTTEN_AFTER <= now);
         }
         let is_news = |it: &&Failing| it.in_a_row > 1 || it.trouble == StoreTrouble::OtherStore;
-        let failed = self.failing.iter().flatten().find(is_news).map(|it| it.trouble.clone());
+        let reported = self.failing.iter().enumerate().filter(|it| it.0 != Lane::Pulse as usize);
+        let failed = reported.flat_map(|it| it.1).find(is_news).map(|it| it.trouble.clone());
         let is_overdue = self.overdue_at().is_some_and(|at| at <= now);
         failed.or_else(|| {
             is_overdue.then(|| StoreTrouble::Away(format!("a request has taken over {OVERDUE:?}")))
@@ -113,7 +116,7 @@ impl Lanes {
     }
 
     fn overdue_at(&self) -> Option<Moment> {
-        self.under_way.first_key_value().map(|(_, &(_, began))| began + OVERDUE)
+        self.under_way.values().find(|it| it.0 != Lane::Pulse).map(|&(_, began)| began + OVERDUE)
     }
 
     pub fn deadline(&self, now: Moment) -> Option<Moment> {

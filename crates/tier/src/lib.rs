@@ -17,6 +17,7 @@ mod listing;
 mod name;
 mod object;
 mod owner;
+mod pulse;
 mod reads;
 mod set_aside;
 mod tiering;

@@ -5,20 +5,23 @@
 //!
 //! - **The store is ours** if it has a card of our [`Lineage`], or the *deed* by which an operator gives it to that. A store
 //!   without cards belongs to a cluster that has not branched. Machines and addresses prove nothing: a drill may have the same.
+//!   A clone has even the same lineage, so a run that is to delete must also [hold the store](crate::pulse).
 //! - **The store is shared** once a few *sponsors* have each put a card of this run in it. No copy of the store has those.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Incarnation, Moment, Sender, Version, decode, encode};
-use shoal_metadata::{Broker, Image, Lineage, StoreTrouble};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender, Version, decode, earliest, encode};
+use shoal_metadata::{Broker, Image, Lineage, StoreTrouble, TierRequest};
 
 use crate::job::{Failure, MOST_KEYS, Outcome, Place, Work};
 use crate::lanes::{Lane, Lanes};
+use crate::pulse::Pulse;
 
 pub const MOST_JOBS: usize = 1;
-const SPONSORS: usize = 3;
+pub const SPONSORS: usize = 3;
 /// A run that lacks a card looks again after a quarter of the time that it has waited, within these bounds.
 const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(4));
 /// Then it reports trouble.
@@ -39,18 +42,36 @@ pub struct Card {
 pub struct RollCall {
     me: Sender,
     lineage: Lineage,
+    /// Whether a store without cards is this cluster's.
+    is_first: bool,
     /// Each broker's newest run, with its ordinal, and whether to give it a card.
     runs: Vec<(BrokerId, u32, Incarnation, bool)>,
 }
 
-/// Each includes those before it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Right {
-    #[default]
-    Read,
+/// Whose the store is.
+pub enum Roll {
+    /// With the authors of this run's cards.
+    Ours {
+        authors: BTreeSet<BrokerId>,
+        has_deed: bool,
+    },
+    Theirs,
+    /// It has no cards, and this cluster has branched.
+    Unknown,
+}
+
+/// What a run may do besides reading, or what a job needs.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Rights {
     /// It takes no card, since deleting may be what lets a full store take one.
-    Delete,
-    Upload,
+    pub delete: bool,
+    pub upload: bool,
+}
+
+impl Rights {
+    pub fn cover(self, needed: Self) -> bool {
+        self.delete >= needed.delete && self.upload >= needed.upload
+    }
 }
 
 #[derive(Default)]
@@ -61,10 +82,16 @@ pub struct Owner {
     last: Option<(RollCall, Moment)>,
     /// Those whose card of this run it has seen. `None` unless the store is known to be ours.
     authors: Option<BTreeSet<BrokerId>>,
+    is_unknown: bool,
     is_shared: bool,
+    pulse: Pulse,
     waiting_since: Option<Moment>,
-    pub look_at: Option<Moment>,
+    look_at: Option<Moment>,
     pub trouble: Option<StoreTrouble>,
+}
+
+pub fn folder_of(image: &Image) -> Arc<str> {
+    format!("{}/owner", image.cluster.0).into()
 }
 
 /// The live brokers that may reach a store with the marker. Any other changes no store.
@@ -80,21 +107,36 @@ fn is_reported(image: &Image, trouble: &StoreTrouble) -> bool {
 
 impl Owner {
     /// While two brokers have different stores, nothing tells which is the right one.
-    pub fn right(&self, image: &Image) -> Right {
-        if self.authors.is_none() || is_reported(image, &StoreTrouble::Unshared) {
-            Right::Read
-        } else if self.is_shared || image.version < Version::THIRD {
-            Right::Upload
-        } else {
-            Right::Delete
-        }
+    pub fn rights(&self, image: &Image) -> Rights {
+        let is_ours = self.authors.is_some() && !is_reported(image, &StoreTrouble::Unshared);
+        let upload = match image.version < Version::THIRD {
+            true => is_ours || self.is_unknown,
+            false => is_ours && self.is_shared,
+        };
+        Rights { delete: is_ours && self.pulse.holds_store, upload: upload && !self.pulse.is_doubted() }
+    }
+
+    /// Until the metadata shows it.
+    pub fn request(&self, image: &Image) -> Option<TierRequest> {
+        let shared = self.pulse.copy_of.filter(|&it| it == image.lineage());
+        shared.filter(|_| image.version >= Version::THIRD).map(TierRequest::BranchFrom)
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        earliest([self.look_at, self.pulse.look_at])
     }
 
     pub fn poll(&mut self, now: Moment, image: &Image, me: Sender, lanes: &mut Lanes) {
-        self.look_at = None;
+        (self.look_at, self.pulse.look_at) = (None, None);
         // Until it shows this run, the metadata may be from before an adoption.
         if image.tiers.store.is_none() || !image.is_current(me.id, me.incarnation) {
             return;
+        }
+        if self.last.as_ref().is_some_and(|it| it.0.lineage != image.lineage()) {
+            self.authors = None;
+        }
+        if self.authors.is_some() {
+            self.pulse.poll(now, image, me, lanes);
         }
         let (sponsors, has_cards) =
             (Vec::from_iter(users(image).take(SPONSORS)), image.version >= Version::THIRD);
@@ -104,20 +146,24 @@ impl Owner {
         let is_enough = |it: &BTreeSet<_>| it.len() >= fewest && sponsors.iter().all(|id| it.contains(id));
         self.is_shared |= self.authors.as_ref().is_some_and(is_enough);
         let lack = match self.authors {
-            None => Some(StoreTrouble::NotOwned),
-            Some(_) => (has_cards && !self.is_shared).then_some(StoreTrouble::Unshared),
+            Some(_) if self.pulse.copy_of.is_none() => {
+                (has_cards && !self.is_shared).then_some(StoreTrouble::Unshared)
+            }
+            _ => Some(StoreTrouble::NotOwned),
         };
         let looked = self.last.as_ref().map(|it| it.1);
         self.waiting_since = self.waiting_since.or(looked.map(|_| now)).filter(|_| lack.is_some());
         let waited = self.waiting_since.zip(looked).map(|(since, at)| at.max(since) - since);
-        self.trouble = lack.filter(|_| waited >= Some(PATIENCE));
+        self.trouble = lack.filter(|_| waited >= Some(PATIENCE) || self.pulse.copy_of.is_some());
 
         // A store that takes no card can still show whose it is.
         let writes = has_cards && (self.authors.is_some() || !self.has_failed);
         let gets_card =
             |it: &Broker| writes && (it.id() == me.id || it.is_live() && sponsors.contains(&me.id));
         let runs = image.brokers().map(|it| (it.id(), it.ordinal, it.incarnation(), gets_card(it)));
-        let call = RollCall { me, lineage: image.lineage(), runs: runs.collect() };
+        let lineage = image.lineage();
+        let is_first = lineage.unix_ms == 0 && (lineage.leaps == 0 || has_cards);
+        let call = RollCall { me, lineage, is_first, runs: runs.collect() };
         let is_awaited = sponsors.contains(&me.id) && is_reported(image, &StoreTrouble::Unshared);
         let pause = waited.map(|it| (it / 4).clamp(LOOK_AGAIN.0, LOOK_AGAIN.1));
         let due = match &self.last {
@@ -128,20 +174,32 @@ impl Owner {
         };
         self.look_at = due.filter(|&at| now < at);
         if due.is_some_and(|at| at <= now) && lanes.has_room(now, Lane::Owner, MOST_JOBS) {
-            let folder = format!("{}/owner", image.cluster.0).into();
-            lanes.begin(now, Lane::Owner, &folder, Work::RollCall(call.clone().into()));
+            lanes.begin(now, Lane::Owner, &folder_of(image), Work::RollCall(call.clone().into()));
             self.under_way = Some(call);
         }
     }
 
     pub fn handle_done(&mut self, now: Moment, outcome: Option<Outcome>) {
         let call = self.under_way.take().expect("the lane has one job");
-        let Some(Outcome::Authors(found)) = outcome else {
+        let Some(Outcome::Roll(roll)) = outcome else {
             // The sponsors may have failed too, and get their time again.
             return (self.waiting_since, self.has_failed) = (None, true);
         };
+        self.is_unknown = matches!(roll, Roll::Unknown);
+        let known = self.authors.take().unwrap_or_default();
+        if let Roll::Ours { authors, has_deed } = roll {
+            self.authors = Some(&authors | &known);
+            // Only a deed leads to cards of a copy's own lineage.
+            if has_deed || self.pulse.copy_of.is_some_and(|it| it != call.lineage) {
+                self.pulse.take_store();
+            }
+        }
         self.last = Some((call, now));
-        self.authors = found.map(|found| &found | &self.authors.take().unwrap_or_default());
+    }
+
+    pub fn handle_pulse(&mut self, now: Moment, outcome: Option<Outcome>) {
+        let (call, _) = self.last.as_ref().expect("the cards come first");
+        self.pulse.handle_done(now, call.me, call.lineage, outcome);
     }
 }
 
@@ -174,8 +232,7 @@ impl Card {
 }
 
 impl Place<'_> {
-    /// Returns the authors of this run's cards, or `None` if the store is another cluster's.
-    pub fn call_roll(&self, call: &RollCall) -> Result<Option<BTreeSet<BrokerId>>, Failure> {
+    pub fn call_roll(&self, call: &RollCall) -> Result<Roll, Failure> {
         let &RollCall { me, lineage, .. } = call;
         let keys = self.with_marker(|| self.keys())?;
         let mut cards = BTreeSet::from_iter(keys.iter().filter_map(|key| Card::parse(self.folder, key)));
@@ -183,9 +240,9 @@ impl Place<'_> {
             |to: Lineage| Some(format!("{}/{}", self.folder, to.deed())).filter(|it| keys.contains(it));
         let undated = |leaps| deed(Lineage { leaps, unix_ms: 0 });
         let is_given = deed(lineage).is_some() || lineage.began_undated() && undated(lineage.leaps).is_some();
-        let is_first = cards.is_empty() && lineage.began_undated();
+        let is_first = cards.is_empty() && call.is_first;
         if !is_first && !is_given && cards.iter().all(|it| it.lineage != lineage) {
-            return Ok(None);
+            return Ok(if cards.is_empty() { Roll::Unknown } else { Roll::Theirs });
         }
         for (broker, ordinal, run) in call.to_write() {
             let card = Card { broker, ordinal, run, author: me.id, lineage };
@@ -205,7 +262,7 @@ impl Place<'_> {
             outdated.chunks(MOST_KEYS).chain(deeds.chunks(1)).try_for_each(|keys| self.store.delete(keys))?;
         }
         let own = cards.iter().filter(|it| (it.broker, it.run) == (me.id, me.incarnation));
-        Ok(Some(own.map(|it| it.author).collect()))
+        Ok(Roll::Ours { authors: own.map(|it| it.author).collect(), has_deed: is_given })
     }
 
     fn keys(&self) -> Result<Vec<String>, Failure> {

@@ -181,6 +181,7 @@ impl Tiering {
             Lane::Reads => self.reads.handle_done(now.at, number, outcome.ok()),
             Lane::Upkeep => self.upkeep.handle_done(now.at, outcome.ok()),
             Lane::Owner => self.owner.handle_done(now.at, outcome.ok()),
+            Lane::Pulse => self.owner.handle_pulse(now.at, outcome.ok()),
             Lane::Sweeps => self.leading.handle_listing(now, number, outcome.ok(), store),
             Lane::Scrubs => {
                 for (id, finding) in self.leading.handle_scrub(now.at, number, outcome.ok()) {
@@ -220,7 +221,7 @@ impl Tiering {
             let own = StoreId(self.me.incarnation.0);
             self.lanes.marker = image.tiers.store.unwrap_or(own).marker(image.cluster).into();
             self.owner.poll(now.at, image, self.me, &mut self.lanes);
-            if mem::replace(&mut self.lanes.right, self.owner.right(image)) < self.lanes.right {
+            if mem::replace(&mut self.lanes.rights, self.owner.rights(image)) != self.lanes.rights {
                 self.leading.review_soon(now.at);
             }
             self.upkeep.poll(now.at, image, own, self.is_controller, &mut self.lanes);
@@ -236,7 +237,7 @@ impl Tiering {
         }
         if is_stirred || !self.lanes.jobs.is_empty() {
             self.stir_at =
-                earliest([self.lanes.deadline(now.at), self.upkeep.deadline(now.at), self.owner.look_at]);
+                earliest([self.lanes.deadline(now.at), self.upkeep.deadline(now.at), self.owner.deadline()]);
         }
         if mem::take(&mut self.leading.has_news) || is_stirred && self.requests(image).next().is_some() {
             // Tiered topics are refused until the store is on record.
@@ -301,7 +302,8 @@ impl Tiering {
 
     fn requests(&self, image: &Image) -> impl Iterator<Item = TierRequest> {
         let is_news = image.tiers.troubles.get(&self.me.id) != self.trouble.as_ref();
-        self.upkeep.requests(image).chain(is_news.then(|| TierRequest::ReportTrouble(self.trouble.clone())))
+        let trouble = is_news.then(|| TierRequest::ReportTrouble(self.trouble.clone()));
+        self.upkeep.requests(image).chain(self.owner.request(image)).chain(trouble)
     }
 
     pub fn counts(&self) -> Counts {

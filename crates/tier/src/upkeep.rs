@@ -12,7 +12,6 @@ use uuid::Uuid;
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
 use crate::name::topic_folder;
-use crate::owner::Right;
 
 pub const MOST_JOBS: usize = 1;
 /// A leader that has missed a topic's deletion may still be uploading, so the folder is emptied again after so long.
@@ -75,7 +74,7 @@ impl Upkeep {
             let work = if image.tiers.store.is_some() { Work::FindMarker } else { Work::PutMarker };
             lanes.begin(now, Lane::Upkeep, &Arc::default(), work);
             self.under_way = Some(Task::Marker(store));
-        } else if let Some(uuid) = next.filter(|_| lanes.right >= Right::Delete) {
+        } else if let Some(uuid) = next.filter(|_| lanes.rights.delete) {
             let after = self.emptied.take().filter(|it| it.0 == uuid).and_then(|it| it.1).unwrap_or_default();
             lanes.begin(now, Lane::Upkeep, &topic_folder(image.cluster, uuid).into(), Work::Empty(after));
             self.under_way = Some(Task::Empty(uuid));

@@ -26,6 +26,8 @@ type Count = (Offset, u64);
 pub struct Expiry {
     /// The offsets on record when the last sweep began. No object before them is left.
     swept: (Offset, Offset),
+    /// One has only listed, since this run may not delete.
+    pub owes_sweep: bool,
     /// When a sweep last followed the start. An upload that was given up, or a deposed leader's, may land after it.
     passed: Option<(Offset, Option<ClusterTime>)>,
     oldest: Option<Listed>,
@@ -44,6 +46,12 @@ impl Expiry {
 
     pub fn sweep_again(&mut self) {
         self.swept.0 = 0;
+    }
+
+    pub fn make_up_sweep(&mut self) {
+        if std::mem::take(&mut self.owes_sweep) {
+            self.sweep_again();
+        }
     }
 
     /// Returns how long it is until the last sweep is repeated.

@@ -113,7 +113,7 @@ impl Led {
             || self.offset_to_count_from(log).is_some()
     }
 
-    fn next_listing(&self, log: &Log) -> Option<(Purpose, Work)> {
+    fn next_listing(&mut self, log: &Log, may_delete: bool) -> Option<(Purpose, Work)> {
         let history = self.history(log);
         if self.has_gap(log) && !self.survey.holds_up_uploads() {
             let work = Work::List { history, after: self.wanted.end, before: 0, time: None };
@@ -122,6 +122,10 @@ impl Led {
             Some((Purpose::Survey, self.survey.work(log.history_for(None))?))
         } else if let Some(from) = self.offset_to_count_from(log).filter(|_| !self.needs_sweep()) {
             Some((Purpose::Count(from, self.wanted.bytes), Work::Count(history, from..self.wanted.end)))
+        } else if !may_delete {
+            self.expiry.owes_sweep = true;
+            let work = Work::List { history, after: self.recorded.start, before: 0, time: None };
+            Some((Purpose::Sweep(self.recorded), work))
         } else {
             let work = Work::Sweep { history, remembered: log.history_for(None), start: self.recorded.start };
             Some((Purpose::Sweep(self.recorded), work))
@@ -243,6 +247,9 @@ impl Leading {
             self.review_soon(now.at);
         }
         if self.review_at.take_if(|at| *at <= now.at).is_some() {
+            if lanes.as_ref().is_some_and(|it| it.rights.delete) {
+                self.led.values_mut().filter(|it| !it.is_listing).for_each(|it| it.expiry.make_up_sweep());
+            }
             self.review(now.at, time, image, store);
         }
         let Some(lanes) = lanes else { return };
@@ -257,8 +264,8 @@ impl Leading {
             else {
                 continue;
             };
-            let Some((purpose, work)) = led.next_listing(log) else { continue };
-            if work.right() > lanes.right {
+            let Some((purpose, work)) = led.next_listing(log, lanes.rights.delete) else { continue };
+            if !lanes.rights.cover(work.rights()) {
                 continue;
             }
             led.is_listing = true;

@@ -16,7 +16,6 @@ use super::Led;
 use crate::job::Work;
 use crate::lanes::{Lane, Lanes};
 use crate::name::Name;
-use crate::owner::Right;
 
 /// Stores charge for each request. With these, 40,000 slow partitions make about a dozen uploads a second.
 const OBJECT_BYTES: Threshold<u64> = threshold!("tier: bytes of an object", 32 << 20, 256);
@@ -138,7 +137,7 @@ impl Uploads {
         store: &mut Store,
         lanes: &mut Lanes,
     ) {
-        if lanes.right < Right::Upload {
+        if !lanes.rights.upload {
             return self.go_on_at = None;
         }
         self.go_on_at = self.rests_until.filter(|_| !self.due.is_empty() || !self.gathering.is_empty());

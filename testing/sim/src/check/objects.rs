@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{Batch, BrokerId, Offset, PartitionId};
+use shoal_metadata::StoreTrouble;
 use uuid::Uuid;
 
 use super::deletion::TIME_TO_EXPIRE;
@@ -45,6 +46,13 @@ impl World {
     }
 
     pub fn check_object_alarms(&self) {
+        let mut troubles = self.checks.order.newest.tiers.troubles.iter();
+        if let Some((broker, _)) = troubles.find(|it| *it.1.as_meant() == StoreTrouble::NotOwned)
+            && self.bucket.given_to.is_none()
+            && !self.bucket.has_rivals
+        {
+            broken!(Progress, "there is no copy of the cluster, but broker {broker} has lost the store");
+        }
         let bad = self.checks.order.newest.tiers.bad_objects.get_min();
         if let Some((id, bad)) = bad.filter(|_| !self.bucket.has_bad_objects && !self.checks.may_have_lost) {
             broken!(NoSilentLoss, "no object was harmed, but an alarm says that {} in {id}", bad[0]);

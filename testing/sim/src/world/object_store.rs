@@ -43,7 +43,8 @@ pub(crate) struct Bucket {
     pub has_rivals: bool,
     /// When a job last met anything but a sound store.
     pub last_trouble: Option<Duration>,
-    given_to: Option<Lineage>,
+    /// `None` until an operator is due.
+    pub given_to: Option<Lineage>,
 }
 
 pub(super) enum Step {
@@ -131,12 +132,14 @@ impl World {
         self.after(wait, Event::ObjectStore(broker, start, Box::new(step)));
     }
 
-    /// As the runbook says to, after a take-over or an adoption, and whenever the status asks for it.
+    /// As the runbook says to, after a take-over or an adoption. A cluster that has had neither must keep its store by itself.
     fn hand_store_over(&mut self) {
         let image = &self.checks.order.newest;
-        let has_branched =
-            self.bucket.given_to.replace(image.lineage()).is_some_and(|it| it != image.lineage());
-        if has_branched || image.tiers.troubles.values().any(|it| *it == StoreTrouble::NotOwned) {
+        if self.bucket.given_to.is_none() && image.lineage().leaps == 0 {
+            return;
+        }
+        let has_branched = self.bucket.given_to.replace(image.lineage()) != Some(image.lineage());
+        if has_branched || image.tiers.troubles.values().any(|it| *it.as_meant() == StoreTrouble::NotOwned) {
             let deed = format!("{}/owner/{}", image.cluster.0, image.lineage().deed());
             self.bucket.objects.insert(deed, Bytes::new());
         }

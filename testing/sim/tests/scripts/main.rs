@@ -45,6 +45,7 @@ mod slow_brokers;
 mod slowest_waits;
 mod stalls;
 mod starvation;
+mod store_owner;
 mod tiers;
 mod tiers_leftovers;
 mod transactions;
