@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (482)
+## Fixed (483)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -156,9 +156,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
   [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
   [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md), [hung-leader-elected-again](hung-leader-elected-again.md),
-  [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idle-leader-stays](idle-leader-stays.md),
-  [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
-  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
+  [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md),
+  [idle-leader-stays](idle-leader-stays.md), [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md),
+  [interface-made-anew](interface-made-anew.md), [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
   [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
   [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
@@ -261,10 +261,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (21)
+## Partly fixed (23)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
+  [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [old-broker-expires-while-the-alarm-says-that-nothing-does](old-broker-expires-while-the-alarm-says-that-nothing-does.md),
   [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md).
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
@@ -277,9 +278,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [starved-failover-is-late](starved-failover-is-late.md),
   [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (7)
+## Tried without success (5)
 
-- **Lost data:** [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
 - **Crashes and hangs:** [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md).
@@ -292,10 +292,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (40)
+## There was no time for these (41)
 
-- **Lost data:** [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md),
-  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
+- **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
+  [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md).
@@ -325,10 +325,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (50)
+## No test shows these yet (49)
 
-- **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
-  [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
+- **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
   [moved-group-outruns-its-output](moved-group-outruns-its-output.md), [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md),
   [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
