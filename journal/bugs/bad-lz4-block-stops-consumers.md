@@ -1,18 +1,15 @@
 # bad-lz4-block-stops-consumers
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** An LZ4 block with an illegal end is stored, and consumers cannot get past it.
-
-**Met:** under attack.
-
-**Test:** `bad-lz4-block-stops-consumers`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `bad-lz4-block-stops-consumers`: One LZ4 batch ends in a match and one literal. The block format demands five literals, and the reference decoder refuses it. librdkafka then reads the topic. On 0.3.0 it says: "the batch got error 0, and the record behind it was not read in 20 s: {'Decompression (codec 0x3) of message at 0 of 68 bytes failed: Local: Invalid compressed data'}"
+**How it showed.** A batch whose LZ4 block ended in a match and one literal was acknowledged, and librdkafka could not get past it.
 
-- **Cause.** `lz4::is_one_plain_frame` checks only the frame. lz4_flex takes more than the reference decoder does.
-- **Fix.** Check the rules for a block's end.
+**The cause.** Only the frame was checked, and our decoder takes more than the reference decoder does.
 
-No fix has been tried.
+**The fix.** `records/src/lz4.rs` walks each block, and refuses one that ends in fewer than five literals, or has a match in the last twelve bytes of a decoder's buffer.
+
+**The tests.** The case `bad-lz4-block-stops-consumers`, which failed before.
+
+**The cost.** One more pass over the tokens of each LZ4 block. It was not measured.

@@ -11,8 +11,11 @@ use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use serde_json::{Value, json};
 use shoal_client::position::{Position, offsets_at};
 use shoal_client::{BrokerId, Client, Counted, Edge, Scope, Target, check};
+use shoal_metadata::ResourceKind;
 use shoal_records::Record;
 use shoal_status::{Question, TopicLoads};
+
+use crate::door::Sees;
 use tokio::task::JoinSet;
 
 const ROWS: usize = 100;
@@ -117,7 +120,7 @@ fn excerpt(bytes: Option<&[u8]>) -> Value {
 }
 
 /// With the partitions in which it is furthest behind.
-pub async fn group(client: &Client, name: &str) -> Result<Value> {
+pub async fn group(client: &Client, name: &str, sees: Sees<'_>) -> Result<Value> {
     let mut groups = client.groups(Some(name)).await?;
     let is_sure = groups.unanswered.is_empty() && !groups.lacks_coordinator;
     let mut group = groups.found.pop().context(match is_sure {
@@ -125,6 +128,7 @@ pub async fn group(client: &Client, name: &str) -> Result<Value> {
         false => "its coordinator does not answer",
     })?;
     group.positions.append(&mut group.uncommitted);
+    group.positions.retain(|it| sees(ResourceKind::Topic, &it.topic));
     let (member_count, position_count) = (group.members.len(), group.positions.len());
     group.members.truncate(ROWS);
     group.positions.sort_by_key(|it| Reverse(it.lag.unwrap_or(i64::MAX)));
@@ -132,10 +136,19 @@ pub async fn group(client: &Client, name: &str) -> Result<Value> {
     Ok(json!({"group": group, "member_count": member_count, "position_count": position_count}))
 }
 
-pub async fn broker(client: &Client, id: i32) -> Result<Value> {
-    let loads: TopicLoads =
-        client.ask_once(Target::Broker(BrokerId(id)), &Question::Topics { named: None }).await?;
-    Ok(json!(loads))
+pub async fn broker(client: &Client, id: i32, sees: Sees<'_>) -> Result<Value> {
+    Ok(json!(topic_loads(client, BrokerId(id), sees).await?))
+}
+
+pub async fn topic_loads(
+    client: &Client,
+    broker: BrokerId,
+    sees: Sees<'_>,
+) -> shoal_client::Result<TopicLoads> {
+    let mut loads: TopicLoads =
+        client.ask_once(Target::Broker(broker), &Question::Topics { named: None }).await?;
+    loads.largest.retain(|it| sees(ResourceKind::Topic, &it.name));
+    Ok(loads)
 }
 
 async fn find(client: &Client, name: &str) -> Result<MetadataResponseTopic> {

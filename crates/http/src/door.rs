@@ -29,6 +29,9 @@ pub type Refusal = (StatusCode, &'static str);
 
 pub type Right<'a> = (Operation, ResourceKind, &'a str);
 
+/// Whether the visitor, from its own address, may know of this topic or group.
+pub type Sees<'a> = &'a dyn Fn(ResourceKind, &str) -> bool;
+
 const LOG_IN: Refusal = (StatusCode::UNAUTHORIZED, "log in as a user of the cluster");
 
 impl Door {

@@ -4,9 +4,12 @@
 use std::cmp::Reverse;
 use std::fmt::{self, Display};
 
-use shoal_client::{BrokerId, Client, Group, Position, Result, Target};
-use shoal_status::{Question, TopicLoad, TopicLoads};
+use shoal_client::{BrokerId, Client, Group, Position, Result};
+use shoal_metadata::ResourceKind;
+use shoal_status::TopicLoad;
 
+use crate::details::topic_loads;
+use crate::door::Sees;
 use crate::metrics::Page;
 
 /// Of pairs of a group and a topic.
@@ -43,9 +46,10 @@ struct Lag {
     members: i64,
 }
 
-pub async fn render(client: &Client, me: BrokerId) -> Result<String> {
-    let topics: TopicLoads = client.ask_once(Target::Broker(me), &Question::Topics { named: None }).await?;
-    let mut lags = Vec::from_iter(client.groups_of(me).await?.iter().flat_map(lags_of));
+pub async fn render(client: &Client, me: BrokerId, sees: Sees<'_>) -> Result<String> {
+    let (topics, groups) = (topic_loads(client, me, sees).await?, client.groups_of(me).await?);
+    let seen = groups.iter().filter(|it| sees(ResourceKind::Group, &it.name));
+    let mut lags = Vec::from_iter(seen.flat_map(|it| lags_of(it, sees)));
     lags.sort_by_key(|lag| Reverse(lag.total));
     let lags_left_out = lags.len().saturating_sub(MOST_LAGS);
     lags.truncate(MOST_LAGS);
@@ -66,8 +70,8 @@ pub async fn render(client: &Client, me: BrokerId) -> Result<String> {
     Ok(page.0)
 }
 
-fn lags_of(group: &Group) -> Vec<Lag> {
-    let mut positions = Vec::from_iter(group.partitions());
+fn lags_of(group: &Group, sees: Sees) -> Vec<Lag> {
+    let mut positions = Vec::from_iter(group.partitions().filter(|it| sees(ResourceKind::Topic, &it.topic)));
     positions.sort_by_key(|it| &it.topic);
     let lags = positions.chunk_by(|a, b| a.topic == b.topic).map(|positions: &[&Position]| {
         let lags = || positions.iter().filter_map(|it| it.lag);

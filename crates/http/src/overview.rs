@@ -5,14 +5,16 @@ use std::rc::Rc;
 
 use serde_json::{Value, json};
 use shoal_client::Group;
+use shoal_metadata::ResourceKind;
 use shoal_status::{Happening, Traffic};
 
+use crate::door::Sees;
 use crate::sampler::Snapshot;
 use crate::survey::Survey;
 
 const EVENTS_SHOWN: u64 = 100;
 
-pub fn render(snapshot: &Snapshot, survey: &Rc<Survey>) -> Vec<u8> {
+pub fn render(snapshot: &Snapshot, survey: &Rc<Survey>, sees: Sees) -> Vec<u8> {
     let (sample, status) = (&snapshot.sample, snapshot.status());
     let found = survey.look();
     let until = found.complete_until.unwrap_or_default();
@@ -20,7 +22,8 @@ pub fn render(snapshot: &Snapshot, survey: &Rc<Survey>) -> Vec<u8> {
     let rates: BTreeMap<_, _> = current.map(|(broker, second)| (broker, second.traffic.records_in)).collect();
     let groups = found.groups.as_ref().map(|groups| match groups {
         Ok(groups) => {
-            json!({"list": Vec::from_iter(groups.found.iter().map(group)), "unanswered": groups.unanswered, "is_partial": groups.lacks_coordinator || !groups.forbidden.is_empty()})
+            let seen = groups.found.iter().filter(|it| sees(ResourceKind::Group, &it.name));
+            json!({"list": Vec::from_iter(seen.map(|it| group(it, sees))), "unanswered": groups.unanswered, "is_partial": groups.lacks_coordinator || !groups.forbidden.is_empty()})
         }
         Err(trouble) => json!({"trouble": trouble}),
     });
@@ -48,7 +51,11 @@ fn second((unix, traffic): (&i64, &Traffic)) -> Value {
     })
 }
 
-fn group(group: &Group) -> Value {
-    let topics: BTreeSet<_> = group.partitions().map(|position| &position.topic).collect();
+fn group(group: &Group, sees: Sees) -> Value {
+    let topics: BTreeSet<_> = group
+        .partitions()
+        .map(|position| &position.topic)
+        .filter(|it| sees(ResourceKind::Topic, it))
+        .collect();
     json!({"name": group.name, "state": group.state, "members": group.members.len(), "topics": topics, "lag": group.lag})
 }

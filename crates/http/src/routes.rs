@@ -15,6 +15,7 @@ use hyper::body::Incoming;
 use hyper::{Method, Request, StatusCode, header};
 use serde_json::Value;
 use shoal_client::{BrokerId, Login, Security};
+use shoal_metadata::Operation;
 use shoal_node::Policy;
 use tokio::sync::Semaphore;
 
@@ -154,20 +155,25 @@ impl Site {
                 &format!("this user lacks the right {:?} on the {:?}", right.0, right.1),
             );
         }
+        let user = login.as_ref().map(|login| login.user().to_owned());
+        let sees = &|kind, name: &str| {
+            let right = (Operation::Describe, kind, name);
+            user.as_ref().is_none_or(|user| self.door.allows(user, address, right, image))
+        };
         // The scheme can be spelled in many ways, and the credentials in one.
         let credentials = login.as_ref().and(authorization.split_once(' ')).map_or("", |it| it.1);
         let Some(survey) = self.survey(credentials, login) else {
             return say(StatusCode::TOO_MANY_REQUESTS, "too many users are watching; use another broker");
         };
         if let Subject::Overview = subject {
-            return respond(StatusCode::OK, JSON, overview::render(snapshot, &survey));
+            return respond(StatusCode::OK, JSON, overview::render(snapshot, &survey, sees));
         }
         let (_turn, client) = (self.lookups.acquire().await, survey.client(image));
         let document =
             |found: anyhow::Result<Value>| found.map(|it| respond(StatusCode::OK, JSON, it.to_string()));
         let answer = match subject {
             Subject::Overview => unreachable!("it has been answered"),
-            Subject::Metrics => named_metrics::render(client, me)
+            Subject::Metrics => named_metrics::render(client, me, sees)
                 .await
                 .map(|it| respond(StatusCode::OK, METRICS, it))
                 .map_err(Into::into),
@@ -175,8 +181,8 @@ impl Site {
             Subject::Records { topic, partition, from } => {
                 document(details::records(client, &topic, partition, &from).await)
             }
-            Subject::Group(name) => document(details::group(client, &name).await),
-            Subject::Broker(id) => document(details::broker(client, id).await),
+            Subject::Group(name) => document(details::group(client, &name, sees).await),
+            Subject::Broker(id) => document(details::broker(client, id, sees).await),
         };
         answer.unwrap_or_else(|why| say(StatusCode::SERVICE_UNAVAILABLE, &format!("{why:#}")))
     }

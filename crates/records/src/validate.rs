@@ -34,7 +34,9 @@ pub fn validate(bytes: &[u8], allowance: &mut Allowance<'_>) -> Result<Validated
     }
     check_header(batch.header())?;
     if Codec::of(batch.header())? == Codec::Lz4 && !lz4::is_one_plain_frame(&bytes[BatchHeader::SIZE..]) {
-        return Err(RecordError::Invalid("a batch in LZ4 must be one whole frame of independent blocks"));
+        return Err(RecordError::Invalid(
+            "a batch in LZ4 must be one whole frame of sound, independent blocks",
+        ));
     }
     let mut records = Records::within(bytes, *allowance)?;
     let survey = survey(batch.header(), &mut records);

@@ -2,28 +2,38 @@
 
 mod acl;
 mod grants;
+mod spellings;
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
 
 pub use self::acl::{Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
 use self::grants::Grants;
+use self::spellings::Spellings;
 
 /// The principal whose ACLs hold for all.
 const EVERYONE: &str = "User:*";
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Access {
     /// No list is empty, or has two of one hash.
-    #[serde(deserialize_with = "crate::careful::map")]
     users: OrdMap<String, Vec<Credential>>,
     /// By principal, so that a check costs the same however many others there are.
-    #[serde(deserialize_with = "crate::careful::map")]
     grants: OrdMap<String, Arc<Grants>>,
+    spellings: Spellings,
+}
+
+shoal_base::stored_form! {
+    struct Access {
+        #[serde(deserialize_with = "crate::careful::map")]
+        users: OrdMap<String, Vec<Credential>>,
+        #[serde(deserialize_with = "crate::careful::map")]
+        grants: OrdMap<String, Arc<Grants>>,
+    }
+    without spellings
 }
 
 impl Access {
@@ -102,7 +112,12 @@ impl Access {
     }
 
     fn grants_of(&self, principal: &str) -> impl Iterator<Item = &Grants> {
-        [self.grants.get(principal), self.grants.get(EVERYONE)].into_iter().flatten().map(Arc::as_ref)
+        let others = self.spellings.of(principal, self.grants.keys()).iter().map(|it| self.grants.get(it));
+        [self.grants.get(principal), self.grants.get(EVERYONE)]
+            .into_iter()
+            .chain(others)
+            .flatten()
+            .map(Arc::as_ref)
     }
 
     pub(crate) fn set_credential(&mut self, user: String, hash: Hash, credential: Option<Credential>) {
@@ -116,6 +131,9 @@ impl Access {
     }
 
     pub(crate) fn add(&mut self, acl: Acl) {
+        if !self.grants.contains_key(&acl.principal) {
+            self.spellings = Spellings::default();
+        }
         Arc::make_mut(self.grants.entry(acl.principal.clone()).or_default()).add(acl);
     }
 
@@ -124,6 +142,7 @@ impl Access {
         Arc::make_mut(grants).remove(acl);
         if grants.is_empty() {
             self.grants.remove(&acl.principal);
+            self.spellings = Spellings::default();
         }
     }
 }
