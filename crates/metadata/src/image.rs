@@ -126,6 +126,11 @@ impl Image {
         records
     }
 
+    pub fn copy_note(&self, topic: Uuid, name: &str) -> Option<&str> {
+        let notes = Some(&self.copy_notes).filter(|it| !it.is_empty())?;
+        notes.get(&(Some(topic), name.to_owned())).map(String::as_str)
+    }
+
     pub fn copy_notes(&self) -> impl Iterator<Item = CopyNote> {
         let notes = self.copy_notes.iter();
         notes.map(|((topic, name), text)| CopyNote {

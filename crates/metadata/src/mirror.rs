@@ -15,7 +15,8 @@ use crate::{Refusal, RefusalKind};
 /// A tagged field by which a mirror marks its own writes. On a partition of Produce it is a big-endian `i64`, the offset
 /// at which the log must end. On OffsetCommit and DeleteRecords it is empty, and on a partition of the former it is a
 /// [`CommitCopy`]. Each is refused unless the topic is mirrored. On a change of ACLs, configs or quotas it is [`Promotions`].
-/// On Fetch it is empty, and asks for every placeholder of records that were given up.
+/// On Fetch it is empty, and asks for every placeholder of records that were given up. On ListTransactions and its response it
+/// is empty, and a producer with any commit marker under way is then in PrepareCommit.
 pub const MIRROR_TAG: i32 = 0x536d;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +69,7 @@ pub enum MirrorChange {
     Note(Vec<CopyNote>),
 }
 
-/// What a cluster remembers for mirrors and restores, which may be killed at any time. Only they read it.
+/// What a cluster remembers for mirrors and restores, which may be killed at any time. The brokers read only those that are named here.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyNote {
     /// It goes when this topic does.
@@ -80,6 +81,15 @@ pub struct CopyNote {
 
 impl CopyNote {
     pub const SINCE: Version = Version::THIRD;
+    /// Of a mirrored topic: a forced promotion has begun, and it takes only the markers which that makes up.
+    pub const SEALED: &str = "sealed";
+    /// How the names begin of those that come and go with each round of transactions.
+    pub const TIES: &str = "ties/";
+
+    /// One that says nothing but its name.
+    pub fn mark(topic: Uuid, name: &str, is_set: bool) -> Self {
+        Self { topic: Some(topic), name: name.into(), text: is_set.then(String::new) }
+    }
 }
 
 /// Stands for the set of promoted topics. A change that was planned under another set is refused.

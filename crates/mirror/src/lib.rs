@@ -2,6 +2,7 @@
 //!
 //! - `flow`: moves batches from any [source](ends::Source) to any [sink](ends::Sink). It keeps no state of its own: it asks
 //!   the sink where it ends, and goes on from there.
+//! - `whole`: a flow into a cluster, which keeps each transaction whole there.
 //! - `cluster`, `backup`: the two kinds of end. A cluster that is a source may be Kafka.
 //! - `catalog`, `plan`: all that a cluster has besides records, and the steps that give it to another.
 //! - `mirror`, `status`, `verify`, `promote`: what the commands do with these.
@@ -12,12 +13,14 @@ mod cluster;
 mod commits;
 mod ends;
 mod flow;
+mod horizon;
 mod mirror;
 mod plan;
 mod promote;
 mod status;
 mod trailing;
 mod verify;
+mod whole;
 
 pub use backup::{Reach, Store, Summary};
 pub use catalog::Selection;

@@ -17,10 +17,11 @@ use crate::catalog::Catalog;
 use crate::cluster::Cluster;
 use crate::commits::{self, Commit, without_ends};
 use crate::ends::Key;
-use crate::flow::{Flow, Progress};
+use crate::flow::Progress;
+use crate::horizon::Horizon;
 use crate::plan::{Options, Plan, Planner, Preview};
 use crate::trailing::{Followed, Trailing};
-use crate::verify::audit;
+use crate::whole::WholeFlow;
 
 const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
 const BETWEEN_PLANS: Duration = Duration::from_secs(2);
@@ -99,7 +100,7 @@ impl Mirror {
         let mut doubted = BTreeSet::from_iter(plan.compacted());
         let keys = self.planner.carry_out_whole(&catalog, plan).await?.mirrored();
         let are_safe = groups.is_empty() || self.await_open_transactions(&keys).await?;
-        doubted.extend(self.catch_up(&keys, |progress| report(News::Progress(progress))).await?.1);
+        let (_, flow) = self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
 
         let present = target.groups().await?;
         let wanted =
@@ -113,34 +114,32 @@ impl Mirror {
         let mut left =
             Vec::from_iter(target.commit(&wanted, true).await?.iter().map(|it| has_members_here(it)));
         target.commit(&source.deleted_commits(&groups, &present, &keys).await, true).await?;
-        left.extend(audit(&source, &target, &Vec::from_iter(doubted)).await?.into_values());
+        left.extend(flow.audit(&mut doubted).await?);
         ensure!(left.is_empty(), "the copy is not whole: {}", left.join("; "));
         Ok(())
     }
 
-    /// Whether those that are open at the source have ended.
+    /// Whether the source has the markers of all transactions that have committed so far.
     async fn await_open_transactions(&self, keys: &[Key]) -> Result<bool> {
-        let (ends, give_up) = (self.source.ends(keys).await?, Instant::now() + TRANSACTIONS_END);
-        while self.source.last_stable_offsets(keys).await?.iter().zip(&ends).any(|(stable, end)| stable < end)
-        {
-            if give_up <= Instant::now() {
-                return Ok(false);
+        let mut horizon = Horizon::at(keys.iter().cloned().zip(self.source.ends(keys).await?).collect());
+        loop {
+            horizon.review(&self.source, &self.source, |_| true).await;
+            if horizon.awaited().is_none() || horizon.since.elapsed() > TRANSACTIONS_END {
+                return Ok(horizon.awaited().is_none());
             }
             sleep(BETWEEN_REPORTS).await;
         }
-        Ok(true)
     }
 
-    /// Gives the ends that the source had when it began, and its [doubts](Flow::take_doubts).
+    /// Gives the ends that the source had when it began, and the flow, which has stopped.
     pub(crate) async fn catch_up(
         &self,
         keys: &[Key],
         report: impl FnMut(Progress),
-    ) -> Result<(Vec<Offset>, Vec<Key>)> {
+    ) -> Result<(Vec<Offset>, WholeFlow)> {
         let ends = self.source.ends(keys).await?;
-        let flow = Flow::start(self.source.clone(), self.target.clone());
-        flow.copy(keys.iter().cloned().zip(ends.iter().copied().map(Some)));
-        flow.finish(report).await.map(|()| (ends, flow.take_doubts()))
+        let flow = WholeFlow::start(self.source.clone(), self.target.clone());
+        flow.catch_up(keys, &ends, report).await.map(|()| (ends, flow))
     }
 
     /// Ends once every topic has been promoted. From its first copy on, no failure ends it.
@@ -159,7 +158,8 @@ impl Mirror {
         let warnings_of = |plan: &Plan| [&plan.preview.obstacles[..], &plan.preview.differences].concat();
         let mut told = BTreeSet::from_iter(warnings_of(&plan));
         let (source, target) = (self.source.clone(), self.target.clone());
-        let (flow, followed) = (Flow::start(source.clone(), target.clone()), RefCell::<Followed>::default());
+        let (flow, followed) =
+            (WholeFlow::start(source.clone(), target.clone()), RefCell::<Followed>::default());
         // An earlier run may have ended with doubts.
         let (mut doubted, selection) =
             (BTreeSet::from_iter(plan.compacted()), self.planner.options.selection.clone());
@@ -194,7 +194,7 @@ impl Mirror {
                             outline: plan.outline.clone(),
                             keeps_both: plan.remembers,
                         });
-                        flow.copy(keys.into_iter().map(|key| (key, None)));
+                        flow.follow(&keys, &selection, &plan.outline);
                         warn(&mut told, warnings_of(plan));
                     }
                     Err(error) => {
@@ -226,15 +226,10 @@ impl Mirror {
             let (mut told, mut pace) = (BTreeSet::new(), Pace::new(BETWEEN_PLANS));
             loop {
                 pace.rest().await;
-                doubted.extend(flow.take_doubts());
-                doubted.retain(|key| followed.borrow().keys.binary_search(key).is_ok());
-                match audit(&source, &target, &Vec::from_iter(doubted.iter().cloned())).await {
-                    Ok(flaws) => {
-                        doubted.clear();
-                        warn(&mut told, flaws.into_values().collect());
-                    }
-                    Err(error) => warn(&mut told, vec![format!("{error:#}")]),
-                }
+                warn(
+                    &mut told,
+                    flow.audit(&mut doubted).await.unwrap_or_else(|error| vec![format!("{error:#}")]),
+                );
             }
         };
         let reporting = async {
@@ -247,6 +242,7 @@ impl Mirror {
             biased;
             () = planning => Ok(()),
             () = watching => Ok(()),
+            never = flow.run() => match never {},
             never = committing => never,
             never = auditing => never,
             never = reporting => never,

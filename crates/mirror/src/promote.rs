@@ -2,6 +2,7 @@
 //!
 //! Nothing here can stop the source's producers, so they are only seen to have stopped, before and after.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -11,12 +12,11 @@ use shoal_status::MirroredTopic;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Selection;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, DOUBTS};
 use crate::commits::{self, Commit, Ends, Groups, end_in, ends_of, without_ends};
 use crate::ends::{Key, Source};
 use crate::mirror::{Mirror, first_and_count, has_members_here};
 use crate::plan::Plan;
-use crate::verify::audit;
 
 /// For so long the source must take no write.
 const QUIET: Duration = Duration::from_secs(2);
@@ -31,15 +31,12 @@ impl Mirror {
         );
         let mut plan = self.planner.carry_out_whole(&catalog, plan).await?;
         let (source, target) = (self.source.clone(), self.target.clone());
-        let mut doubted = plan.compacted();
-        doubted.extend(self.catch_up(&plan.mirrored(), drop).await?.1);
-        self.refuse_flaws(doubted).await?;
+        self.copy_flawless(&plan.mirrored(), plan.compacted()).await?;
 
         let give_up = Instant::now() + patience;
         let (keys, ends) = loop {
             let (began, keys, groups) = (Instant::now(), plan.mirrored(), source.groups().await?);
-            let (ends, doubted) = self.catch_up(&keys, drop).await?;
-            self.refuse_flaws(doubted).await?;
+            let ends = self.copy_flawless(&keys, Vec::new()).await?;
             sleep(QUIET.saturating_sub(began.elapsed())).await;
             match self.objection(&plan, &ends, &groups).await? {
                 None => break (keys, ends),
@@ -74,12 +71,12 @@ impl Mirror {
         Ok(plan.copies.into_keys().collect())
     }
 
-    async fn refuse_flaws(&self, mut doubted: Vec<Key>) -> Result<()> {
-        doubted.sort();
-        doubted.dedup();
-        let flaws = Vec::from_iter(audit(&self.source, &self.target, &doubted).await?.into_values());
+    /// Gives the ends that it has reached.
+    async fn copy_flawless(&self, keys: &[Key], doubted: Vec<Key>) -> Result<Vec<Offset>> {
+        let (ends, flow) = self.catch_up(keys, drop).await?;
+        let flaws = flow.audit(&mut BTreeSet::from_iter(doubted)).await?;
         ensure!(flaws.is_empty(), "nothing was promoted: {}", flaws.join("; "));
-        Ok(())
+        Ok(ends)
     }
 
     /// Copies the commits, unless there is a reason not to promote. The copies have these ends, and the source had the
@@ -178,15 +175,22 @@ pub async fn promote_by_force(
             }
         }
     }
+    let mirrored = Vec::from_iter(mirrors.values().filter(|it| !it.mirror.is_promoted));
+    if target.notes().await?.are_kept {
+        let keys =
+            Vec::from_iter(keys.iter().filter(|it| !mirrors[&it.topic.text].mirror.is_promoted).cloned());
+        target.seal(&mirrored, &keys).await?;
+        target.complete_transactions(&keys).await?;
+    }
     target.promote(mirrors.values().map(|copy| (copy, 0)), &keys).await?;
     // A mirror may have been at work until then.
     let copied = ends_of(&keys, target.ends_at_promotion(&keys).await?);
     target.commit(&target.groups_taken_back(&keys, &copied).await?.1, true).await?;
 
     let notes = target.notes().await?;
-    let flaws = Vec::from_iter(
-        mirrors.values().filter(|it| !it.mirror.is_promoted).flat_map(|it| notes.flaws(it.id)),
-    );
+    let doubts = mirrored.iter().flat_map(|it| notes.under(Some(it.id), DOUBTS)).map(|(_, text)| text);
+    let flaws =
+        Vec::from_iter(mirrored.iter().flat_map(|it| notes.flaws(it.id)).chain(BTreeSet::from_iter(doubts)));
     ensure!(flaws.is_empty(), "the topics are promoted, but the mirror had found that {}", flaws.join("; "));
     Ok(mirrors.into_keys().collect())
 }
@@ -217,6 +221,13 @@ impl Cluster {
             self.needed(&format!("promote {}", copy.name), self.change_mirror(change).await)
         };
         crate::at_once(topics, promote).await.into_iter().collect::<Result<()>>()?;
+        self.await_first_epochs(keys).await?;
+        self.note_ends(keys, &self.ends_at_promotion(keys).await?).await?;
+        self.forget_ties().await
+    }
+
+    /// Until the leaders of these partitions are in the first epochs that their topics have now.
+    pub(crate) async fn await_first_epochs(&self, keys: &[Key]) -> Result<()> {
         let mirrors = &self.mirrors().await?;
         let ask = |keys: Vec<Key>| async move {
             let located = self.locate(&keys).await.into_iter().zip(keys);
@@ -228,7 +239,6 @@ impl Cluster {
             });
             checked.collect()
         };
-        self.insist(keys, ask).await?;
-        self.note_ends_at_promotion(keys).await
+        self.insist(keys, ask).await.map(drop)
     }
 }

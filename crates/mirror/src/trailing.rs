@@ -1,14 +1,12 @@
 //! Keeps a standby's commits up to date. Each is copied at once, so that its group can move, and a [safe](CommitCopy) one
 //! trails it, so that a forced promotion skips no work.
 //!
-//! Commits are read, and then the source's ends. They are safe once the copy is stable up to those: it then has all that
-//! was written before them, with the outcome of every transaction.
+//! Commits are read, and then the source's ends. They are safe once the copy has reached that [horizon](crate::horizon).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use shoal_base::Offset;
 use shoal_metadata::CommitCopy;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
@@ -17,6 +15,7 @@ use crate::catalog::{Outline, Selection};
 use crate::cluster::Cluster;
 use crate::commits::{self, Commit, Groups, find, select, without_ends};
 use crate::ends::Key;
+use crate::horizon::Horizon;
 use crate::mirror::has_members_here;
 
 /// A mirror that keeps up has the records by then.
@@ -51,9 +50,7 @@ pub struct Trailing<'a> {
 
 struct Waiting {
     groups: Groups,
-    since: Instant,
-    /// Those that the copy has yet to reach.
-    ends: Vec<(Key, Offset)>,
+    horizon: Horizon,
 }
 
 impl<'a> Trailing<'a> {
@@ -90,9 +87,8 @@ impl<'a> Trailing<'a> {
             && followed.outline.has_all_of(&outline)
             && !commits::lacking(&newest, &self.safe, &without_ends(keys)).is_empty()
         {
-            let ends = keys.iter().zip(source.ends_now(keys, false).await);
-            let ends: Option<_> = ends.map(|(key, end)| Some((key.clone(), end.ok()?))).collect();
-            self.waiting = ends.map(|ends| Waiting { groups: newest.clone(), since: Instant::now(), ends });
+            let horizon = source.all_ends_now(keys).await.map(Horizon::at);
+            self.waiting = horizon.map(|horizon| Waiting { groups: newest.clone(), horizon });
         }
         self.review(keys).await;
         let mut warnings = self.write(followed, &listed, &newest, &present).await?;
@@ -105,9 +101,9 @@ impl<'a> Trailing<'a> {
             self.review(keys).await;
             match &self.waiting {
                 None => warnings = self.write(followed, &listed, &newest, &present).await?,
-                Some(Waiting { since, ends, .. }) if since.elapsed() > LASTING => warnings.push(format!(
+                Some(Waiting { horizon, .. }) if horizon.since.elapsed() > LASTING => warnings.push(format!(
                     "a forced promotion would take groups far back, since the copy of {} is behind or has an open transaction",
-                    ends[0].0
+                    horizon.awaited().expect("it is waited for")
                 )),
                 Some(_) => {}
             }
@@ -117,12 +113,9 @@ impl<'a> Trailing<'a> {
     }
 
     async fn review(&mut self, mirrored: &[Key]) {
-        let Some(Waiting { ends, .. }) = &mut self.waiting else { return };
-        ends.retain(|(key, _)| mirrored.binary_search(key).is_ok());
-        let keys = Vec::from_iter(ends.iter().map(|(key, _)| key.clone()));
-        let mut stable = self.target.ends_now(&keys, true).await.into_iter();
-        ends.retain(|&(_, end)| stable.next().and_then(Result::ok) < Some(end));
-        if let Some(reached) = self.waiting.take_if(|it| it.ends.is_empty()) {
+        let Some(Waiting { horizon, .. }) = &mut self.waiting else { return };
+        horizon.review(self.source, self.target, |key| mirrored.binary_search(key).is_ok()).await;
+        if let Some(reached) = self.waiting.take_if(|it| it.horizon.awaited().is_none()) {
             self.safe = reached.groups;
         }
     }

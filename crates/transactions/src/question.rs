@@ -97,6 +97,8 @@ pub enum Phase {
 pub struct Summary {
     pub producer: ProducerEpoch,
     pub phase: Phase,
+    /// Some commit lacks a marker, whatever the phase of the last transaction is.
+    pub is_committing: bool,
     /// Of the last transaction, if there has been one.
     pub began_unix_ms: Option<i64>,
 }

@@ -422,7 +422,12 @@ impl State {
             (None, Some(_)) => Phase::CompleteAbort,
             (None, None) => Phase::Empty,
         };
-        Summary { producer: self.producer, phase, began_unix_ms: self.began_unix_ms }
+        Summary {
+            producer: self.producer,
+            phase,
+            is_committing: self.is_committing(),
+            began_unix_ms: self.began_unix_ms,
+        }
     }
 
     pub fn describe(&self) -> Description {

@@ -131,7 +131,7 @@ impl ForwardedRequests {
         let memory = if unanswered > 0 { to.memory } else { 0 };
         self.memory.change(account, 0, memory);
         self.steps.change(account, 0, unanswered);
-        let audited = (unanswered > 0).then(|| to.rights.clone());
+        let audited = (!steps.iter().flatten().all(audit::is_part_of_a_write)).then(|| to.rights.clone());
         let sent = self.unsent.len()..self.unsent.len() + unanswered;
         self.untold.extend(audited.clone().map(|rights| (rights, first_token, sent)));
         let outcomes = (first_token..).zip(steps).map(|(token, step)| {

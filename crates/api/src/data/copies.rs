@@ -6,7 +6,7 @@
 
 use shoal_base::{BatchError, NewBatch, Offset, PartitionId};
 use shoal_kafka_codec::ErrorCode;
-use shoal_metadata::{Image, Operation, TopicConfig};
+use shoal_metadata::{CopyNote, Image, Operation, TopicConfig};
 use shoal_records::RecordError;
 
 use crate::failure::Failure;
@@ -59,6 +59,7 @@ pub(super) fn admit_copy(
     rights: &Rights,
     topic: &TopicKey,
     index: i32,
+    copied: &Copied,
 ) -> Result<PartitionId, Failure> {
     rights.on_topic_key(image, Operation::Write, topic)?;
     rights.on_cluster(image, Operation::Alter)?;
@@ -68,6 +69,11 @@ pub(super) fn admit_copy(
             ErrorCode::PolicyViolation,
             "The topic is not mirrored, or has been promoted.",
         ));
+    }
+    let is_made_up = |batch: &NewBatch| batch.header().is_control() && batch.header().max_timestamp() == 0;
+    if image.copy_note(topic.uuid, CopyNote::SEALED).is_some() && !copied.batches.iter().all(is_made_up) {
+        let why = "A forced promotion of the topic has begun; `shoal mirror promote --force` finishes it.";
+        return Err(Failure::new(ErrorCode::PolicyViolation, why));
     }
     Ok(topics::partition_of(topic, index)?)
 }

@@ -324,8 +324,8 @@ impl Entry {
         to: &Responder,
         waiter: Waiter,
     ) -> Result<(), Failure> {
-        let id = admit_copy(replicas.image(), &to.rights, &self.topic, self.index)?;
         let Stage::Copied(copied) = &mut self.stage else { unreachable!("it is a mirror's") };
+        let id = admit_copy(replicas.image(), &to.rights, &self.topic, self.index, copied)?;
         let (records, log_end, batches) = (copied.records(), copied.log_end, mem::take(&mut copied.batches));
         self.stage = Stage::Appended { broker_time: false, records, first_record: 0 };
         Ok(replicas.append_copies(now, id, log_end, batches, waiter)?)

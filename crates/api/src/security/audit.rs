@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, TopicId};
 use shoal_metadata::{
-    Acl, AclFilter, Admin, Caller, Image, ListEdit, MirrorChange, NameFilter, Operation, ResourceKind,
+    Acl, AclFilter, Admin, Caller, CopyNote, Image, ListEdit, MirrorChange, NameFilter, Operation,
+    ResourceKind,
 };
 
 use crate::failure::Failure;
@@ -66,6 +67,12 @@ impl Denials {
         }
         window.ends
     }
+}
+
+/// A mirror notes these many times a second.
+pub(crate) fn is_part_of_a_write(admin: &Admin) -> bool {
+    let is_tie = |note: &CopyNote| note.name.starts_with(CopyNote::TIES);
+    matches!(admin, Admin::Mirror(change) if matches!(&**change, MirrorChange::Note(notes) if notes.iter().all(is_tie)))
 }
 
 /// What follows "asks to".

@@ -6,7 +6,7 @@ use shoal_kafka_codec::messages::describe_transactions_response::{self as descri
 use shoal_kafka_codec::messages::list_transactions_response as listed;
 use shoal_kafka_codec::messages::*;
 use shoal_kafka_codec::{ErrorCode, StrBytes};
-use shoal_metadata::{Image, Operation, ResourceKind};
+use shoal_metadata::{Image, MIRROR_TAG, Operation, ResourceKind};
 use shoal_status::{Standstill, UNLISTED_TAG};
 use shoal_transactions::{Answer, Asked, Description, Phase, Question, Summary};
 
@@ -136,12 +136,15 @@ fn list(
 ) -> ListTransactionsResponse {
     let states = BTreeSet::from_iter(request.state_filters.iter().map(StrBytes::as_str));
     let producers = BTreeSet::from_iter(request.producer_id_filters.iter().map(|id| id.0));
+    // A mirror needs no names, but must know of every commit that is under way.
+    let is_mirror = request.unknown_tagged_fields.contains_key(&MIRROR_TAG);
+    let sees_all = is_mirror && rights.on_cluster(image, Operation::Describe).is_ok();
     let is_wanted = |(id, summary): &(String, Summary)| {
         (states.is_empty() || states.contains(name_of(summary.phase)))
             && (producers.is_empty() || producers.contains(&summary.producer.id))
             && (request.duration_filter < 0
                 || unix_ms - summary.began_unix_ms.unwrap_or(-1) > request.duration_filter)
-            && rights.may(image, Operation::Describe, ResourceKind::TransactionalId, id)
+            && (sees_all || rights.may(image, Operation::Describe, ResourceKind::TransactionalId, id))
     };
     let (mut all, mut unlisted) = (Vec::new(), (1_u64 << shoal_coordinator::PARTITIONS) - 1);
     for answer in answers {
@@ -152,10 +155,12 @@ fn list(
         };
         unlisted &= !(1 << index);
         all.extend(listed.into_iter().filter(is_wanted).map(|(id, summary)| {
+            let phase = if is_mirror && summary.is_committing { Phase::PrepareCommit } else { summary.phase };
+            let id = if is_mirror { String::new() } else { id };
             listed::TransactionState::default()
                 .with_transactional_id(TransactionalId(id.into()))
                 .with_producer_id(summary.producer.id.into())
-                .with_transaction_state(name_of(summary.phase).into())
+                .with_transaction_state(name_of(phase).into())
         }));
     }
     let unlisted = if image.topic_named(shoal_transactions::TOPIC).is_some() { unlisted } else { 0 };
@@ -167,5 +172,7 @@ fn list(
     ListTransactionsResponse::default()
         .with_transaction_states(all)
         .with_unknown_state_filters(unknown.map(|state| state.to_owned().into()).collect())
-        .with_unknown_tagged_fields(tag.into_iter().collect())
+        .with_unknown_tagged_fields(
+            tag.into_iter().chain(is_mirror.then(|| (MIRROR_TAG, Default::default()))).collect(),
+        )
 }

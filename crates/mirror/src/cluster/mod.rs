@@ -6,6 +6,7 @@ mod notes;
 mod ranges;
 mod reading;
 mod topics;
+mod transactions;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -23,7 +24,7 @@ use uuid::Uuid;
 
 use crate::ends::{Key, Outcome};
 
-pub(crate) use self::notes::Notes;
+pub(crate) use self::notes::{DOUBTS, Notes};
 
 pub struct Cluster {
     pub(crate) client: Client,

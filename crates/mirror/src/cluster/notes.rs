@@ -6,6 +6,9 @@
 //! alone                of a topic: it was restored without those
 //! ends/N               of a topic: where its Nth thousand of partitions ended at the promotion
 //! flaw/N               of a topic: how its partition N was found to differ from the source's
+//! doubt/…              of a topic: why a forced promotion might leave it flawed
+//! sealed               of a topic: a forced promotion has begun
+//! ties/NAME            which markers belong to one transaction
 //! ```
 
 use std::collections::BTreeMap;
@@ -20,6 +23,7 @@ use uuid::Uuid;
 use super::Cluster;
 use crate::ends::Key;
 
+pub(crate) const DOUBTS: &str = "doubt/";
 const ENDS_A_NOTE: i32 = 1000;
 const BYTES_A_REQUEST: usize = 256 << 10;
 
@@ -48,7 +52,7 @@ impl Notes {
         self.under(Some(topic), "flaw/").map(|(_, text)| text)
     }
 
-    fn end_at_promotion(&self, key: &Key) -> Option<Offset> {
+    pub fn end_at_promotion(&self, key: &Key) -> Option<Offset> {
         let text = self.texts.get(&(Some(key.topic.copy_id), name_of_ends(key)))?;
         text.split(' ').nth((key.index % ENDS_A_NOTE) as usize)?.parse().ok()
     }
@@ -70,6 +74,17 @@ impl Cluster {
 
     /// Only where notes [are kept](Notes::are_kept).
     pub(crate) async fn note(&self, notes: impl Iterator<Item = CopyNote>) -> Result<()> {
+        self.needed("note what has been copied", self.send_notes(notes).await)
+    }
+
+    pub(crate) async fn note_if_kept(&self, notes: Vec<CopyNote>) -> Result<()> {
+        match self.send_notes(notes.into_iter()).await {
+            Err(error) if error.code() == Some(InvalidRequest) => Ok(()),
+            outcome => self.needed("note what has been copied", outcome),
+        }
+    }
+
+    async fn send_notes(&self, notes: impl Iterator<Item = CopyNote>) -> shoal_client::Result<()> {
         let mut notes = notes.peekable();
         while notes.peek().is_some() {
             let (mut some, mut bytes) = (Vec::new(), 0);
@@ -77,7 +92,7 @@ impl Cluster {
                 bytes += size_of::<CopyNote>() + note.name.len() + note.text.as_ref().map_or(0, String::len);
                 some.push(note);
             }
-            self.needed("note what has been copied", self.change_mirror(MirrorChange::Note(some)).await)?;
+            self.change_mirror(MirrorChange::Note(some)).await?;
         }
         Ok(())
     }
@@ -98,13 +113,12 @@ impl Cluster {
         .await
     }
 
-    /// For all partitions of some promoted topics. Their logs tell it too, but only until retention has passed those offsets.
-    pub(crate) async fn note_ends_at_promotion(&self, keys: &[Key]) -> Result<()> {
+    /// Where the source's records end in all partitions of some topics, unless that is noted already. A promoted topic's logs
+    /// tell it too, but only until retention has passed those offsets.
+    pub(crate) async fn note_ends(&self, keys: &[Key], ends: &[Offset]) -> Result<()> {
         let notes = self.notes().await?;
-        let keys = Vec::from_iter(
-            keys.iter().filter(|key| notes.are_kept && notes.end_at_promotion(key).is_none()).cloned(),
-        );
-        let ends = Vec::from_iter(keys.iter().zip(self.ends_at_promotion(&keys).await?));
+        let is_new = |(key, _): &(&Key, _)| notes.are_kept && notes.end_at_promotion(key).is_none();
+        let ends = Vec::from_iter(keys.iter().zip(ends).filter(is_new));
         let together = ends.chunk_by(|(a, _), (b, _)| a.topic == b.topic && b.index % ENDS_A_NOTE != 0);
         self.note(together.map(|ends| CopyNote {
             topic: Some(ends[0].0.topic.copy_id),

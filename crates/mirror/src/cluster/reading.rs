@@ -156,6 +156,12 @@ impl Cluster {
         self.offsets(keys, Edge::End, only_committed).await.into_iter().map(|it| Ok(it?.0)).collect()
     }
 
+    /// Their high watermarks, if one attempt gives all.
+    pub(crate) async fn all_ends_now(&self, keys: &[Key]) -> Option<Vec<(Key, Offset)>> {
+        let ends = keys.iter().zip(self.ends_now(keys, false).await);
+        ends.map(|(key, end)| Some((key.clone(), end.ok()?))).collect()
+    }
+
     /// No record of that leader epoch, or of an earlier one, lies at or after each of these. It is -1 for an unknown epoch.
     pub(crate) async fn ends_of_epochs(
         &self,

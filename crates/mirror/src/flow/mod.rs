@@ -26,6 +26,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use self::lane::Track;
+pub(crate) use self::outcomes::stand_in;
 use crate::ends::{Bounds, Key, Located, Outcome, Piece, Sink, Source, Tail};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -34,7 +35,7 @@ const LAST_BACKOFF: Duration = Duration::from_secs(2);
 /// A failover is over by then, and is no news.
 const LASTING: Duration = Duration::from_secs(5);
 /// For a copy that is to end, without any progress.
-const PATIENCE: Duration = Duration::from_secs(45);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(45);
 /// A broker answers one request of a connection at a time, and a connection over a long link is only as fast as its window.
 const LANES_A_SERVER: usize = 8;
 /// Beyond this a server gets only one.
@@ -116,6 +117,10 @@ impl Attempts {
 }
 
 impl Partition {
+    fn new(key: &Key) -> Arc<Self> {
+        Arc::new(Self { key: key.clone(), state: Mutex::default(), probed: AtomicU64::new(0) })
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nobody panics with the lock")
     }
@@ -148,15 +153,24 @@ impl Flow {
         let mut partitions = self.board.partitions.lock().expect("nobody panics with the lock");
         let mut before = std::mem::take(&mut *partitions);
         for (key, goal) in goals {
-            let new = || {
-                Arc::new(Partition { key: key.clone(), state: Mutex::default(), probed: AtomicU64::new(0) })
-            };
-            let partition = before.remove(&key).unwrap_or_else(new);
+            let partition = before.remove(&key).unwrap_or_else(|| Partition::new(&key));
             partition.state().goal = goal;
             partitions.insert(key, partition);
         }
         before.values().for_each(|partition| partition.state().is_unwanted = true);
         self.board.new_goals.notify_one();
+    }
+
+    /// The sink has lost some of what it was given of these.
+    pub fn attach_again(&self, keys: &[Key]) {
+        let mut partitions = self.board.partitions.lock().expect("nobody panics with the lock");
+        for key in keys {
+            if let Some(partition) = partitions.get_mut(key) {
+                let old = std::mem::replace(partition, Partition::new(key));
+                old.state().is_unwanted = true;
+                partition.state().goal = old.state().goal;
+            }
+        }
     }
 
     pub fn progress(&self) -> Progress {

@@ -19,7 +19,7 @@ const NO_ROOM: &str = "compaction has removed transactions that are open in the 
 /// So far a piece may grow in search of room for aborts.
 const MOST_BYTES: usize = 64 << 20;
 
-pub(super) fn stand_in(producer: ProducerEpoch, commits: bool, offset: Offset, epoch: LeaderEpoch) -> Batch {
+pub(crate) fn stand_in(producer: ProducerEpoch, commits: bool, offset: Offset, epoch: LeaderEpoch) -> Batch {
     marker_batch(Marker { producer, number: 0, commits, coordinator_epoch: -1 }, 0).place(offset, epoch)
 }
 

@@ -1,0 +1,422 @@
+//! A flow into a cluster that may be promoted at any moment, and must then have each transaction whole or not at all.
+//!
+//! Nothing in a log names a transaction's other partitions. But its records all lie before any ends that are asked for after
+//! one of its markers was read. So markers are [held](gate), and each *round* asks for the ends, waits until all partitions have
+//! been read that far, and writes in an [order] in which no marker precedes a record of its transaction. Those with several
+//! markers are [noted](ties) first, and a forced promotion [completes](completing) them.
+//!
+//! A backlog that is too long for this is written as it comes, after the target has noted that.
+
+mod completing;
+mod gate;
+mod order;
+mod queue;
+#[cfg(test)]
+mod tests;
+mod ties;
+mod unchecked;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use shoal_base::Offset;
+use shoal_metadata::CopyNote;
+use tokio::time::{Instant, sleep};
+use uuid::Uuid;
+
+use self::gate::Gate;
+use self::order::{Order, order};
+use self::ties::{Tie, place_of};
+use self::unchecked::Unchecked;
+use crate::catalog::{Outline, Selection};
+use crate::cluster::{Cluster, DOUBTS};
+use crate::ends::Key;
+use crate::flow::{Flow, PATIENCE, Progress};
+use crate::horizon::Horizon;
+use crate::mirror::first_and_count;
+use crate::verify::audit;
+
+const TICK: Duration = Duration::from_millis(10);
+/// Each may cost a look at every partition, and an entry in the target's metadata.
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
+const BACKOFF: Duration = Duration::from_millis(200);
+/// A failover on either side is over by then.
+const LASTING: Duration = Duration::from_secs(10);
+/// A backlog has ended once the copy is no further behind.
+const CAUGHT_UP: Duration = Duration::from_secs(1);
+const TIES_A_NOTE: usize = 100;
+const TORN: &str = "a backlog was being copied, so transactions may be here in part";
+const AWAITED: &str = "no transaction is committed here until its copy has caught up";
+
+pub struct WholeFlow {
+    source: Arc<Cluster>,
+    gate: Arc<Gate>,
+    flow: Flow,
+    /// In order.
+    keys: RefCell<Vec<Key>>,
+    /// If the keys follow the source: the topics that are meant, and those of them that were known then.
+    known: RefCell<Option<(Selection, Outline)>>,
+    noted: RefCell<Noted>,
+    trouble: RefCell<Option<Trouble>>,
+}
+
+/// The notes that are ours to remove.
+#[derive(Default)]
+struct Noted {
+    /// Those that earlier mirrors have left are among them.
+    is_read: bool,
+    ties: BTreeMap<String, Vec<Tie>>,
+    torn: BTreeSet<Uuid>,
+    /// Those topics are whole again there.
+    whole_at: Option<Horizon>,
+    unchecked: Vec<Key>,
+}
+
+struct Trouble {
+    since: Instant,
+    keys: Vec<Key>,
+    words: String,
+}
+
+impl WholeFlow {
+    /// Markers are written only while [`Self::run`] or [`Self::catch_up`] is awaited.
+    pub fn start(source: Arc<Cluster>, target: Arc<Cluster>) -> Self {
+        let (gate, (keys, known, noted, trouble)) = (Arc::new(Gate::new(target)), Default::default());
+        Self { flow: Flow::start(source.clone(), gate.clone()), source, gate, keys, known, noted, trouble }
+    }
+
+    /// These partitions and no others, for ever. They were chosen among those of the `outline`.
+    pub fn follow(&self, keys: &[Key], selection: &Selection, outline: &Outline) {
+        self.known.replace(Some((selection.clone(), outline.clone())));
+        self.copy(keys, std::iter::repeat(None));
+    }
+
+    fn copy(&self, keys: &[Key], goals: impl Iterator<Item = Option<Offset>>) {
+        assert!(keys.is_sorted());
+        self.flow.copy(keys.iter().cloned().zip(goals));
+        self.gate.held().queues.retain(|key, _| keys.binary_search(key).is_ok());
+        self.keys.replace(keys.to_vec());
+    }
+
+    /// Copies at least up to these ends, and further if a transaction that has a marker before them needs that.
+    pub async fn catch_up(
+        &self,
+        keys: &[Key],
+        ends: &[Offset],
+        mut report: impl FnMut(Progress),
+    ) -> Result<()> {
+        self.copy(keys, ends.iter().copied().map(Some));
+        let copying = async {
+            self.flow.finish(&mut report).await?;
+            let mut left = self.held_ends();
+            if !left.is_empty() {
+                self.copy(keys, std::iter::repeat(None));
+            }
+            let (mut least, mut since) = (Offset::MAX, Instant::now());
+            while let Some((first, _)) = left.first() {
+                if since.elapsed() > PATIENCE {
+                    let (keys, words) = match self.trouble.take() {
+                        Some(Trouble { keys, words, .. }) => (keys, words),
+                        None => (
+                            vec![first.clone()],
+                            "a transaction lacks some of its markers at the source".into(),
+                        ),
+                    };
+                    bail!(
+                        "cannot copy {}: {words}",
+                        first_and_count(keys.first().unwrap_or(first), keys.len())
+                    );
+                }
+                sleep(TICK).await;
+                let held = self.gate.held();
+                let lag = |(key, end): &(Key, Offset)| end - held.queues.get(key).map_or(0, |it| it.written);
+                left.retain(|it| lag(it) > 0);
+                let lag = left.iter().map(lag).fold(0, Offset::saturating_add);
+                if lag < least {
+                    (least, since) = (lag, Instant::now());
+                }
+            }
+            // Open transactions may keep it from ever being shown whole.
+            while !self.noted.borrow().is_whole() && since.elapsed() < LASTING {
+                self.copy(keys, std::iter::repeat(None));
+                sleep(BETWEEN_ROUNDS).await;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            copied = copying => copied?,
+            never = self.run() => match never {},
+        }
+        self.copy(keys, ends.iter().copied().map(Some));
+        self.gate.target.note_if_kept(self.take_finished_ties()).await
+    }
+
+    /// Compares these with their source, and those that [may have missed a tombstone](Flow::take_doubts). Gives their flaws.
+    /// Those that must be compared again stay `doubted`.
+    pub async fn audit(&self, doubted: &mut BTreeSet<Key>) -> Result<Vec<String>> {
+        doubted
+            .extend(self.flow.take_doubts().into_iter().chain(self.noted.borrow_mut().unchecked.drain(..)));
+        doubted.retain(|key| self.has(key));
+        if doubted.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (target, keys) = (&self.gate.target, Vec::from_iter(doubted.iter().cloned()));
+        let compared = Vec::from_iter(keys.iter().cloned().zip(target.ends(&keys).await?));
+        let flaws = audit(&self.source, target, &keys).await?;
+        *doubted = self.gate.unchecked.settle(target, &compared).await?;
+        Ok(flaws.into_values().collect())
+    }
+
+    pub fn progress(&self) -> Progress {
+        let mut progress = self.flow.progress();
+        let held = self.gate.held();
+        progress.lag += held.queues.values().map(|it| (it.tail.bounds.end - it.written) as u64).sum::<u64>();
+        if let Some(Trouble { since, keys, words }) = &*self.trouble.borrow()
+            && since.elapsed() > LASTING
+            && !keys.is_empty()
+        {
+            progress
+                .troubles
+                .entry(words.clone())
+                .or_insert_with(|| keys.iter().map(Key::to_string).collect());
+        }
+        progress
+    }
+
+    pub async fn run(&self) -> Infallible {
+        while let Err(error) = self.adopt_notes().await {
+            self.suffer(self.holding(), format!("{error:#}")).await;
+        }
+        let mut doubted = BTreeSet::new();
+        loop {
+            if self.holding().is_empty() && self.noted.borrow().is_whole() {
+                self.note(self.take_finished_ties()).await;
+            } else {
+                doubted = self.round(&doubted).await;
+            }
+            sleep(BETWEEN_ROUNDS).await;
+        }
+    }
+
+    /// Takes and gives the [doubted](Order::doubted) producers.
+    async fn round(&self, doubted: &BTreeSet<i64>) -> BTreeSet<i64> {
+        self.gate.held().round += 1;
+        let settled = self.source.settled_producers(doubted).await;
+        let ends = self.source_ends().await;
+        let planned = self.await_reading(ends.clone(), false).await.then(|| {
+            let held = self.gate.held();
+            order(&held.queues, held.round, &settled)
+        });
+        let Some(Order { steps, ties, doubted }) = planned.flatten() else {
+            self.copy_backlog().await;
+            return BTreeSet::new();
+        };
+        let mut notes = self.take_finished_ties();
+        for ties in ties.chunks(TIES_A_NOTE) {
+            let name =
+                format!("{}{:016x}", CopyNote::TIES, getrandom::u64().expect("the system has randomness"));
+            let text = serde_json::to_string(ties).expect("our own types always encode");
+            self.noted.borrow_mut().ties.insert(name.clone(), ties.to_vec());
+            notes.push(CopyNote { topic: None, name, text: Some(text) });
+        }
+        self.note(notes).await;
+        for step in steps {
+            if !self.write(&step).await {
+                break;
+            }
+        }
+        self.review_torn(ends).await;
+        doubted
+    }
+
+    /// Of every partition that the source had when this was called.
+    async fn source_ends(&self) -> Vec<(Key, Offset)> {
+        let mut first = None;
+        while let Some((selection, _)) = self.known.clone().into_inner() {
+            match self.source.outline(&selection).await {
+                Ok(now) => {
+                    let first: &mut Outline = first.get_or_insert_with(|| now.clone());
+                    first.0.retain(|topic, _| now.0.contains_key(topic));
+                    if self.known.borrow().as_ref().is_some_and(|(_, known)| known.has_all_of(first)) {
+                        break;
+                    }
+                    self.suffer(self.holding(), "its transactions wait for new topics to be copied".into())
+                        .await;
+                }
+                Err(error) => self.suffer(self.holding(), format!("{error:#}")).await,
+            }
+        }
+        let (mut keys, mut ends) = (self.keys.borrow().clone(), Vec::new());
+        loop {
+            let mut told = self.source.ends_now(&keys, false).await.into_iter();
+            keys.retain(|key| match told.next() {
+                Some(Ok(end)) => {
+                    ends.push((key.clone(), end));
+                    false
+                }
+                _ => self.has(key),
+            });
+            if keys.is_empty() {
+                return ends;
+            }
+            self.suffer(keys.clone(), AWAITED.into()).await;
+        }
+    }
+
+    /// False if they cannot all be held. Of a `backlog`, it writes what is held meanwhile.
+    async fn await_reading(&self, mut ends: Vec<(Key, Offset)>, is_backlog: bool) -> bool {
+        loop {
+            if is_backlog {
+                self.write_unguarded().await;
+            }
+            {
+                let queues = &self.gate.held().queues;
+                ends.retain(|(key, end)| {
+                    self.has(key) && queues.get(key).map_or(0, |it| it.tail.bounds.end) < *end
+                });
+                if ends.is_empty() {
+                    self.trouble.take();
+                    return true;
+                }
+                if !is_backlog && ends.iter().any(|(key, _)| queues.get(key).is_some_and(|it| it.wants_room))
+                {
+                    return false;
+                }
+            }
+            self.tell(ends.iter().map(|(key, _)| key.clone()).collect(), AWAITED.into());
+            sleep(TICK).await;
+        }
+    }
+
+    async fn copy_backlog(&self) {
+        self.noted.borrow_mut().whole_at = None;
+        loop {
+            let (ends, began) = (self.source_ends().await, Instant::now());
+            self.await_reading(ends, true).await;
+            if began.elapsed() < CAUGHT_UP {
+                return self.gate.held().unguarded.clear();
+            }
+        }
+    }
+
+    async fn write_unguarded(&self) {
+        let ends = self.held_ends();
+        let new =
+            &BTreeSet::from_iter(ends.iter().map(|(key, _)| key.topic.copy_id)) - &self.gate.held().unguarded;
+        self.noted.borrow_mut().torn.extend(&new);
+        self.note(new.iter().map(|&topic| torn(topic, Some(TORN))).collect()).await;
+        self.gate.held().unguarded.extend(new);
+        self.write(&ends).await;
+    }
+
+    /// No backlog has been copied since the source had these ends.
+    async fn review_torn(&self, ends: Vec<(Key, Offset)>) {
+        if self.noted.borrow().is_whole() {
+            return;
+        }
+        let mut horizon = self.noted.borrow_mut().whole_at.take().unwrap_or_else(|| Horizon::at(ends));
+        horizon.review(&self.source, &self.gate.target, |key| self.has(key)).await;
+        if horizon.awaited().is_none() {
+            let topics = self.noted.borrow().torn.clone();
+            self.note(topics.into_iter().map(|topic| torn(topic, None)).collect()).await;
+            self.noted.borrow_mut().torn.clear();
+        } else {
+            self.noted.borrow_mut().whole_at = Some(horizon);
+        }
+    }
+
+    /// False if some partition has been given up, or must begin again.
+    async fn write(&self, goals: &[(Key, Offset)]) -> bool {
+        for attempt in 0.. {
+            let (keys, mut words): (Vec<_>, Vec<_>) = self.gate.write_held(goals).await.into_iter().unzip();
+            let Some(words) = words.pop() else { break };
+            // Another mirror may just have been quicker.
+            if attempt > 0 {
+                self.suffer(keys.clone(), words).await;
+            }
+            self.flow.attach_again(&self.gate.review(&keys).await);
+        }
+        self.trouble.take();
+        let held = self.gate.held();
+        goals.iter().all(|(key, goal)| held.queues.get(key).is_some_and(|it| *goal <= it.tail.bounds.end))
+    }
+
+    async fn note(&self, notes: Vec<CopyNote>) {
+        while let Err(error) = self.gate.target.note_if_kept(notes.clone()).await {
+            self.suffer(self.holding(), format!("{error:#}")).await;
+        }
+        self.trouble.take();
+    }
+
+    /// Takes over those of an earlier mirror of the same topics.
+    async fn adopt_notes(&self) -> Result<()> {
+        let (notes, mirrors) = (self.gate.target.notes().await?, self.gate.target.mirrors().await?);
+        let ours = BTreeSet::from_iter(self.keys.borrow().iter().map(|key| key.topic.copy_id));
+        let mirrored =
+            BTreeSet::from_iter(mirrors.values().filter(|it| !it.mirror.is_promoted).map(|it| it.id));
+        let (anothers, mut noted) = (&mirrored - &ours, self.noted.borrow_mut());
+        let is_ours =
+            |ties: &[Tie]| ties.iter().flat_map(|it| &it.parts).all(|it| !anothers.contains(&it.place.0));
+        noted.ties.extend(Tie::all_in(&notes).filter(|(_, ties)| is_ours(ties)));
+        noted.torn.extend(ours.iter().filter(|&&topic| notes.has(Some(topic), &torn(topic, None).name)));
+        noted.unchecked =
+            self.keys.borrow().iter().filter(|key| unchecked::is_noted(&notes, key)).cloned().collect();
+        noted.is_read = true;
+        Ok(())
+    }
+
+    /// The removals of the notes whose markers have all been written.
+    fn take_finished_ties(&self) -> Vec<CopyNote> {
+        let (mut noted, keys, held) = (self.noted.borrow_mut(), self.keys.borrow(), self.gate.held());
+        let written = |key| (place_of(key), held.queues.get(key).map_or(0, |it| it.written));
+        let written =
+            HashMap::<_, _>::from_iter(keys.iter().take_while(|_| !noted.ties.is_empty()).map(written));
+        let finished = noted.ties.extract_if(.., |_, ties| {
+            let mut parts = ties.iter().flat_map(|it| &it.parts);
+            parts.all(|it| written.get(&it.place).is_none_or(|&end| it.marker < end))
+        });
+        finished.map(|(name, _)| CopyNote { topic: None, name, text: None }).collect()
+    }
+
+    fn has(&self, key: &Key) -> bool {
+        self.keys.borrow().binary_search(key).is_ok()
+    }
+
+    /// How far the partitions that hold any batch have been read.
+    fn held_ends(&self) -> Vec<(Key, Offset)> {
+        let queues = &self.gate.held().queues;
+        queues
+            .iter()
+            .filter(|(_, it)| !it.is_empty())
+            .map(|(key, it)| (key.clone(), it.tail.bounds.end))
+            .collect()
+    }
+
+    fn holding(&self) -> Vec<Key> {
+        self.held_ends().into_iter().map(|(key, _)| key).collect()
+    }
+
+    fn tell(&self, keys: Vec<Key>, words: String) {
+        let since = self.trouble.take().map_or_else(Instant::now, |it| it.since);
+        self.trouble.replace(Some(Trouble { since, keys, words }));
+    }
+
+    async fn suffer(&self, keys: Vec<Key>, words: String) {
+        self.tell(keys, words);
+        sleep(BACKOFF).await;
+    }
+}
+
+impl Noted {
+    fn is_whole(&self) -> bool {
+        self.is_read && self.torn.is_empty()
+    }
+}
+
+fn torn(topic: Uuid, text: Option<&str>) -> CopyNote {
+    CopyNote { topic: Some(topic), name: format!("{DOUBTS}torn"), text: text.map(Into::into) }
+}
