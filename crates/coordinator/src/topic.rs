@@ -1,15 +1,16 @@
 //! An internal topic, and which of its partitions a name belongs to.
 
-use shoal_base::PartitionId;
+use shoal_base::{PartitionId, Threshold, threshold};
 use shoal_metadata::{Admin, Image, NewPartitions};
 
 /// For good: another number would part names from their records.
 pub const PARTITIONS: u32 = 50;
+/// The open segment is never compacted, so its size bounds what a new coordinator reads in vain.
+const SEGMENT_BYTES: Threshold<u64> = threshold!("coordinator: bytes of a segment", 8 << 20, 1024);
 
 /// What to ask of the controller when the topic is first needed.
 pub fn creation(topic: &str) -> Admin {
-    // The open segment is never compacted, so its size bounds what a new coordinator reads in vain.
-    let config = [("cleanup.policy", "compact"), ("segment.bytes", "8388608")];
+    let config = [("cleanup.policy", "compact"), ("segment.bytes", &SEGMENT_BYTES.get().to_string())];
     Admin::CreateTopic {
         name: topic.to_owned(),
         partitions: NewPartitions::Placed { count: Some(PARTITIONS), copies: None },

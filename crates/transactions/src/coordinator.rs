@@ -1,6 +1,6 @@
 //! The transactions of one broker: finds the shard for each question and message, and gathers what they say.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{
@@ -30,6 +30,8 @@ pub struct Shared {
     pub room: Room,
     pub tally: TransactionTally,
     pub last_election: Tick,
+    /// By partition, the newest connection of each producer of the explicit flow when our last term there ended.
+    pub connected: BTreeMap<u32, Vec<(ProducerEpoch, Tick)>>,
 }
 
 #[derive(Default)]

@@ -499,6 +499,12 @@ impl shoal_coordinator::Shard for Shard {
                 entry.handle_decided(world.shared, now, replicas, entry.state.number())
             });
         }
+        for (producer, connected) in shared.connected.remove(&self.term.id.index).unwrap_or_default() {
+            let entry = self.by_producer.get(&producer.id).and_then(|name| self.entries.get_mut(name));
+            if let Some(entry) = entry.filter(|it| it.state.producer() == producer) {
+                entry.connected = connected;
+            }
+        }
     }
 
     fn poll(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, _: bool) {
@@ -543,6 +549,10 @@ impl shoal_coordinator::Shard for Shard {
     fn abandon(self, shared: &mut Shared, was_resumed: bool, unreleased: Vec<Output>) {
         for (name, entry) in self.entries.iter().filter(|_| was_resumed) {
             shared.room.change(entry.state.account, entry.bytes(name), 0);
+            if entry.connected != Tick::default() {
+                let connected = shared.connected.entry(self.term.id.index).or_default();
+                connected.push((entry.state.producer(), entry.connected));
+            }
         }
         let decided = unreleased.into_iter().filter_map(|output| match output {
             Output::Answer(ticket, _) | Output::Wait(_, Wait { ticket, .. }) => Some(ticket),

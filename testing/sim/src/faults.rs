@@ -8,7 +8,7 @@ use shoal_disk::{Disk, MemoryDisk};
 use shoal_node::ControlInput;
 use tracing::info;
 
-use crate::world::{Plane, floating_ip_of};
+use crate::world::{Plane, Rot, floating_ip_of};
 use crate::{Backup, BadLink, Cut, Drive, HookFault, JobKind, Sim, Starvation, Weather};
 
 impl Sim {
@@ -342,18 +342,18 @@ impl Sim {
 
     pub fn flip_bit(&self, broker: BrokerId, drive: Drive, file: &str, bit: u64) {
         info!("* b{broker}'s {file} has a bit flipped in byte {}", bit / 8);
-        self.rot(broker, drive).flip_bit(file, bit);
+        self.rot(broker, drive, file).flip_bit(file, bit);
     }
 
     pub fn truncate_file(&self, broker: BrokerId, drive: Drive, file: &str, size: u64) {
         info!("* b{broker}'s {file} is cut to {size} bytes");
-        self.rot(broker, drive).truncate(file, size);
+        self.rot(broker, drive, file).truncate(file, size);
     }
 
     /// From this byte to its end, as a discard or a file system's repair may.
     pub fn zero_file(&self, broker: BrokerId, drive: Drive, file: &str, from: u64) {
         info!("* b{broker}'s {file} has zeros from byte {from} on");
-        let file = self.rot(broker, drive).open_existing(file).expect("the file exists");
+        let file = self.rot(broker, drive, file).open_existing(file).expect("the file exists");
         let zeroed = file.size().and_then(|size| file.write_at(from, &vec![0; (size - from) as usize]));
         zeroed.and_then(|()| file.sync()).expect("the disk is well");
     }
@@ -362,7 +362,7 @@ impl Sim {
     pub fn put_file_back(&self, backup: &Backup, name: &str) {
         info!("* b{}'s {name} is put back", backup.broker);
         let old = backup.disks[Drive::Logs as usize].0.open_existing(name).expect("the backup has the file");
-        let file = self.rot(backup.broker, Drive::Logs).open_existing(name).expect("the file exists");
+        let file = self.rot(backup.broker, Drive::Logs, name).open_existing(name).expect("the file exists");
         let mut bytes = vec![0; old.size().expect("the backup is well") as usize];
         let copied = old.read_at(0, &mut bytes).and_then(|_| file.write_at(0, &bytes));
         copied.and_then(|()| file.sync()).expect("the disk is well");
@@ -387,17 +387,18 @@ impl Sim {
         device.disk.stop_failing_reads();
     }
 
-    fn rot(&self, broker: BrokerId, drive: Drive) -> MemoryDisk {
+    fn rot(&self, broker: BrokerId, drive: Drive, file: &str) -> MemoryDisk {
         let world = &mut *self.world();
         world.checks.note_forgetting(broker);
         let device = world.machine_mut(broker).device_mut(drive);
-        device.rotten = true;
+        device.rot.0.push(file.to_owned());
         device.disk.clone()
     }
 
     pub fn copy_disks(&self, broker: BrokerId) -> Backup {
         info!("* b{broker}'s disks are copied");
-        let disks = self.world().machine(broker).devices.each_ref().map(|it| (it.disk.copy(), it.rotten));
+        let disks =
+            self.world().machine(broker).devices.each_ref().map(|it| (it.disk.copy(), it.rot.clone()));
         let memos = self.world().machine(broker).devices.each_ref().map(|it| it.disk.memo());
         let image = self.world().process(broker).map(|it| it.data.replicas().image().clone());
         Backup { broker, disks, image, memos }
@@ -407,23 +408,23 @@ impl Sim {
     pub fn restore(&self, backup: &Backup, drives: &[Drive]) {
         info!("* b{} is killed, and its {drives:?} rolled back", backup.broker);
         for &drive in drives {
-            let (disk, rotten) = &backup.disks[drive as usize];
-            self.replace_disk(backup.broker, drive, disk.copy(), *rotten);
+            let (disk, rot) = &backup.disks[drive as usize];
+            self.replace_disk(backup.broker, drive, disk.copy(), rot.clone());
         }
     }
 
     /// Kills the broker, and puts a copy of the backup's files in place of its logs.
     pub fn restore_files(&self, backup: &Backup) {
         info!("* b{} is killed, and the files of its logs copied from a backup", backup.broker);
-        let (disk, rotten) = &backup.disks[Drive::Logs as usize];
-        self.replace_disk(backup.broker, Drive::Logs, disk.copy_files(), *rotten);
+        let (disk, rot) = &backup.disks[Drive::Logs as usize];
+        self.replace_disk(backup.broker, Drive::Logs, disk.copy_files(), rot.clone());
     }
 
     /// The same for both of its folders.
     pub fn restore_folders(&self, backup: &Backup) {
         self.restore_files(backup);
-        let (disk, rotten) = &backup.disks[Drive::Metadata as usize];
-        self.replace_disk(backup.broker, Drive::Metadata, disk.copy_files(), *rotten);
+        let (disk, rot) = &backup.disks[Drive::Metadata as usize];
+        self.replace_disk(backup.broker, Drive::Metadata, disk.copy_files(), rot.clone());
     }
 
     /// Puts a running broker's disks back, and lets the same run go on from them with nothing else in its memory but its
@@ -437,7 +438,7 @@ impl Sim {
             device.disk.leave_memo(memo);
         }
         self.world().machine_mut(backup.broker).reverts_to = Some((run, image.index));
-        self.world().checks.has_reverted = true;
+        self.world().checks.excuses.note_revert(backup.broker, &image);
         self.start(backup.broker);
         let word = shoal_node::ToData::Image(Box::new(image), shoal_metadata::Delta::everything());
         self.world().tell_data(backup.broker, shoal_node::DataInput::Control(word));
@@ -448,23 +449,23 @@ impl Sim {
         let tiers = self.image().tiers;
         backups.iter().for_each(|backup| self.restore(backup, &[Drive::Metadata]));
         self.world().checks.forgotten_tiers = tiers;
-        self.world().checks.order.begin_anew();
+        self.waive_lost_decisions();
     }
 
     /// Kills the broker, and empties these of its disks.
     pub fn wipe(&self, broker: BrokerId, drives: &[Drive]) {
         info!("* b{broker} is killed, and its {drives:?} wiped");
-        drives.iter().for_each(|&drive| self.replace_disk(broker, drive, MemoryDisk::new(), false));
+        drives.iter().for_each(|&drive| self.replace_disk(broker, drive, MemoryDisk::new(), Rot::default()));
     }
 
-    fn replace_disk(&self, broker: BrokerId, drive: Drive, disk: MemoryDisk, rotten: bool) {
+    fn replace_disk(&self, broker: BrokerId, drive: Drive, disk: MemoryDisk, rot: Rot) {
         {
             let world = &mut *self.world();
             world.kill(broker);
             world.checks.note_forgetting(broker);
             let device = world.machine_mut(broker).device_mut(drive);
             disk.leave_memo(&device.disk.memo());
-            (device.disk, device.rotten) = (disk, rotten);
+            (device.disk, device.rot) = (disk, rot);
         }
         self.repair_disk(broker, drive);
     }

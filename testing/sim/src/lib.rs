@@ -26,6 +26,7 @@ mod check;
 mod clients;
 mod dice;
 mod faults;
+mod features;
 mod look;
 mod promise;
 mod script;

@@ -46,7 +46,8 @@ struct Args {
     /// Begin no more seeds once one has failed.
     #[arg(long)]
     fail_fast: bool,
-    /// Fail unless the seeds, taken together, reach every coverage mark in the brokers' code, and name the rare ones.
+    /// Fail unless the seeds, taken together, reach every coverage mark in the brokers' code and let every two features
+    /// meet. Name the rare ones.
     #[arg(long)]
     every_mark: bool,
 }
@@ -79,12 +80,20 @@ fn main() -> ExitCode {
     };
     println!("{tally}{} of {count} seeds passed in {:.1?}", count - failures.len(), began.elapsed());
     let marks = if args.every_mark { tally.marks() } else { Vec::new() };
-    for &(seeds, mark) in marks.iter().filter(|&&(seeds, _)| seeds * RARE < count as u64 || seeds == 0) {
+    let is_rare = |seeds| seeds * RARE < count as u64 || seeds == 0;
+    for &(seeds, mark) in marks.iter().filter(|it| is_rare(it.0)) {
         match seeds {
             0 => println!("no seed reached the mark \"{mark}\""),
             _ => println!("only {seeds} of the seeds reached the mark \"{mark}\""),
         }
     }
-    let has_missed = marks.iter().any(|&(seeds, _)| seeds == 0);
+    let meetings = if args.every_mark { tally.meetings() } else { Vec::new() };
+    for &(seeds, (one, other)) in meetings.iter().filter(|it| is_rare(it.0)) {
+        match seeds {
+            0 => println!("no seed had both {one} and {other}"),
+            _ => println!("only {seeds} of the seeds had both {one} and {other}"),
+        }
+    }
+    let has_missed = marks.iter().any(|it| it.0 == 0) || meetings.iter().any(|it| it.0 == 0);
     if failures.is_empty() && !has_missed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

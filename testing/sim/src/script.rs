@@ -89,22 +89,28 @@ impl Sim {
     pub fn waive(&self, topic: &str) {
         let checks = &mut self.world().checks;
         checks.ledger.close(topic);
-        checks.may_have_lost = true;
+        checks.excuses.waive_topic(topic);
     }
 
-    /// The story has given a reason for a loss alarm, though every promise about records still holds.
+    /// The story has given a reason for a loss alarm about its topics, though every promise about records still holds.
     pub fn allow_alarms(&self) {
-        self.world().checks.may_have_lost = true;
+        let checks = &mut self.world().checks;
+        checks.ledger.terms.topics().for_each(|topic| checks.excuses.allow_alarms_about(topic));
     }
 
+    /// Topics that are made later are not waived.
     pub fn waive_all(&self) {
-        let topics: Vec<_> = self.world().checks.ledger.open_topics().cloned().collect();
+        let topics: Vec<_> = self.world().checks.ledger.terms.topics().cloned().collect();
         topics.iter().for_each(|topic| self.waive(topic));
+        let checks = &mut self.world().checks;
+        (checks.excuses.has_waived_all, checks.transactions.is_waived) = (true, true);
     }
 
     /// Every disk that held the last decisions is gone, so the cluster may decide otherwise.
     pub fn waive_lost_decisions(&self) {
-        self.world().checks.order.begin_anew();
+        let checks = &mut self.world().checks;
+        checks.order.begin_anew();
+        checks.excuses.has_lost_decisions = true;
     }
 
     pub fn brokers(&self) -> Vec<BrokerId> {

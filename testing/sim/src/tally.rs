@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use crate::features::{self, Pair};
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     counts: BTreeMap<&'static str, u64>,
     /// In how many of the merged runs each thing happened at all.
     runs: BTreeMap<&'static str, u64>,
+    /// And in how many each two features met.
+    meetings: BTreeMap<Pair, u64>,
 }
 
 impl Tally {
@@ -21,6 +25,7 @@ impl Tally {
             self.add(what, count);
             *self.runs.entry(what).or_default() += u64::from(count > 0);
         }
+        features::pairs_in(run).into_iter().for_each(|pair| *self.meetings.entry(pair).or_default() += 1);
     }
 
     pub fn get(&self, what: &str) -> u64 {
@@ -37,6 +42,14 @@ impl Tally {
         marks.sort_unstable();
         marks.dedup();
         marks
+    }
+
+    /// Each pair of features, with the number of runs that had both, the rarest first.
+    pub fn meetings(&self) -> Vec<(u64, Pair)> {
+        let count = |pair| (self.meetings.get(&pair).copied().unwrap_or(0), pair);
+        let mut meetings = Vec::from_iter(features::all_pairs().into_iter().map(count));
+        meetings.sort_unstable();
+        meetings
     }
 }
 

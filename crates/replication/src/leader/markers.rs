@@ -4,25 +4,43 @@ use std::ops::Range;
 
 use shoal_base::{BrokerId, Marker, NewBatch, Offset};
 use shoal_records::marker_batch;
-use shoal_storage::SequenceCheck;
+use shoal_storage::{SequenceCheck, SharedTransactions};
 
 use super::Leader;
 use crate::context::Context;
-use crate::message::{FromLeader, Session};
+use crate::message::{FromLeader, Position, Session};
 use crate::notice::{Refusal, Waiter};
 
 /// The follower has got these offsets, and its log now ends with them. If any were given up it may have missed a marker, and
 /// would give that transaction another outcome. It must be told before it is asked to confirm them.
 pub(super) fn tell_transactions(cx: &mut Context, to: BrokerId, session: Session, got: Range<Offset>) {
-    let (log, skips) = (cx.log(session.partition), cx.image.skips(session.partition));
-    if skips.iter().any(|skip| skip.offsets.start < got.end && got.start < skip.offsets.end)
-        && let transactions = log.transactions_until(got.end)
-        && !transactions.is_none()
-    {
-        let message = FromLeader::Transactions { end: got.end, transactions, purged: log.purged() };
-        if let Some(peer) = cx.links.peer(to) {
-            peer.send_on_credit(cx.now.at, session, message);
-        }
+    let skips = cx.image.skips(session.partition);
+    if skips.iter().any(|skip| skip.offsets.start < got.end && got.start < skip.offsets.end) {
+        tell_if(cx, to, session, got.end, |transactions| !transactions.is_none());
+    }
+}
+
+/// A follower that has been cut back to where an election may have lost records may have cut off a commit. It would still take
+/// that transaction for committed, however it ends in our log.
+pub(super) fn tell_what_is_open_again(cx: &mut Context, to: BrokerId, session: Session, theirs: Position) {
+    let history = cx.image.election_history(session.partition);
+    let doubted_from = history.and_then(|it| it.doubted_from(theirs.last.map(|it| it.epoch)));
+    if theirs.committed == theirs.end && doubted_from.is_some_and(|from| from <= theirs.end) {
+        tell_if(cx, to, session, theirs.end, |transactions| !transactions.get().open().is_empty());
+    }
+}
+
+fn tell_if(
+    cx: &mut Context,
+    to: BrokerId,
+    session: Session,
+    end: Offset,
+    matters: fn(&SharedTransactions) -> bool,
+) {
+    let log = cx.log(session.partition);
+    let (transactions, purged) = (log.transactions_until(end), log.purged());
+    if let Some(peer) = cx.links.peer(to).filter(|_| matters(&transactions)) {
+        peer.send_on_credit(cx.now.at, session, FromLeader::Transactions { end, transactions, purged });
     }
 }
 

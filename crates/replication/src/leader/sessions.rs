@@ -109,6 +109,7 @@ impl Leader {
         let (history, clean_before) = (cx.log(id).history_for(theirs.last), cx.log(id).clean_before());
         let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
         cx.links.send(with, &Message::ToFollower(session, begin));
+        super::markers::tell_what_is_open_again(cx, with, session, theirs);
         self.tell_ages(cx, with, session, theirs.end);
         super::markers::tell_transactions(cx, with, session, theirs.start..theirs.end);
         if let Some(peer) = cx.links.peer(with).filter(|_| theirs.end >= epoch_start) {

@@ -27,6 +27,8 @@ pub struct Billing {
     applications: Vec<Rc<Application>>,
     outputs: Rc<[TopicPartition]>,
     others: Vec<Task>,
+    /// It has begun every run since the storm.
+    resumed: Option<Task>,
 }
 
 struct Application {
@@ -42,13 +44,16 @@ struct Application {
     frailty: f64,
     lateness: f64,
     is_stopping: Cell<bool>,
+    /// Only in a storm. The stories that follow one decide for themselves where copies are.
+    moves_coordinators: Cell<bool>,
     runs: Cell<usize>,
     /// Every run that got its first epoch before this is fenced.
     fenced_before: Cell<Duration>,
 }
 
 impl Billing {
-    pub async fn begin(sim: &Sim) -> Self {
+    /// The names of its topics, groups and transactional ids end in `suffix`.
+    pub async fn begin(sim: &Sim, suffix: &str) -> Self {
         let dice = &mut sim.dice();
         sim.world().late_share = dice.pick(&[0.0, 0.05, 0.3]);
         if dice.chance(0.3) {
@@ -60,13 +65,13 @@ impl Billing {
             [("kept", Cleanup::None, 1.0), ("table", Cleanup::Compact, 0.6), ("brief", Cleanup::Delete, 0.4)]
         {
             if dice.chance(chance) {
-                outputs.extend(create_output(sim, dice, name, cleanup).await);
+                outputs.extend(create_output(sim, dice, &format!("{name}{suffix}"), cleanup).await);
             }
         }
         let (outputs, has_offsets) = (Rc::<[_]>::from(outputs), dice.chance(0.6));
         let applications = Vec::from_iter((0..dice.between(1, 3)).map(|number| {
             Rc::new(Application {
-                name: format!("billing{number}"),
+                name: format!("billing{number}{suffix}"),
                 outputs: outputs.clone(),
                 input: has_offsets.then(|| outputs[0].clone()),
                 is_member: has_offsets && dice.chance(0.4),
@@ -79,18 +84,15 @@ impl Billing {
                 frailty: dice.pick(&[0.0, 0.005, 0.03]),
                 lateness: dice.pick(&[0.0, 0.02, 0.2]),
                 is_stopping: Cell::new(false),
+                moves_coordinators: Cell::new(true),
                 runs: Cell::new(0),
                 fenced_before: Cell::default(),
             })
         }));
         applications.iter().for_each(|it| it.start(sim));
-        let read = |partition: &TopicPartition| {
-            let partition = partition.clone();
-            sim.spawn(async move |sim| read(&sim, &partition).await)
-        };
-        let mut others = Vec::from_iter(outputs.iter().map(read));
+        let mut others = start_readers(sim, &outputs);
         let mut topics =
-            Vec::from_iter(outputs.iter().map(|it| it.topic.clone()).filter(|it| &**it != "table"));
+            Vec::from_iter(outputs.iter().map(|it| it.topic.clone()).filter(|it| !it.starts_with("table")));
         topics.dedup();
         for topic in topics.into_iter().filter(|_| sim.world().setup.has_object_store && dice.chance(0.4)) {
             others.push(sim.spawn(async move |sim| super::tiers::enable(&sim, &topic).await));
@@ -99,17 +101,43 @@ impl Billing {
         others.extend(dice.chance(0.6).then(|| sim.spawn(async move |sim| reassign(&sim, &first).await)));
         others.extend(dice.chance(0.4).then(|| sim.spawn(pause_commits)));
         sim.sleep(dice.up_to(secs(2))).await;
-        Self { sim: sim.clone(), applications, outputs, others }
+        Self { sim: sim.clone(), applications, outputs, others, resumed: None }
+    }
+
+    /// After [`Self::finish`].
+    pub fn resume(&mut self) {
+        let applications = self.applications.clone();
+        applications.iter().for_each(|it| it.is_stopping.set(false));
+        applications.iter().for_each(|it| it.moves_coordinators.set(false));
+        self.resumed =
+            Some(self.sim.spawn(async move |sim| applications.iter().for_each(|it| it.start(&sim))));
+        self.others = start_readers(&self.sim, &self.outputs);
+    }
+
+    /// After a disaster the producers may be refused for good. No reader may be stuck even then, and every promise holds
+    /// again for new ids and topics.
+    pub async fn finish_for_good(mut self) {
+        let sim = &self.sim.clone();
+        if !sim.world().checks.transactions.is_waived {
+            return self.finish().await;
+        }
+        self.resumed.take().into_iter().for_each(|task| sim.cancel(task));
+        self.applications.iter().for_each(|it| it.runs.set(0));
+        self.finish().await;
+        sim.world().checks.transactions = Default::default();
+        let mut anew = sim.within(TIME_TO_REPAIR, "new topics are made", Self::begin(sim, "-anew")).await;
+        sim.sleep(secs(1)).await;
+        anew.finish().await;
     }
 
     /// For a healed cluster. The applications end at their next step, as if they had crashed.
-    pub async fn finish(self) {
-        let Self { sim, applications, outputs, others } = self;
+    pub async fn finish(&mut self) {
+        let Self { sim, applications, outputs, others, .. } = self;
         applications.iter().for_each(|it| it.is_stopping.set(true));
-        others.into_iter().for_each(|task| sim.cancel(task));
+        others.drain(..).for_each(|task| sim.cancel(task));
         // A new coordinator then hears of some transactions only from the leaders of their partitions.
         for application in applications.iter().filter(|_| sim.roll(|dice| dice.chance(0.8))) {
-            move_a_coordinator(&sim, &application.name).await;
+            move_a_coordinator(sim, &application.name).await;
         }
         let have_ended = || applications.iter().all(|it| it.runs.get() == 0);
         sim.expect(TIME_TO_REPAIR, "every request of a transaction is answered", have_ended).await;
@@ -117,7 +145,7 @@ impl Billing {
         let mut ends = Vec::new();
         for partition in outputs.iter() {
             let Some(end) =
-                sim.timeout(LONGEST_TRANSACTION + TIME_TO_REPAIR, read_to_the_end(&sim, partition)).await
+                sim.timeout(LONGEST_TRANSACTION + TIME_TO_REPAIR, read_to_the_end(sim, partition)).await
             else {
                 broken!(
                     StuckReaders,
@@ -141,7 +169,7 @@ impl Billing {
                 .expect("nothing fences it");
         }
         sim.settle().await;
-        outputs.iter().zip(ends).for_each(|(partition, end)| sim.world().audit_transactions(partition, end));
+        outputs.iter().zip(ends).for_each(|(partition, end)| sim.audit_transactions(partition, end));
     }
 }
 
@@ -166,6 +194,14 @@ async fn create_output(sim: &Sim, dice: &mut Dice, name: &str, cleanup: Cleanup)
     let partitions = sim.create_topic(&topic).await;
     partitions.iter().for_each(|partition| sim.dedicate_to_transactions(partition, cleanup));
     partitions
+}
+
+fn start_readers(sim: &Sim, outputs: &[TopicPartition]) -> Vec<Task> {
+    outputs
+        .iter()
+        .cloned()
+        .map(|partition| sim.spawn(async move |sim| read(&sim, &partition).await))
+        .collect()
 }
 
 async fn read(sim: &Sim, partition: &TopicPartition) {
@@ -311,7 +347,7 @@ impl Run {
         let mut has_given_up = false;
         for _ in 0..self.dice.between(1, 3) {
             let partition = self.dice.pick(&self.application.outputs);
-            let tombstones = if &*partition.topic == "table" { 0.2 } else { 0.0 };
+            let tombstones = if partition.topic.starts_with("table") { 0.2 } else { 0.0 };
             let count = self.dice.pick(&[1, 1, 2, 4]);
             let keys = Vec::from_iter(
                 (0..count).map(|_| (self.dice.between(1, KEYS) as u8, self.dice.chance(tombstones))),
@@ -367,7 +403,7 @@ impl Run {
         }
         if self.dice.chance(self.application.frailty) {
             self.sim.world().tally.add("transactions: applications that crash", 1);
-            if self.dice.chance(0.5) {
+            if self.dice.chance(0.5) && self.application.moves_coordinators.get() {
                 let name = self.application.name.clone();
                 self.sim.spawn(async move |sim| move_a_coordinator(&sim, &name).await);
             }

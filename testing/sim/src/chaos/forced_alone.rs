@@ -18,7 +18,7 @@ pub async fn strike(sim: &Sim) {
         sim.crash(replicas[0]);
         sim.cut_power(follower);
         sim.start(follower);
-        sim.allow_alarms();
+        sim.world().checks.excuses.allow_alarms_about(&partition.topic);
         while sim.leader_of(&partition) != Some(follower) || !sim.world().is_registered(follower) {
             sim.sleep(ms(500)).await;
             _ = sim.excuse_absent_voters().await;

@@ -1,4 +1,4 @@
-//! Two mirrors copy one log into a topic amid a storm, and the topic is promoted at some point.
+//! Two mirrors copy one log into a topic amid a storm, and the topic is promoted in it or after the story that follows.
 //!
 //! The log has gaps, thinned batches and transactions. The copy must be a prefix of it that has every write which was
 //! acknowledged, followed by nothing but what was written after the promotion. The ledger does not follow this topic.
@@ -12,13 +12,11 @@ use shoal_base::{Batch, LeaderEpoch, Marker, Offset, ProducerEpoch, Sequence, ma
 use shoal_metadata::{Mirror, MirrorChange};
 use shoal_records::{BatchBuilder, Codec, Records, marker_batch, marker_of, retain};
 
-use super::load::Load;
-use super::nemesis::Nemesis;
 use super::settings::keeping_all;
 use crate::check::TIME_TO_REPAIR;
 use crate::clients::{Route, Trouble};
 use crate::promise::broken;
-use crate::{Dice, Drive, Sim, TopicPartition, ms, secs};
+use crate::{Dice, Sim, Task, TopicPartition, ms, secs};
 
 const TOPIC: &str = "mirrored";
 const CONSUMER: &str = "a consumer";
@@ -31,46 +29,56 @@ struct Story {
     source: Vec<Batch>,
     source_epoch: Cell<LeaderEpoch>,
     acknowledged: Cell<Offset>,
+    may_promote: Cell<bool>,
     is_promotion_asked: Cell<bool>,
 }
 
-pub async fn story(sim: Sim) {
-    let (mut load, dice) = (Load::draw(&sim), &mut sim.dice());
-    let copies = load.min_copies();
-    let mut nemesis = Nemesis::draw(&sim, copies);
-    sim.brokers().into_iter().for_each(|broker| sim.start(broker));
-    load.begin();
-    sim.within(TIME_TO_REPAIR, "a new cluster takes a topic", load.has_begun()).await;
-    let story = Rc::new(Story {
-        partition: TopicPartition { topic: TOPIC.into(), index: 0 },
-        source: draw_log(dice, sim.world().unix_ms()),
-        source_epoch: LeaderEpoch(dice.scale(1, 1 << 30) as i32).into(),
-        acknowledged: 0.into(),
-        is_promotion_asked: false.into(),
-    });
-    sim.within(TIME_TO_REPAIR, "a topic is mirrored", story.create(&sim, copies as u16)).await;
+pub struct Mirroring {
+    sim: Sim,
+    story: Rc<Story>,
+    tasks: Vec<Task>,
+}
 
-    let tasks = [0, 1, 2, 3].map(|role| {
-        let story = story.clone();
-        sim.spawn(async move |sim| match role {
-            0 | 1 => story.copy(&sim).await,
-            2 => story.read(&sim).await,
-            _ => story.intrude(&sim).await,
-        })
-    });
-    let operator = story.clone();
-    let promotion = sim.spawn(async move |sim| operator.follow_and_promote(&sim).await);
-    nemesis.rage().await;
-    sim.grow_disks();
-    sim.heal();
-    sim.spawn(async |sim| super::lift_quotas(&sim).await);
-    sim.within(TIME_TO_REPAIR, "after healing, every write that was sent is acknowledged", load.finish())
-        .await;
-    sim.expect(TIME_TO_REPAIR, "the topic is promoted", || story.mirror(&sim).is_promoted).await;
-    tasks.into_iter().chain([promotion]).for_each(|task| sim.cancel(task));
-    load.disperse().await;
-    sim.audit().await;
-    sim.within(TIME_TO_REPAIR, "the promoted topic is read to its end", story.audit(&sim)).await;
+impl Mirroring {
+    pub async fn begin(sim: &Sim) -> Self {
+        let dice = &mut sim.dice();
+        let story = Rc::new(Story {
+            partition: TopicPartition { topic: TOPIC.into(), index: 0 },
+            source: draw_log(dice, sim.world().unix_ms()),
+            source_epoch: LeaderEpoch(dice.scale(1, 1 << 30) as i32).into(),
+            acknowledged: 0.into(),
+            may_promote: dice.chance(0.6).into(),
+            is_promotion_asked: false.into(),
+        });
+        story.create(sim, dice.pick(&[2, 3, 3, 3]).min(sim.brokers().len() as u16)).await;
+        let mut tasks = Vec::from([0, 1, 2, 3, 4].map(|role| {
+            let story = story.clone();
+            sim.spawn(async move |sim| match role {
+                0 | 1 => story.copy(&sim).await,
+                2 => story.read(&sim).await,
+                3 => story.intrude(&sim).await,
+                _ => story.follow_and_promote(&sim).await,
+            })
+        }));
+        if sim.world().setup.has_object_store && dice.chance(0.6) {
+            tasks.push(sim.spawn(async |sim| super::tiers::enable(&sim, TOPIC).await));
+        }
+        Self { sim: sim.clone(), story, tasks }
+    }
+
+    pub fn outlasts_the_storm(&self) -> bool {
+        !self.story.may_promote.get()
+    }
+
+    /// For a healed cluster. It can be repeated after more faults.
+    pub async fn finish(&mut self) {
+        let Self { sim, story, tasks } = self;
+        story.may_promote.set(true);
+        sim.expect(TIME_TO_REPAIR, "the topic is promoted", || story.mirror(sim).is_promoted).await;
+        tasks.drain(..).for_each(|task| sim.cancel(task));
+        sim.settle().await;
+        sim.within(TIME_TO_REPAIR, "the promoted topic is read to its end", story.audit(sim)).await;
+    }
 }
 
 /// What compaction has left of the writes of a few producers, of which some use transactions.
@@ -153,6 +161,9 @@ impl Story {
                 .await;
         }
         sim.sleep(dice.up_to(secs(8))).await;
+        while !self.may_promote.get() {
+            sim.sleep(ms(100)).await;
+        }
         self.is_promotion_asked.set(true);
         while sim
             .change_mirror(MirrorChange::Promote { topic, source_epoch: self.source_epoch.get() })
@@ -181,6 +192,7 @@ impl Story {
                 for end in ends {
                     connection.await_written(dice.pick(&[ms(1), ms(20), secs(3), secs(3)])).await?;
                     self.acknowledged.set(self.acknowledged.get().max(end));
+                    sim.world().tally.add("mirror: writes acknowledged", 1);
                 }
                 Ok::<_, Trouble>(())
             };
@@ -275,9 +287,7 @@ impl Story {
                 _ => route.failed(None),
             }
         };
-        if sim.world().checks.may_have_lost {
-            return;
-        }
+        let may_have_lost = sim.world().checks.excuses.may_have_lost(partition);
         let mut served: Vec<Batch> = Vec::new();
         while let Some(next) =
             Some(served.last().map_or(0, |it| it.header().end_offset())).filter(|&it| it < end)
@@ -290,28 +300,36 @@ impl Story {
         let state = || sim.state_of(partition).expect("it exists");
         sim.expect(TIME_TO_REPAIR, "a move that has just begun ends", || !state().is_moving()).await;
         let state = state();
-        // Damage is found by reading, and a follower's old records may not have been read yet.
-        let is_sound = |it: &_| !sim.world().machine(*it).device(Drive::Logs).rotten;
-        let stored = state
-            .brokers()
-            .filter(is_sound)
-            .map(|it| (format!("broker {it}"), sim.batches_on_disk(it, partition)));
-        for (holder, mut batches) in stored.chain([(CONSUMER.to_owned(), served)]) {
+        // A blank leader of a tiered topic knows only that its own epoch begins where the objects end.
+        let local_start = state.leader.and_then(|it| sim.log_of(it, partition)).map(|log| log.start);
+        let has_lost_its_epochs = may_have_lost && Some(of_source) <= local_start;
+        let mut holders = vec![(CONSUMER.to_owned(), 0, served)];
+        for broker in state.in_sync() {
+            let id = sim.world().id_of(partition).expect("it exists");
+            let mut held = sim.world().remains_of(broker).read(id, partition, end, end);
+            held.stretches.iter().for_each(|(from, batches)| _ = self.check(*from, batches));
+            let whole = held.stretches.pop().filter(|_| held.is_whole);
+            holders.extend(whole.map(|(from, batches)| (format!("broker {broker}"), from, batches)));
+        }
+        for (holder, from, mut batches) in holders {
             batches.retain(|batch| batch.header().end_offset() <= end);
-            let last = self.check(0, &batches).unwrap_or(0);
+            // The disks of a tiered topic may have nothing left of the source.
+            let last = self.check(from, &batches).unwrap_or(from.min(of_source));
             let unsent = self.source.iter().map(Batch::header).skip_while(|it| it.end_offset() <= last);
             let unsent = unsent.take_while(|it| {
                 holder == CONSUMER && it.record_count() == 0 && it.end_offset() <= of_source
             });
             let copied = unsent.last().map_or(last, |it| it.end_offset());
-            if copied < self.acknowledged.get() {
+            if copied < self.acknowledged.get() && !may_have_lost {
                 broken!(
                     Durability,
                     "{holder} has the source's log up to {copied}, and not {}",
                     self.acknowledged.get()
                 );
             }
-            if of_source != copied || state.epoch <= self.source_epoch.get() {
+            if of_source != copied && !(has_lost_its_epochs && copied < of_source)
+                || state.epoch <= self.source_epoch.get()
+            {
                 broken!(
                     Offsets,
                     "the source's epochs are said to end at {of_source}, and not {copied}, in {}",

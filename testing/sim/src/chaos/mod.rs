@@ -2,7 +2,7 @@
 //!
 //! Each seed leaves out most kinds of fault and leans on a few, which reaches deeper than an even mix.
 //! Some seeds then go on to a disaster, in which more disks forget than the promises allow for. Some have disks
-//! that their load can fill, and a few are about nothing else. Some have transactions beside their load.
+//! that their load can fill, and a few are about nothing else. Some have transactions or mirrors beside their load.
 //! A few more only give up records of a compacted partition.
 
 mod absence;
@@ -14,6 +14,8 @@ mod copied_folders;
 mod crowding;
 mod disaster;
 mod drained;
+mod endings;
+mod extras;
 mod forced_alone;
 mod holes;
 mod late_mount;
@@ -23,12 +25,14 @@ mod mirrored;
 mod mishaps;
 mod nemesis;
 mod outage;
+mod plan;
 mod rebalances;
 mod rot;
 mod second_lives;
 mod settings;
 mod take_over;
 mod tiers;
+mod upgrade;
 
 use shoal_base::Versions;
 use shoal_base::thresholds::{self, Lowered};
@@ -36,9 +40,10 @@ use shoal_metadata::QuotaKey;
 use shoal_storage::Limits;
 use tracing::info;
 
-use self::billing::Billing;
+use self::extras::Opening;
 use self::load::Load;
 use self::nemesis::Nemesis;
+use self::plan::{Plan, Story};
 use crate::check::TIME_TO_REPAIR;
 use crate::dice::micros;
 use crate::{Dice, Floating, Report, Setup, Sim, ms, secs};
@@ -46,14 +51,11 @@ use crate::{Dice, Floating, Report, Setup, Sim, ms, secs};
 pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let drawn = draw_setup(seed);
     let setup = Setup { brokers: brokers.unwrap_or(drawn.brokers), ..drawn };
-    match Dice::new(!seed).chance(0.09) {
-        _ if has_transactions(seed) => Sim::run(setup, async |sim| storm(sim, true).await),
-        true => Sim::run(crowding::adapt(setup), crowding::story),
-        false if seed % 40 == 39 => {
-            Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story)
-        }
-        false if seed % 20 == 6 => Sim::run(setup, mirrored::story),
-        false => Sim::run(setup, async |sim| storm(sim, false).await),
+    let plan = Plan::draw(seed);
+    match plan.story {
+        Story::Storm => Sim::run(setup, async move |sim| storm(sim, plan).await),
+        Story::Crowding => Sim::run(crowding::adapt(setup), crowding::story),
+        Story::Holes => Sim::run(Setup { brokers: setup.brokers.clamp(3, 4), ..setup }, holes::story),
     }
 }
 
@@ -69,13 +71,13 @@ pub fn run_disaster(seed: u64, brokers: Option<usize>) -> Report {
     })
 }
 
-/// Their coordinators' partitions make these seeds several times slower than the others.
 pub fn has_transactions(seed: u64) -> bool {
-    seed % 12 == 4
+    let plan = Plan::draw(seed);
+    plan.has_transactions && plan.story == Story::Storm
 }
 
 fn draw_setup(seed: u64) -> Setup {
-    let dice = &mut Dice::new(seed);
+    let (dice, Plan { has_object_store, versions, .. }) = (&mut Dice::new(seed), Plan::draw(seed));
     let brokers = match dice.between(0, 99) {
         0..3 => 1,
         3..7 => 2,
@@ -101,13 +103,8 @@ fn draw_setup(seed: u64) -> Setup {
         floating: dice.pick(&[None, None, None, None, Some(Floating::Hook), Some(Floating::Leased)]),
         has_logins: dice.chance(0.4),
         strangers_addresses: 2,
-        has_object_store: seed % 3 == 1,
-        // Some begin as an earlier release, and may be upgraded amid the faults.
-        versions: match (seed % 4, seed % 7) {
-            (3, _) => Versions::FIRST,
-            (_, 0) => Versions::SECOND,
-            _ => Versions::SUPPORTED,
-        },
+        has_object_store,
+        versions,
     }
 }
 
@@ -117,6 +114,8 @@ fn draw_thresholds(dice: &mut Dice) -> Lowered {
     // No log of a seed is long enough for a transfer otherwise.
     let share_of = |name| match name {
         "replication: bytes of a range" => 0.75,
+        // Nor is an internal topic compacted.
+        "coordinator: bytes of a segment" => 0.75,
         // Only what the control planes carry can be made late.
         "replication: bytes on a link that a message about a transaction follows" => 0.6,
         _ => share,
@@ -135,8 +134,8 @@ async fn grow_old(sim: &Sim) {
     sim.skip(age);
 }
 
-async fn storm(sim: Sim, has_transactions: bool) {
-    info!("{:?}", sim.world().setup);
+async fn storm(sim: Sim, plan: Plan) {
+    info!("{plan:?} {:?}", sim.world().setup);
     let mut load = Load::draw(&sim);
     let mut nemesis = Nemesis::draw(&sim, load.min_copies());
     if sim.roll(|dice| dice.chance(0.15)) {
@@ -163,16 +162,19 @@ async fn storm(sim: Sim, has_transactions: bool) {
             sim.go_unattended().await;
         }
     }
-    let mut billing = None;
-    if has_transactions {
-        billing = Some(sim.within(TIME_TO_REPAIR, "a new cluster takes a topic", Billing::begin(&sim)).await);
+    let opening = Opening::begin(&sim, plan);
+    if plan.versions != Versions::FIRST {
+        opening.wait(&sim).await;
     }
-    let address_trouble = addresses::trouble(&sim);
-    let store_trouble = tiers::trouble(&sim);
-    nemesis.rage().await;
-    address_trouble.into_iter().chain(store_trouble).for_each(|task| sim.cancel(task));
-    sim.grow_disks();
-    sim.heal();
+    rage_and_heal(&sim, &mut nemesis, plan).await;
+    if !opening.is_over(&sim) {
+        // The storm has held the upgrade up, so what had to wait for that gets a storm of its own.
+        let quotas = sim.spawn(async |sim| lift_quotas(&sim).await);
+        sim.within(TIME_TO_REPAIR, "the cluster is upgraded", upgrade::complete(&sim)).await;
+        opening.wait(&sim).await;
+        sim.cancel(quotas);
+        rage_and_heal(&sim, &mut nemesis, plan).await;
+    }
     sim.spawn(async |sim| lift_quotas(&sim).await);
     if sim.roll(|dice| dice.chance(0.1)) {
         outage::endure(&sim).await;
@@ -182,36 +184,25 @@ async fn storm(sim: Sim, has_transactions: bool) {
     sim.within(TIME_TO_REPAIR, "after healing, every write that was sent is acknowledged", load.finish())
         .await;
     load.disperse().await;
-    if let Some(billing) = billing {
-        billing.finish().await;
-        return sim.audit().await;
-    }
+    let mut extras = opening.into_extras();
+    extras.pause().await;
     sim.audit().await;
-    if sim.roll(|dice| dice.chance(0.25)) {
-        return disaster::strike(&sim).await;
-    }
-    if sim.world().checks.is_unattended {
-        sim.configure_cluster(&[("auto.gone.after.ms", "-1".to_owned())]).await;
-    }
-    if sim.roll(|dice| dice.chance(0.11)) {
-        late_mount::strike(&sim).await;
-    } else if sim.roll(|dice| dice.chance(0.08)) {
-        take_over::strike(&sim).await;
-    } else if sim.roll(|dice| dice.chance(0.15)) {
-        rot::strike(&sim).await;
-    } else if sim.roll(|dice| dice.chance(0.2)) {
-        bad_start::strike(&sim).await;
-    } else if sim.roll(|dice| dice.chance(0.1)) {
-        disaster::strand_a_copy(&sim).await;
-    } else if sim.roll(|dice| dice.chance(0.15)) {
-        copied_folders::strike(&sim).await;
-    } else if sim.roll(|dice| dice.chance(0.15)) {
-        drained::strike(&sim).await;
-    } else if sim.roll(|dice| dice.chance(0.5)) {
-        second_lives::strike(&sim).await;
-    } else if sim.roll(|dice| dice.chance(0.4)) {
-        forced_alone::strike(&sim).await;
-    }
+    extras.work_through(&sim, endings::tell_one(&sim)).await;
+}
+
+async fn rage_and_heal(sim: &Sim, nemesis: &mut Nemesis, plan: Plan) {
+    let mut beside = addresses::trouble(sim);
+    beside.extend(tiers::trouble(sim));
+    beside.extend(plan.has_upgrade.then(|| {
+        sim.spawn(async |sim| {
+            sim.sleep(sim.roll(|dice| dice.span(ms(50), secs(4)))).await;
+            upgrade::complete(&sim).await;
+        })
+    }));
+    nemesis.rage().await;
+    beside.into_iter().for_each(|task| sim.cancel(task));
+    sim.grow_disks();
+    sim.heal();
 }
 
 /// Those that a storm has left behind, and any that a delayed request imposes later.

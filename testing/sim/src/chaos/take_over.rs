@@ -62,6 +62,7 @@ async fn unfold(sim: &Sim) {
     if are_gone {
         crowd.disperse(sim);
         sim.waive_all();
+        sim.world().tally.add("fault: more disks forget than are allowed for", 1);
         lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
         sim.brokers().into_iter().for_each(|broker| survivors.look_at(sim, broker));
     }
@@ -78,6 +79,7 @@ async fn unfold(sim: &Sim) {
     sim.restart_with_take_over(heir);
     let has_taken_over = || sim.controller() == Some(heir) && take_overs(&sim.image()) == 1;
     sim.expect(secs(5), "the survivor takes over, with an alarm", has_taken_over).await;
+    sim.world().tally.add("operator: take-overs", 1);
     // It must not take its address from a broker that may still be adding it.
     let is_free = || sim.belief_of(heir).is_trusted || !keepers.iter().any(|&it| sim.image().is_live(it));
     sim.expect(secs(10), "the lost voter that had its floating address is fenced", is_free).await;

@@ -10,7 +10,7 @@ use shoal_storage::{Lookup, Store};
 
 use super::order::describe;
 use crate::promise::broken;
-use crate::world::{Drive, World};
+use crate::world::World;
 use crate::{Sim, TopicPartition, ms, secs};
 
 /// Longer than any back-off that a run of faults can build up.
@@ -171,18 +171,16 @@ impl World {
         let is_contradicted_in_vain = |&it: &BrokerId| {
             self.checks.order.newest.disk_of(it).is_some_and(|disk| disk.is_contradicted)
                 && !self.checks.ever_forgetful.contains(&it)
+                && !self.has_held(it, |partition, _| self.checks.excuses.may_have_lost(partition))
         };
-        if let Some(broker) =
-            self.brokers().find(is_contradicted_in_vain).filter(|_| !self.checks.may_have_lost)
-        {
+        if let Some(broker) = self.brokers().find(is_contradicted_in_vain) {
             broken!(
                 NoSilentLoss,
                 "broker {broker} has lost nothing, but its disk is said to lack committed records"
             );
         }
-        let mut alarms = self.checks.order.newest.losses().texts().filter(|text| !text.contains("override"));
-        if let Some(alarm) = alarms.find(|it| !self.checks.excuses(it)).filter(|_| !self.checks.may_have_lost)
-        {
+        let excuses = &self.checks.excuses;
+        if let Some(alarm) = self.checks.order.newest.losses().texts().find(|it| !excuses.allow_alarm(it)) {
             broken!(NoSilentLoss, "nothing was lost, but an alarm says that {alarm}");
         }
     }
@@ -208,38 +206,23 @@ impl World {
     }
 
     fn audit_disk(&mut self, broker: BrokerId, partitions: &[TopicPartition]) {
-        let device = self.machine(broker).device(Drive::Logs);
-        // Damage is found by reading, and a follower's old records may not have been read yet.
-        if device.rotten {
-            return;
-        }
-        let disk = device.disk.copy();
-        disk.cut_power(self.dice.seed());
-        let mut store = Store::recover_with(&disk, self.setup.storage).expect("a sound disk recovers");
+        let mut remains = self.remains_of(broker);
         for partition in partitions {
             let image = &self.checks.order.newest;
             let held = |id: &PartitionId| image.partition(*id).is_some_and(|it| it.replica(broker).is_some());
             let Some(id) = self.id_of(partition).filter(held) else { continue };
-            let start = store.log(id).map_or(0, |log| log.start());
+            let start = remains.store.log(id).map_or(0, |log| log.start());
             let deleted = self.deleted_before(id, start);
             self.checks.ledger.check_start(partition, deleted);
-            let (mut position, end) = (start, self.checks.ledger.end(partition));
-            let mut held = Vec::new();
-            while position < end {
-                let Some(batches) =
-                    read(&mut store, &disk, id, position, end).filter(|batches| !batches.is_empty())
-                else {
-                    broken!(
-                        Durability,
-                        "broker {broker} is in sync, but its disk lacks offset {position} of {partition}"
-                    )
-                };
-                batches
-                    .iter()
-                    .for_each(|batch| position = self.checks.ledger.read(partition, position, batch));
-                held.extend(batches);
+            let ledger = &mut self.checks.ledger;
+            let end = ledger.end(partition);
+            let held = remains.read(id, partition, end, end);
+            for (from, batches) in &held.stretches {
+                batches.iter().fold(*from, |position, batch| ledger.read(partition, position, batch));
+                if held.is_whole {
+                    ledger.check_deleted_keys(partition, batches, broker);
+                }
             }
-            self.checks.ledger.check_deleted_keys(partition, &held, broker);
         }
     }
 }

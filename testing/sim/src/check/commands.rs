@@ -14,7 +14,7 @@ impl Sim {
     /// A status that names a controller is no older than the question. `before` was the newest metadata then. If no
     /// decision has been made since, they must tell the same.
     pub(crate) fn check_is_current(&self, before: &Image, status: &Status) {
-        if !status.is_current() || self.image() != *before || self.world().checks.may_have_lost {
+        if !status.is_current() || self.image() != *before || self.world().checks.excuses.has_lost_decisions {
             return;
         }
         let told = status.brokers.iter().map(|it| (it.id, it.since_unix_ms, it.draining));
@@ -38,7 +38,10 @@ impl Sim {
         value: &Option<String>,
     ) {
         let is_past = self.world().checks.registers.is_past(asked, topic, name, value);
-        if is_past && self.id_of_topic(topic.0) == Some(topic.1) && !self.world().checks.may_have_lost {
+        if is_past
+            && self.id_of_topic(topic.0) == Some(topic.1)
+            && !self.world().checks.excuses.has_lost_decisions
+        {
             broken!(OneOrder, "by broker {at}, {name} of {} is {value:?}, which had been replaced", topic.0);
         }
     }

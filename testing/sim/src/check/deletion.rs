@@ -28,10 +28,10 @@ impl World {
                 }
                 let log = |broker| self.process(broker)?.data.replicas().log(id);
                 // After a loss, a replica may come back with a start among offsets that have been used again.
-                let judged = state
-                    .replicas
-                    .iter()
-                    .filter(|it| it.replica_state == ReplicaState::Trusted || !self.checks.may_have_lost);
+                let judged = state.replicas.iter().filter(|it| {
+                    it.replica_state == ReplicaState::Trusted
+                        || !self.checks.excuses.may_have_lost(&partition)
+                });
                 let highest = judged
                     .filter_map(|it| log(it.broker))
                     .map(|log| self.deleted_before(id, log.start()))

@@ -8,8 +8,9 @@ use shoal_records::Records;
 use shoal_storage::Store;
 
 use super::audit::read;
+use super::remains::{Remains, end_of_damage};
 use crate::promise::broken;
-use crate::world::{Drive, World};
+use crate::world::World;
 use crate::{ms, secs};
 
 /// Only an operator removes files with these words in their names.
@@ -18,13 +19,8 @@ const KEPT_FOR_THE_OPERATOR: [&str; 3] = ["set-aside", ".lost", ".damaged"];
 impl World {
     /// Lets a copy of the disk run idle until the deadline, and then searches all its bytes for batches.
     pub(super) fn audit_erasure(&mut self, broker: BrokerId) {
-        let (device, deadline) = (self.machine(broker).device(Drive::Logs), secs(15));
-        if device.rotten {
-            return;
-        }
-        let (disk, mut now, mut jobs) = (device.disk.copy(), Now::default(), Vec::new());
-        disk.cut_power(self.dice.seed());
-        let mut store = Store::recover_with(&disk, self.setup.storage).expect("a sound disk recovers");
+        let Remains { mut store, disk, rot, .. } = self.remains_of(broker);
+        let (deadline, mut now, mut jobs) = (secs(15), Now::default(), Vec::new());
         store.set_erasure_deadline(deadline);
         while now.at - Now::default().at < deadline {
             store.set_date(Date::by_own_clock(now));
@@ -35,11 +31,17 @@ impl World {
             jobs.drain(..).for_each(|job| store.handle_done(now, job.run(&disk)));
         }
         let (files, copy) = (disk.files(), disk.copy());
-        let served =
-            served_batches(&mut Store::recover_with(&copy, self.setup.storage).expect("likewise"), &copy);
-        for (name, size) in
-            files.iter().filter(|it| !KEPT_FOR_THE_OPERATOR.iter().any(|word| it.0.contains(word)))
-        {
+        let mut store = Store::recover_with(&copy, self.setup.storage).expect("likewise");
+        let served = served_batches(&mut store, &copy);
+        let has_damage =
+            rot.is_any() && store.partitions().any(|id| store.log(id).is_some_and(|it| it.is_damaged()));
+        // Without peers nothing is repaired, so a harmed file stays, and so do the shared files that it points into.
+        let is_exempt = |name: &String| {
+            rot.0.contains(name)
+                || has_damage && name.starts_with("journal-shared")
+                || KEPT_FOR_THE_OPERATOR.iter().any(|word| name.contains(word))
+        };
+        for (name, size) in files.iter().filter(|it| !is_exempt(&it.0)) {
             let mut bytes = vec![0; *size as usize];
             disk.open(name).and_then(|file| file.read_at(0, &mut bytes)).expect("a sound disk can be read");
             let is_deleted = |batch: &Batch| {
@@ -63,7 +65,11 @@ fn served_batches(store: &mut Store, disk: &MemoryDisk) -> BTreeSet<u32> {
     for id in Vec::from_iter(store.partitions()) {
         let (start, end) = store.log(id).map_or((0, 0), |log| (log.start(), log.end()));
         let mut position = start;
-        while let Some(batches) = read(store, disk, id, position, end).filter(|it| !it.is_empty()) {
+        while position < end {
+            let batches = read(store, disk, id, position, end).unwrap_or_default();
+            if batches.is_empty() {
+                position = end_of_damage(store, id, position).unwrap_or(end);
+            }
             for batch in batches {
                 position = batch.header().end_offset();
                 let first = Records::of(&batch).and_then(|mut it| Ok(it.next_record()?.map(|it| it.offset)));

@@ -27,7 +27,7 @@ impl World {
         let image = &self.checks.order.newest;
         let replica_states =
             image.partitions().filter_map(|(_, partition)| Some(partition.replica(broker)?.replica_state));
-        self.machine(broker).devices.iter().all(|device| !device.rotten)
+        self.machine(broker).devices.iter().all(|device| !device.rot.is_any())
             && image.is_current(broker, process.incarnation)
             && replica_states.into_iter().all(|replica_state| replica_state != ReplicaState::Suspect)
             && (process.control.is_trusted() || !self.voters().contains(&broker))

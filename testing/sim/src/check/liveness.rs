@@ -12,6 +12,7 @@ use shoal_node::quorum::Situation;
 use shoal_storage::Identity;
 
 use super::cuts::Cuts;
+use super::excuses::name_of;
 use super::order::describe;
 use crate::promise::broken;
 use crate::world::{Drive, JobKind, World};
@@ -121,9 +122,13 @@ impl World {
             let ongoing = spells.get(&broker).filter(|it| now - it.1 <= TIME_TO_READ_AGAIN).map(|it| it.0);
             if let Some(since) = ongoing.or(fails.then_some(now)).filter(|_| fails || is_slow) {
                 spells.insert(broker, (since, now));
-                self.checks
-                    .long_unreadable
-                    .extend((now - since + TIME_TO_READ_AGAIN >= UNREADABLE_FOR).then_some(broker));
+                if now - since + TIME_TO_READ_AGAIN >= UNREADABLE_FOR {
+                    let logs = self.process(broker).into_iter().flat_map(|it| it.data.replicas().logs());
+                    let damaged = logs.filter(|(_, log)| log.is_damaged());
+                    let damaged =
+                        Vec::from_iter(damaged.filter_map(|(id, _)| name_of(&self.checks.order.newest, id)));
+                    self.checks.excuses.long_unreadable.extend(damaged.into_iter().map(|it| (broker, it)));
+                }
             }
         }
     }

@@ -12,6 +12,7 @@ mod cuts;
 mod deletion;
 mod erasure;
 mod evictions;
+mod excuses;
 mod fairness;
 mod forgetting;
 mod ledger;
@@ -22,6 +23,7 @@ mod overrides;
 mod ownership;
 mod progress;
 mod registers;
+mod remains;
 mod replicas;
 mod room;
 mod survivors;
@@ -46,6 +48,7 @@ pub(crate) use transactions::{Inits, Progress, TransactionId};
 use self::addresses::Admissions;
 use self::bookmarks::Bookmarks;
 use self::evictions::Evictions;
+use self::excuses::Excuses;
 use self::ledger::Ledger;
 use self::liveness::Liveness;
 use self::order::Order;
@@ -68,21 +71,14 @@ pub(crate) struct Checks {
     pub forgetful: Option<BrokerId>,
     /// Every broker that ever has.
     pub ever_forgetful: BTreeSet<BrokerId>,
-    /// Some machine has been reverted with its memory. Any run that leads with what that wrote may exit.
-    pub has_reverted: bool,
+    pub excuses: Excuses,
     pub has_taken_over: bool,
     /// As they were before the metadata was last rolled back.
     pub forgotten_tiers: shoal_metadata::Tiers,
-    /// The story has gone beyond the promises, so a loss alarm is no false one.
-    pub may_have_lost: bool,
     /// The cluster has been told to give up absent brokers by itself, and each of those counts as a disk that forgets.
     pub is_unattended: bool,
-    /// The brokers of which an operator has said that they are gone.
-    pub said_gone: BTreeSet<BrokerId>,
     /// The partitions for which a storm's operator has asked to force a leader.
     pub forced: BTreeSet<TopicPartition>,
-    /// The brokers whose reads have failed, hung or crawled without a break for so long that an alarm is due.
-    pub long_unreadable: BTreeSet<BrokerId>,
 }
 
 impl Checks {
@@ -100,14 +96,11 @@ impl Checks {
             admissions: Admissions::new(brokers),
             forgetful: None,
             ever_forgetful: BTreeSet::new(),
-            has_reverted: false,
+            excuses: Excuses::default(),
             has_taken_over: false,
             forgotten_tiers: Default::default(),
-            may_have_lost: false,
             is_unattended: false,
-            said_gone: BTreeSet::new(),
             forced: BTreeSet::new(),
-            long_unreadable: BTreeSet::new(),
         }
     }
 
@@ -120,15 +113,6 @@ impl Checks {
     pub fn begin_anew(&mut self, partition: &TopicPartition) {
         self.bookmarks = Bookmarks::default();
         self.ledger.begin_anew(partition);
-    }
-
-    /// Whether a broker that cannot tell may raise this alarm, although nothing was lost. An election must have done without
-    /// its disk, by an operator's word or because it was another for a while, or must have followed a take-over.
-    pub fn excuses(&self, alarm: &str) -> bool {
-        let mut unheard = self.said_gone.union(&self.ever_forgetful);
-        alarm.contains("may have been acknowledged")
-            && (unheard.any(|broker| alarm.starts_with(&format!("broker {broker} "))) || self.has_taken_over)
-            || self.long_unreadable.iter().any(|it| alarm.starts_with(&format!("broker {it} cannot read ")))
     }
 
     pub fn handle_start(&mut self, broker: BrokerId) {

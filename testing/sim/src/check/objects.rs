@@ -6,6 +6,7 @@ use shoal_base::{Batch, BrokerId, Offset, PartitionId};
 use uuid::Uuid;
 
 use super::deletion::TIME_TO_EXPIRE;
+use super::excuses::name_of;
 use crate::promise::broken;
 use crate::world::World;
 use crate::{Sim, TopicPartition, secs};
@@ -45,10 +46,18 @@ impl World {
     }
 
     pub fn check_object_alarms(&self) {
-        let bad = self.checks.order.newest.tiers.bad_objects.get_min();
-        if let Some((id, bad)) = bad.filter(|_| !self.bucket.has_bad_objects && !self.checks.may_have_lost) {
-            broken!(NoSilentLoss, "no object was harmed, but an alarm says that {} in {id}", bad[0]);
+        if let Some(alarm) = self.object_alarm().filter(|_| !self.bucket.has_bad_objects) {
+            broken!(NoSilentLoss, "no object was harmed, but an alarm says that {alarm}");
         }
+    }
+
+    /// About a partition that has lost nothing.
+    fn object_alarm(&self) -> Option<String> {
+        let image = &self.checks.order.newest;
+        let is_excused =
+            |id| name_of(image, id).is_some_and(|it| self.checks.excuses.may_seem_to_have_lost(&it));
+        let (id, bad) = image.tiers.bad_objects.iter().find(|(id, _)| !is_excused(**id))?;
+        Some(format!("{} in {id}", bad[0]))
     }
 
     /// No object stands in for other records that the leader's log once had at its offsets.
@@ -101,14 +110,17 @@ impl Sim {
             holders.into_iter().find(keeps).filter(|_| uploads && is_brief && is_dated_right)
         };
         let since = self.now();
-        let limit = since + secs(10) + self.world().time_for_tiers(since);
+        let (mut limit, mut uploads) = (since + secs(10) + self.world().time_for_tiers(since), 0);
         loop {
-            let (tiers, may_have_lost) = (self.image().tiers, self.world().checks.may_have_lost);
-            let untrimmed = partitions.iter().find_map(|it| Some((it, is_untrimmed(it)?)));
-            if untrimmed.is_none()
-                && tiers.troubles.is_empty()
-                && (tiers.bad_objects.is_empty() || may_have_lost)
+            let tiers = self.image().tiers;
+            // A long log on a slow disk takes the time that it needs.
+            if std::mem::replace(&mut uploads, self.tally_of("tier: decisions that record an upload"))
+                < uploads
             {
+                limit = limit.max(self.now() + TIME_TO_EXPIRE);
+            }
+            let untrimmed = partitions.iter().find_map(|it| Some((it, is_untrimmed(it)?)));
+            if untrimmed.is_none() && tiers.troubles.is_empty() && self.world().object_alarm().is_none() {
                 return;
             }
             if self.now() > limit {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId, Versions};
 use shoal_metadata::{DiskMark, Image, LogDisk, Partition, Registration, ReplicaState};
 use tracing::info;
 
@@ -49,6 +49,10 @@ impl Order {
     /// `None` if no broker stopped at an index within that epoch.
     pub fn leader_of(&self, id: PartitionId, epoch: LeaderEpoch) -> Option<Option<BrokerId>> {
         self.leaders.get(&(id, epoch)).copied()
+    }
+
+    pub fn all_images(&self) -> impl Iterator<Item = &Image> {
+        self.abandoned.values().chain(self.images.values())
     }
 
     pub fn was_drained(&self, broker: BrokerId) -> bool {
@@ -176,10 +180,25 @@ pub fn describe(partition: &Partition) -> String {
 }
 
 impl World {
+    fn count_features(&mut self, before: &Image) {
+        let after = &self.checks.order.newest;
+        if before.version.max(self.setup.versions.newest) < after.version.min(Versions::SUPPORTED.newest) {
+            self.tally.add("operator: raises from the version of an earlier release", 1);
+        }
+        let has_grown = |id| {
+            let end = before.tiers.get(id).map_or(0, |it| it.end);
+            after.tiers.get(id).is_some_and(|it| !it.is_empty() && end < it.end)
+        };
+        if self.setup.has_object_store && after.partitions().any(|(id, _)| has_grown(id)) {
+            self.tally.add("tier: decisions that record an upload", 1);
+        }
+    }
+
     pub fn check_metadata_of(&mut self, broker: BrokerId) {
         let Some(process) = &self.machines[broker.0 as usize].process else { return };
         if let Some(before) = self.checks.order.observe(broker, process.control.image()) {
             self.waive_what_was_forced(&before);
+            self.count_features(&before);
             let unix_ms = self.unix_ms();
             self.checks.ledger.terms.note(&self.checks.order.newest, unix_ms);
             self.check_trusted_replicas();

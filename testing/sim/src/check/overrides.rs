@@ -40,13 +40,14 @@ impl World {
         if !after.losses().texts().rev().take(news).any(|text| text.contains("given a leader")) {
             return;
         }
+        self.tally.add("operator: decisions that force a leader", 1);
         for partition in self.checks.forced.clone() {
             let Some(id) = self.id_of(&partition) else { continue };
             let epoch = |image: &Image| image.partition(id).map(|it| it.epoch);
             if epoch(before) != epoch(&self.checks.order.newest) {
                 self.tally.add("operator: partitions that were given up to a forced leader", 1);
                 self.checks.ledger.close_partition(&partition);
-                self.checks.may_have_lost = true;
+                self.checks.excuses.waive_partition(&partition);
             }
         }
     }

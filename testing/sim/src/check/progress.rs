@@ -14,7 +14,7 @@ impl Sim {
     /// Whether no disk hides damage, which would be a reason to wait.
     pub(crate) fn is_sound(&self) -> bool {
         let world = self.world();
-        world.brokers().all(|broker| world.machine(broker).devices.iter().all(|device| !device.rotten))
+        world.brokers().all(|broker| world.machine(broker).devices.iter().all(|device| !device.rot.is_any()))
     }
 
     /// The brokers that run must be well, and be enough for the quorum. Within 15 s each is registered. And each

@@ -31,7 +31,9 @@ impl World {
                 if ledger.is_closed(&partition) {
                     continue;
                 }
-                if log.generation() != Generation::First && !self.checks.may_have_lost {
+                if log.generation() != Generation::First
+                    && !self.checks.excuses.may_seem_to_have_lost(&partition)
+                {
                     broken!(
                         Durability,
                         "nothing was given up, but {partition} is {:?} on broker {broker}",

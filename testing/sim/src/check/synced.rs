@@ -35,14 +35,15 @@ impl World {
             let is_current = self.process(broker).is_some_and(|it| image.is_current(broker, it.incarnation));
             let device = self.machine(broker).device(Drive::Logs);
             let is_reverted = self.machine(broker).reverts_to.is_some();
-            if !is_current || is_reverted || device.rotten || device.failing || device.full {
+            if !is_current || is_reverted || device.rot.is_beyond_segments() || device.failing || device.full
+            {
                 continue;
             }
             let disk = device.disk.copy();
             disk.stop_failing_reads();
             disk.cut_power(dice.seed());
             let store = Store::recover_with(&disk, self.setup.storage).expect("a sound disk recovers");
-            let log = store.log(id).filter(|log| !log.is_damaged());
+            let log = store.log(id).filter(|log| !log.is_damaged() || device.rot.is_any());
             let (has, knows) = log.map_or((0, 0), |log| (log.end(), log.committed()));
             if has < needs {
                 broken!(

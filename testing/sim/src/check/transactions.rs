@@ -4,14 +4,13 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use shoal_base::{Batch, BrokerId, Offset};
+use shoal_base::{Batch, BrokerId, Offset, ProducerEpoch};
 use shoal_records::Records;
-use shoal_storage::{AbortedBatches, Store};
+use shoal_storage::AbortedBatches;
 
-use super::audit::read;
 use crate::TopicPartition;
 use crate::promise::broken;
-use crate::world::{Drive, World};
+use crate::world::World;
 
 pub type TransactionId = usize;
 
@@ -26,6 +25,11 @@ pub struct Transactions {
     furthest: BTreeMap<Rc<str>, TransactionId>,
     /// By transactional id.
     pub inits: BTreeMap<Rc<str>, Inits>,
+    /// Records may have been lost, those of coordinators too. A transaction may then end in part. But its replicas still
+    /// agree, and it is not served unless its producer has asked for a commit in that epoch. In the explicit flow that may be
+    /// the commit of another transaction, from which only a lost marker had parted it.
+    pub is_waived: bool,
+    committing: Vec<ProducerEpoch>,
 }
 
 /// Each InitProducerId that was sent may take effect at any time, unless it has been answered.
@@ -37,6 +41,7 @@ pub struct Inits {
 
 struct Transaction {
     outcome: Outcome,
+    producer: ProducerEpoch,
     progress: Option<Progress>,
 }
 
@@ -77,15 +82,17 @@ struct Output {
     cleanup: Cleanup,
     /// The writes whose offsets are known.
     placed: BTreeMap<Offset, usize>,
+    /// The highest last stable offset that a broker has told of.
+    stable: Option<(Offset, BrokerId)>,
 }
 
 impl Transactions {
     pub fn add_output(&mut self, partition: &TopicPartition, cleanup: Cleanup) {
-        self.outputs.insert(partition.clone(), Output { cleanup, placed: BTreeMap::new() });
+        self.outputs.insert(partition.clone(), Output { cleanup, placed: BTreeMap::new(), stable: None });
     }
 
-    pub fn begin(&mut self) -> TransactionId {
-        self.all.push(Transaction { outcome: Outcome::Open, progress: None });
+    pub fn begin(&mut self, producer: ProducerEpoch) -> TransactionId {
+        self.all.push(Transaction { outcome: Outcome::Open, producer, progress: None });
         self.all.len() - 1
     }
 
@@ -109,6 +116,9 @@ impl Transactions {
 
     /// It was acknowledged or read there.
     pub fn place(&mut self, number: usize, offset: Offset) {
+        if self.is_waived {
+            return;
+        }
         let Write { partition, offset: known, .. } = &mut self.writes[number];
         if let Some(known) = known.replace(offset).filter(|&known| known != offset) {
             broken!(
@@ -129,7 +139,19 @@ impl Transactions {
         self.all[id].progress = Some(progress);
     }
 
+    /// It comes too late if a broker has said that one of the transaction's records is stable.
     pub fn send_commit(&mut self, id: TransactionId) {
+        let passed = self.writes.iter().filter(|it| it.transaction == id).find_map(
+            |Write { partition, offset, .. }| {
+                let (stable, broker) = self.outputs[partition].stable?;
+                ((*offset)? < stable)
+                    .then(|| format!("broker {broker} says that {partition} is stable up to {stable}"))
+            },
+        );
+        self.committing.push(self.all[id].producer);
+        if let (Outcome::Open, Some(how)) = (&self.all[id].outcome, passed) {
+            self.aborted(id, || how);
+        }
         if let Outcome::Open = self.all[id].outcome {
             self.all[id].outcome = Outcome::CommitSent;
         }
@@ -138,6 +160,7 @@ impl Transactions {
     pub fn committed(&mut self, id: TransactionId, how: impl FnOnce() -> String) {
         let transaction = &mut self.all[id];
         match &transaction.outcome {
+            _ if self.is_waived && self.committing.contains(&transaction.producer) => return,
             Outcome::Open => {
                 broken!(AbortedRead, "{}, but nobody has asked to commit transaction {id}", how())
             }
@@ -161,6 +184,7 @@ impl Transactions {
 
     pub fn aborted(&mut self, id: TransactionId, how: impl FnOnce() -> String) {
         match &self.all[id].outcome {
+            _ if self.is_waived => {}
             Outcome::Committed(first) => {
                 broken!(Atomicity, "{}, but transaction {id} was committed: {first}", how())
             }
@@ -191,7 +215,7 @@ impl Transactions {
             }
             self.committed(id, || format!("{group} has its offset {offset}"));
         }
-        if read.map(|(_, offset)| offset) < known {
+        if read.map(|(_, offset)| offset) < known && !self.is_waived {
             broken!(ExactlyOnce, "{group} is at {read:?}, but its output up to {known:?} is committed");
         }
     }
@@ -237,6 +261,7 @@ impl Transactions {
             while let Some(record) = records.next_record().expect("the batch is as it was sent") {
                 let number = match record.value {
                     Some(value) => value.first_chunk().copied().map(usize::from_le_bytes),
+                    None if self.is_waived => continue,
                     None => self.outputs[partition].placed.get(&record.offset).copied(),
                 };
                 let is_it = |it: &Write| it.partition == *partition && record.key == Some(&[it.key]);
@@ -285,16 +310,8 @@ impl Transactions {
 impl World {
     /// No transaction before it can still be committed by a request that is yet to be sent.
     pub fn check_last_stable(&mut self, broker: BrokerId, partition: &TopicPartition, last_stable: Offset) {
-        let transactions = &mut self.checks.transactions;
-        let output = &transactions.outputs[partition];
-        let earlier = output.placed.range(..last_stable).rev().take(16);
-        for id in Vec::from_iter(earlier.map(|(_, &number)| transactions.writes[number].transaction)) {
-            if let Outcome::Open = transactions.all[id].outcome {
-                transactions.aborted(id, || {
-                    format!("broker {broker} says that {partition} is stable up to {last_stable}")
-                });
-            }
-        }
+        let output = self.checks.transactions.outputs.get_mut(partition).expect("it is an output");
+        output.stable = output.stable.max(Some((last_stable, broker)));
     }
 
     /// For a whole cluster in which the partition is stable up to `end`. It reads each replica as a power cut would leave it.
@@ -302,45 +319,42 @@ impl World {
         let id = self.id_of(partition).expect("nobody deletes an output");
         let replicas =
             Vec::from_iter(self.checks.order.newest.partition(id).iter().flat_map(|it| it.brokers()));
+        let is_compacted = self.checks.transactions.outputs[partition].cleanup == Cleanup::Compact;
+        let mut outcomes = BTreeMap::new();
         for broker in replicas {
-            let device = self.machine(broker).device(Drive::Logs);
-            if device.rotten {
-                continue;
-            }
-            let disk = device.disk.copy();
-            disk.cut_power(self.dice.seed());
-            let mut store = Store::recover_with(&disk, self.setup.storage).expect("a sound disk recovers");
-            store.commit(id, end);
-            let (start, stable) = store.log(id).map_or((0, 0), |log| (log.start(), log.last_stable()));
-            if stable < end {
+            let mut remains = self.remains_of(broker);
+            // Compaction may have taken the last batch before `end`, once a later marker had come.
+            let held = remains.read(id, partition, end, if is_compacted { Offset::MAX } else { end });
+            let Some(reach) = remains.store.log(id).map(|log| log.end().min(end)) else { continue };
+            remains.store.commit(id, reach);
+            let log = remains.store.log(id).expect("it was just there");
+            let stable = log.last_stable().min(end);
+            if stable < end && reach == end {
                 broken!(
                     StuckReaders,
                     "{partition} is stable up to {end}, but only up to {stable} on broker {broker}"
                 );
             }
-            let aborted =
-                AbortedBatches::of(store.log(id).iter().flat_map(|log| log.aborted_within(start..end)));
-            let (mut position, mut held) = (start, Vec::new());
-            // Compaction may have taken the last batch before `end`, once a later marker had come.
-            let is_compacted = self.checks.transactions.outputs[partition].cleanup == Cleanup::Compact;
-            let until = if is_compacted { Offset::MAX } else { end };
-            while position < end {
-                let batches = read(&mut store, &disk, id, position, until).unwrap_or_default();
-                let Some(last) = batches.last() else {
-                    broken!(
-                        Durability,
-                        "broker {broker} is in sync, but its disk lacks offset {position} of {partition}"
-                    )
-                };
-                position = last.header().end_offset();
-                let is_served =
-                    |it: &Batch| it.header().base_offset() < end && !aborted.contains(it.header());
-                held.extend(batches.into_iter().filter(is_served));
-            }
+            let aborted = AbortedBatches::of(log.aborted_within(log.start()..end));
             let transactions = &mut self.checks.transactions;
-            transactions.read(broker, partition, start, &held);
-            if is_compacted {
-                transactions.check_table(broker, partition, &held);
+            for (from, mut batches) in held.stretches {
+                batches.retain(|it| it.header().base_offset() < stable);
+                for header in batches.iter().map(Batch::header).filter(|it| it.record_count() > 0) {
+                    let (offset, is_aborted) = (header.base_offset(), aborted.contains(header));
+                    if let Some((other, _)) =
+                        outcomes.insert(offset, (broker, is_aborted)).filter(|it| it.1 != is_aborted)
+                    {
+                        broken!(
+                            Atomicity,
+                            "only one of brokers {other} and {broker} has aborted offset {offset} of {partition}"
+                        );
+                    }
+                }
+                batches.retain(|it| !aborted.contains(it.header()));
+                transactions.read(broker, partition, from, &batches);
+                if is_compacted && held.is_whole && !transactions.is_waived {
+                    transactions.check_table(broker, partition, &batches);
+                }
             }
             self.tally.add("transactions: replicas checked", 1);
         }

@@ -91,14 +91,14 @@ impl Sim {
         let buried = self.world().checks.ledger.buried(partition);
         let start = list_offset(connection, partition, EARLIEST).await?;
         let checks = &mut self.world().checks;
-        if start < buried && !checks.ledger.is_closed(partition) && !checks.may_have_lost {
+        if start < buried && !checks.ledger.is_closed(partition) && !checks.excuses.may_have_lost(partition) {
             broken!(
                 Deletion,
                 "broker {} says that {partition} starts at {start}, but it had started at {buried}",
                 connection.broker
             );
         }
-        checks.ledger.note_told_start(partition, start, checks.may_have_lost);
+        checks.ledger.note_told_start(partition, start, checks.excuses.may_have_lost(partition));
         Ok(start)
     }
 
@@ -310,8 +310,8 @@ impl Consumer {
         let broker = connection.broker;
         if answer.high_watermark == from
             && from < known
-            && !self.sim.world().checks.may_have_lost
-            && !self.sim.world().checks.has_reverted
+            && !self.sim.world().checks.excuses.may_have_lost(partition)
+            && !self.sim.world().checks.excuses.was_reverted(broker)
         {
             broken!(
                 Offsets,
@@ -334,14 +334,19 @@ impl Consumer {
         self.position = self.sim.take_records(broker, partition, from, &answer);
         let world = &mut *self.sim.world();
         let checks = &world.checks;
-        if from < buried.min(self.position) && !checks.ledger.is_closed(partition) && !checks.may_have_lost {
+        if from < buried.min(self.position)
+            && !checks.ledger.is_closed(partition)
+            && !checks.excuses.may_have_lost(partition)
+        {
             broken!(
                 Deletion,
                 "broker {broker} serves offset {from} of {partition}, which had started at {buried}"
             );
         }
-        let mut records =
-            answer.records.filter(|_| from < purged && !checks.may_have_lost).unwrap_or_default();
+        let mut records = answer
+            .records
+            .filter(|_| from < purged && !checks.excuses.may_have_lost(partition))
+            .unwrap_or_default();
         while let Ok(batch) = Batch::split_from(&mut records) {
             let holds = || world.batches_on_disk(broker, partition);
             if let Some(at) = checks.ledger.value_without_tombstone(partition, &batch, purged, holds) {
@@ -352,7 +357,11 @@ impl Consumer {
             }
         }
         let checks = &mut world.checks;
-        checks.ledger.note_told_start(partition, answer.log_start_offset, checks.may_have_lost);
+        checks.ledger.note_told_start(
+            partition,
+            answer.log_start_offset,
+            checks.excuses.may_have_lost(partition),
+        );
         Ok(())
     }
 
@@ -366,7 +375,7 @@ impl Consumer {
             world.tally.add("clients: fetches that a follower served", 1);
         } else if (0..known).contains(&answer.high_watermark)
             && !world.checks.ledger.is_closed(partition)
-            && !world.checks.may_have_lost
+            && !world.checks.excuses.may_have_lost(partition)
         {
             let end = answer.high_watermark;
             broken!(

@@ -42,7 +42,6 @@ impl Sim {
     /// Asks a running broker once, as `shoal gone` does.
     pub async fn say_gone(&self, broker: BrokerId) -> Result<(), Trouble> {
         info!("* b{broker} is said to be gone");
-        self.world().checks.said_gone.insert(broker);
         let running = Vec::from_iter(self.all_but(&[broker]).into_iter().filter(|&it| self.is_up(it)));
         let at = self.roll(|dice| dice.pick_any(running)).ok_or(Trouble::Lost(Lost::Closed))?;
         self.ask_as_shoal(at, &format!(r#""ask":"gone","broker":{broker}"#)).await
@@ -93,7 +92,6 @@ impl Sim {
             };
             let awaited = self.status_at(controller).await.map_or(Vec::new(), |status| status.awaited);
             for &broker in awaited.iter().filter(|it| named.contains(*it)) {
-                self.world().checks.said_gone.insert(BrokerId(broker));
                 _ = self.ask_as_shoal(controller, &format!(r#""ask":"gone","broker":{broker}"#)).await;
             }
             named = awaited;

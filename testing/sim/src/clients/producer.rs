@@ -87,9 +87,10 @@ impl Sim {
     /// Waits for a producer id.
     pub async fn producer(&self, partition: &TopicPartition) -> Producer {
         let request = InitProducerIdRequest::default().with_transactional_id(None);
-        // A reverted machine cannot know which ids it has given out.
-        let is_excused =
-            |id| self.world().checks.has_reverted && self.world().checks.ledger.knows_producer(id);
+        let is_excused = |id| {
+            self.world().checks.excuses.may_repeat_producer_id(id)
+                && self.world().checks.ledger.knows_producer(id)
+        };
         let answer = self.insist(&request, 4, |it| it.error_code == 0 && !is_excused(it.producer_id.0)).await;
         let id = answer.producer_id.0;
         let writer = self.world().checks.ledger.add_writer(id);
@@ -348,9 +349,7 @@ impl Producer {
             // A gap can be retried at first, but a batch in its turn must not be told of one even then, unless by a reverted machine.
             let is_gap = error == ResponseError::OutOfOrderSequenceNumber
                 || answer.error_message.as_deref() == Some(shoal_api::GAP_MESSAGE);
-            let has_forgotten = world.checks.has_reverted
-                && world.checks.ever_forgetful.contains(&broker)
-                && error.is_retriable();
+            let has_forgotten = world.checks.excuses.was_reverted(broker) && error.is_retriable();
             let is_wrong = if is_gap { sent.in_turn && !has_forgotten } else { !error.is_retriable() };
             // Our timestamps are right, and it takes a majority of wrong clocks to refuse them, or the only one.
             let clocks = &world.checks.ledger.clocks;

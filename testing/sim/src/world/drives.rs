@@ -55,8 +55,22 @@ pub struct Device {
     pub failing: bool,
     pub unreadable: bool,
     pub full: bool,
-    /// It was damaged, and its broker may not have noticed yet.
-    pub rotten: bool,
+    pub rot: Rot,
+}
+
+/// The names of the files that were damaged. Their broker may not have noticed yet.
+#[derive(Clone, Default)]
+pub struct Rot(pub Vec<String>);
+
+impl Rot {
+    pub fn is_any(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    /// Only harm to the write-ahead log or to a checkpoint can cost a log its end.
+    pub fn is_beyond_segments(&self) -> bool {
+        self.0.iter().any(|name| !name.ends_with(".log"))
+    }
 }
 
 impl Device {
@@ -73,8 +87,8 @@ impl Device {
 /// A copy of a broker's disks, as a snapshot of its volumes would take it.
 pub struct Backup {
     pub(crate) broker: BrokerId,
-    /// By drive, each with whether it was rotten.
-    pub(crate) disks: [(MemoryDisk, bool); 2],
+    /// By drive, each with its damage.
+    pub(crate) disks: [(MemoryDisk, Rot); 2],
     /// The metadata by which its data thread went, if it ran.
     pub(crate) image: Option<shoal_metadata::Image>,
     /// What the machine remembered of each. Only a snapshot of its memory brings that back.

@@ -133,17 +133,17 @@ impl World {
         let disk_id = || Identity::read(&logs.disk.copy()).ok().and_then(|it| it.disk);
         let id_before = disk_id();
         let data = DataPlane::recover(&config, &logs.disk, limits);
-        if !logs.rotten && id_before.is_some_and(|id| disk_id() != Some(id)) {
+        if !logs.rot.is_beyond_segments() && id_before.is_some_and(|id| disk_id() != Some(id)) {
             broken!(NoSilentLoss, "broker {broker} has disowned a disk that has lost nothing");
         }
         // What lies behind damage is kept before it is erased, and that takes room. The server tries again by itself, and
         // here the next start stands for that.
-        let waits_for_room = logs.rotten
+        let waits_for_room = logs.rot.is_any()
             && data.as_ref().is_err_and(shoal_disk::is_full)
             && has_records_to_keep(&logs.disk, limits);
         // It also takes reading what is to be kept.
         let is_unreadable = |why: &std::io::Error| why.to_string().contains("its source is unreadable");
-        let waits_for_reads = logs.rotten && logs.unreadable && data.as_ref().is_err_and(is_unreadable);
+        let waits_for_reads = logs.rot.is_any() && logs.unreadable && data.as_ref().is_err_and(is_unreadable);
         let planes = control
             .map_err(|why| why.to_string())
             .and_then(|control| Ok((control, data.map_err(|why| why.to_string())?)));
@@ -280,9 +280,7 @@ impl World {
         // One that never heard of its drain cannot tell it from a lost registration.
         let ends_for_that = outcome.is_ok() && !terminating || says("has been removed from the cluster");
         if is_forgotten && ends_for_that && self.checks.order.was_drained(broker)
-            || says("put back to a snapshot")
-                && (self.checks.has_reverted
-                    || self.checks.may_have_lost && !self.checks.ever_forgetful.is_empty())
+            || says("put back to a snapshot") && self.may_seem_reverted(broker)
             || says("has been retired") && self.checks.order.was_without_address(broker)
         {
             // While it was silent, it was forgotten after a drain, was reverted or lost its address. Its operator or

@@ -30,6 +30,7 @@ use shoal_storage::Limits;
 pub(crate) use self::addresses::{Addresses, Route, floating_ip_of};
 pub use self::addresses::{Floating, HookFault, ROUTER};
 use self::agenda::{Agenda, Alarm};
+pub(crate) use self::drives::Rot;
 pub use self::drives::{Backup, Drive, HANG, JobKind};
 pub(crate) use self::machine::{Machine, Process};
 pub(crate) use self::network::address_of;

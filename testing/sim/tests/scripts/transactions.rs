@@ -184,6 +184,28 @@ fn a_replica_that_is_built_after_a_marker_was_given_up_gives_its_transaction_the
 }
 
 #[test]
+fn a_follower_that_cuts_off_a_commit_which_a_forced_leader_lacks_gives_the_transaction_the_leaders_outcome() {
+    apart(async |sim| {
+        let partitions = [output(sim, "t", &[A, B]).await];
+        let (partition, mut producer) = (&partitions[0], producer(sim, Flow::Implicit, secs(60)).await);
+        write(&mut producer, &partitions).await;
+        let without_marker = sim.copy_disks(A);
+        producer.commit().await.unwrap();
+        sim.sleep(secs(5)).await;
+        [A, B].into_iter().for_each(|broker| sim.cut_power(broker));
+        sim.waive_all();
+        sim.restore(&without_marker, &[Drive::Logs]);
+        sim.start(A);
+        sim.sleep(secs(6)).await;
+        sim.force_leader(partition).await.unwrap();
+        sim.start(B);
+        sim.within(FAILOVER, "the transaction ends again", read_to(sim, partition, 2)).await;
+        sim.settle().await;
+        sim.audit_transactions(partition, 2);
+    });
+}
+
+#[test]
 fn more_markers_are_repeated_than_a_log_remembers() {
     let lowered = [("storage: last markers that a log remembers", 1)].into();
     apart_on(Setup { lowered, ..Setup::of(8) }, async |sim| {

@@ -87,6 +87,32 @@ fn kafkajs_commits_over_a_connection_that_is_older_than_its_coordinator_unless_i
     }
 }
 
+#[test]
+fn a_connection_that_kafkajs_has_left_stays_left_in_its_coordinators_next_term_though_a_proxy_keeps_it_open()
+{
+    let cluster = &mut cluster();
+    Producer::new(cluster, Explicit);
+    cluster.hand_over(cluster.home(), Some(1));
+    let [left, newer] = [1, 1].map(|broker| cluster.connect(broker));
+    [left, newer].into_iter().for_each(|it| _ = cluster.send(it, 0, &ApiVersionsRequest::default()));
+    let mut producer = Producer::new(cluster, Explicit);
+    let end = EndTxnRequest::default().with_transactional_id(id()).with_committed(true);
+    let end = end.with_producer_id(producer.me.id.into()).with_producer_epoch(producer.me.epoch);
+    producer.write(cluster, 0).unwrap();
+    let add =
+        AddOffsetsToTxnRequest::default().with_transactional_id(id()).with_group_id(GroupId("g".into()));
+    cluster.send(
+        newer,
+        1,
+        &add.with_producer_id(producer.me.id.into()).with_producer_epoch(producer.me.epoch),
+    );
+    cluster.wait(1000);
+    [2, 1].into_iter().for_each(|broker| cluster.hand_over(cluster.home(), Some(broker)));
+    cluster.send(left, 1, &end);
+    cluster.wait(1000);
+    assert_eq!(cluster.readable(0), (0, true));
+}
+
 /// It goes back, and so waits for a close that does not come.
 #[test]
 fn a_plain_commit_that_waits_while_the_marker_of_earlier_offsets_arrives_is_stored() {

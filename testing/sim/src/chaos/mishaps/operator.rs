@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 
-use shoal_base::{Version, Versions};
 use shoal_groups::home_of;
 use shoal_metadata::Topic;
 
@@ -171,31 +170,9 @@ impl Blow {
         }
     }
 
-    /// One broker may be put back to the old binary for one run, just before or after the raise.
     pub(super) async fn upgrade(&mut self) {
-        let (sim, old) = (&self.sim.clone(), self.sim.world().setup.versions);
-        let new = Versions { newest: Version(old.newest.0 + 1), ..old };
-        let restart_as = |broker, versions| {
-            sim.crash(broker);
-            sim.install(broker, versions);
-            sim.start(broker);
-            sim.install(broker, new);
-        };
-        for broker in sim.brokers() {
-            if sim.image().broker(broker).is_none_or(|it| it.versions != new) {
-                restart_as(broker, new);
-                sim.sleep(self.dice.span(ms(10), secs(1))).await;
-            }
-        }
-        for _ in 0..3 {
-            if self.dice.chance(0.3) {
-                restart_as(self.victim, old);
-            }
-            if sim.raise_version(new.newest).await.is_ok() {
-                return self.count();
-            }
-            restart_as(self.victim, new);
-            sim.sleep(secs(2)).await;
+        if crate::chaos::upgrade::advance(&self.sim).await {
+            self.count();
         }
     }
 

@@ -132,6 +132,11 @@ impl Terms {
         }
     }
 
+    /// Every topic that there has ever been.
+    pub fn topics(&self) -> impl Iterator<Item = &Rc<str>> {
+        self.terms.keys()
+    }
+
     pub fn of(&self, topic: &str) -> &[Term] {
         self.terms.get(topic).map_or(&[], Vec::as_slice)
     }

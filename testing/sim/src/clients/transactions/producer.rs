@@ -177,7 +177,7 @@ impl TransactionalProducer {
     }
 
     pub fn begin(&mut self) -> TransactionId {
-        self.transaction = self.sim.world().checks.transactions.begin();
+        self.transaction = self.sim.world().checks.transactions.begin(self.me());
         debug!("{} begins transaction {}", self.name, self.transaction);
         self.added.clear();
         self.transaction

@@ -34,6 +34,11 @@ impl Sim {
         checks.transactions.add_output(partition, cleanup);
     }
 
+    /// For a whole cluster in which the partition is stable up to `end`. Every replica's disk must agree with its readers.
+    pub fn audit_transactions(&self, partition: &TopicPartition, end: Offset) {
+        self.world().audit_transactions(partition, end);
+    }
+
     pub fn committed_reader(&self, partition: &TopicPartition) -> CommittedReader {
         let (sim, partition, route) = (self.clone(), partition.clone(), Route::new(self, partition));
         CommittedReader { position: 0, max_bytes: 1 << 20, sim, partition, route, preferred: None }

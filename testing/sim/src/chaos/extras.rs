@@ -1,0 +1,87 @@
+//! The clients that some seeds have beside their load: those of transactions, and mirrors.
+//!
+//! They begin as soon as the cluster version allows, and work through the storm and through the story that ends the seed.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use shoal_base::Version;
+
+use super::billing::Billing;
+use super::mirrored::Mirroring;
+use super::plan::Plan;
+use crate::check::TIME_TO_REPAIR;
+use crate::{Sim, Task, ms};
+
+#[derive(Default)]
+pub struct Extras {
+    billing: Option<Billing>,
+    mirroring: Option<Mirroring>,
+}
+
+pub struct Opening {
+    task: Task,
+    extras: Rc<Cell<Extras>>,
+}
+
+impl Opening {
+    pub fn begin(sim: &Sim, plan: Plan) -> Self {
+        let extras = Rc::<Cell<Extras>>::default();
+        let opened = extras.clone();
+        let task = sim.spawn(async move |sim| {
+            while (plan.has_mirror || plan.has_transactions) && sim.image().version < Version::SECOND {
+                sim.sleep(ms(10)).await;
+            }
+            let mirroring = if plan.has_mirror { Some(Mirroring::begin(&sim).await) } else { None };
+            let billing = if plan.has_transactions { Some(Billing::begin(&sim, "").await) } else { None };
+            opened.set(Extras { billing, mirroring });
+        });
+        Self { task, extras }
+    }
+
+    pub fn is_over(&self, sim: &Sim) -> bool {
+        !sim.is_running(&self.task)
+    }
+
+    /// For a cluster that is well, and has the version that they need.
+    pub async fn wait(&self, sim: &Sim) {
+        sim.expect(TIME_TO_REPAIR, "the topics of mirrors and transactions are made", || self.is_over(sim))
+            .await;
+    }
+
+    pub fn into_extras(self) -> Extras {
+        self.extras.take()
+    }
+}
+
+impl Extras {
+    /// For a cluster that has been healed after its storm.
+    pub async fn pause(&mut self) {
+        if let Some(billing) = &mut self.billing {
+            billing.finish().await;
+        }
+        if let Some(mirroring) = self.mirroring.as_mut().filter(|it| !it.outlasts_the_storm()) {
+            mirroring.finish().await;
+        }
+    }
+
+    pub async fn work_through(mut self, sim: &Sim, story: impl Future<Output = ()>) {
+        self.billing.iter_mut().for_each(Billing::resume);
+        story.await;
+        if self.billing.is_none() && self.mirroring.is_none() {
+            return;
+        }
+        sim.heal();
+        if sim.world().checks.excuses.has_waived_all {
+            sim.within(4 * TIME_TO_REPAIR, "every partition gets a leader", sim.force_leaders_and_settle())
+                .await;
+        }
+        if let Some(mirroring) = &mut self.mirroring {
+            mirroring.finish().await;
+        }
+        if let Some(billing) = self.billing {
+            billing.finish_for_good().await;
+        }
+        sim.world().audit_alarms();
+    }
+}
