@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (483)
+## Fixed (488)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -96,6 +96,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [evicted-retry-stored-twice](evicted-retry-stored-twice.md), [eviction-without-evicting](eviction-without-evicting.md),
   [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
   [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
+  [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
   [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md), [force-acts-on-old-risk](force-acts-on-old-risk.md),
   [force-understates-loss](force-understates-loss.md), [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md),
   [given-up-record-returns](given-up-record-returns.md), [greatest-time-gone](greatest-time-gone.md),
@@ -114,6 +115,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
   [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
   [moves-keep-old-records](moves-keep-old-records.md), [new-disk-false-alarm](new-disk-false-alarm.md),
+  [new-term-forgets-the-connection-that-kafkajs-has-left](new-term-forgets-the-connection-that-kafkajs-has-left.md),
   [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md), [no-such-group](no-such-group.md),
   [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
   [old-folder-restamped](old-folder-restamped.md), [overdue-write-blames-replicas](overdue-write-blames-replicas.md),
@@ -190,21 +192,23 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md), [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md),
   [crowded-dashboard](crowded-dashboard.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
   [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-onlooker](deleted-onlooker.md),
-  [deleted-user-stays-in](deleted-user-stays-in.md), [free-answers](free-answers.md), [hook-sees-secrets](hook-sees-secrets.md),
-  [login-outlasts-password](login-outlasts-password.md), [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
+  [deleted-user-stays-in](deleted-user-stays-in.md),
+  [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md), [free-answers](free-answers.md),
+  [hook-sees-secrets](hook-sees-secrets.md), [login-outlasts-password](login-outlasts-password.md),
+  [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
   [mirror-removes-a-deny-and-keeps-its-allow](mirror-removes-a-deny-and-keeps-its-allow.md), [nobody-demotes](nobody-demotes.md),
   [old-password-stays](old-password-stays.md), [one-open-broker](one-open-broker.md),
   [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
   [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
-  [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md),
-  [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md),
-  [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [stranger-demotes](stranger-demotes.md),
+  [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md),
+  [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md), [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md),
+  [revoked-admin](revoked-admin.md), [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [stranger-demotes](stranger-demotes.md),
   [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [anchors-window](anchors-window.md), [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md),
-  [blind-witness](blind-witness.md), [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
-  [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
-  [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
-  [closed-window-resets](closed-window-resets.md), [compaction-never-fits](compaction-never-fits.md),
+  [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [blind-witness](blind-witness.md),
+  [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md), [busy-controller-is-deposed](busy-controller-is-deposed.md),
+  [busy-log-starves-scrub](busy-log-starves-scrub.md), [busy-partition-never-catches-up](busy-partition-never-catches-up.md),
+  [candidate-helps-its-rival](candidate-helps-its-rival.md), [closed-window-resets](closed-window-resets.md), [compaction-never-fits](compaction-never-fits.md),
   [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
   [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
   [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
@@ -278,12 +282,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [starved-failover-is-late](starved-failover-is-late.md),
   [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (5)
+## Tried without success (4)
 
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
 - **Crashes and hangs:** [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md).
-- **Security holes:** [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md).
 
 ## No fix is possible (5)
@@ -292,7 +295,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (41)
+## There was no time for these (39)
 
 - **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
@@ -312,9 +315,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
-  [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md).
-- **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md),
-  [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
+  [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md).
+- **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
   [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
