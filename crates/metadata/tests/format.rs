@@ -209,6 +209,9 @@ fn records_and_images_keep_their_bytes() {
         kind 49: ddf4585a
         kind 50: bbfccc16
         kind 51: c51a204e
+        kind 52: 9dc5697e
+        kind 53: b441caf9
+        kind 54: c7cb5ce5
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);

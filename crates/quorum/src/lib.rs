@@ -18,6 +18,7 @@ mod message;
 mod operator;
 mod quorum;
 mod site;
+mod snapshot;
 mod spread;
 mod state;
 mod store;

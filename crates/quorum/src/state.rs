@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use serde::de::{DeserializeOwned, Error};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use shoal_base::{BrokerId, ClusterId, Threshold, Version, or_default, threshold};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, ClusterId, Threshold, threshold};
 use shoal_metadata::{Delta, Image, Record};
 
 use crate::log::Position;
@@ -61,8 +61,7 @@ pub enum Change {
 }
 
 /// Packed, this is a snapshot.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+#[derive(Clone, Debug)]
 pub struct State {
     pub image: Image,
     /// Of the entry at `image.index`.
@@ -73,40 +72,7 @@ pub struct State {
     pub on_probation: Option<BrokerId>,
     pub anchors: Anchors,
     /// The last entry of each earlier term, oldest first. They go back no further than the last take-over.
-    #[serde(skip)]
     pub term_ends: Vec<Position>,
-}
-
-/// A snapshot of format 7 or earlier ends before the date, and one of format 8 before the supplement. Nothing goes by the date.
-#[derive(Serialize, Deserialize)]
-struct Snapshot {
-    #[serde(with = "State")]
-    state: State,
-    #[serde(deserialize_with = "or_default")]
-    date_ms: Option<i64>,
-    /// Sets the fields that the state has gained since, which its own encoding skips.
-    #[serde(deserialize_with = "or_default")]
-    supplement: Vec<Change>,
-}
-
-impl Serialize for State {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let mut supplement = vec![Change::Records(self.image.supplement())];
-        if self.image.version >= Version::THIRD && !self.term_ends.is_empty() {
-            supplement.push(Change::TermEnds(self.term_ends.clone()));
-        }
-        Snapshot { state: self.clone(), date_ms: None, supplement }.serialize(to)
-    }
-}
-
-impl<'de> Deserialize<'de> for State {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Snapshot { mut state, supplement, .. } = Snapshot::deserialize(from)?;
-        for change in supplement {
-            state.change(change).map_err(|Unreadable| D::Error::custom("an impossible change"))?;
-        }
-        Ok(state)
-    }
 }
 
 #[derive(Debug)]
@@ -197,7 +163,7 @@ impl State {
         Ok(())
     }
 
-    fn change(&mut self, change: Change) -> Result<(), Unreadable> {
+    pub fn change(&mut self, change: Change) -> Result<(), Unreadable> {
         match change {
             Change::Records(records) => {
                 records.into_iter().for_each(|record| self.image.apply(record, &mut Delta::default()))
