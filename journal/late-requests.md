@@ -32,11 +32,26 @@ The simulator delivers such requests without their closes, and the cases in `cas
 ## What no rule can tell
 
 In one history a client sends a request after another connection's change, over an old connection, and waits. In the other it sent that request before the change, and gave it up, and the network delayed it.
-But its socket stays open, because a proxy holds it or the client did not close it. The broker gets the same packets at the same times in both, whatever it sends.
+But its socket stays open, because a proxy holds it. The broker gets the same packets at the same times in both, whatever it sends.
 It must obey in the first, or plain use fails as under the second option above. So it obeys in the second.
 
 Durations remain only against that history, in which a close usually follows soon. A request that looks late waits 200 ms for it, or 500 ms if it is a commit. A fenced change is refused if it lay at its broker for over a second before it was overtaken,
 or if it [destroys or grants](bugs/timed-out-retention-of-librdkafka-undoes-a-later-one.md) and was overtaken during its connection's silence. These keep the cases that held before. A wrong guess costs an innocent client a wait or a retry.
+
+## Outages
+
+We first held that the same goes for a client that leaves its own socket open, as librdkafka's admin client does. That was wrong: for its request to be late, its packets must have been lost meanwhile, and a broker that asks in time can see that.
+
+So after an operator's request or an outsider's commit, the kernel sends a keep-alive probe after each second of silence, for ten minutes (`node/src/scheduler/outages.rs`). Four times a second the broker looks whether an answer is 0.5 s overdue.
+If one was, a request that ends this silence and has been overtaken in it is refused. In a network that is well nobody is.
+
+| Option that lost, on reasoning | Why |
+|---|---|
+| Count the kernel's segments when the request comes | Delayed acknowledgements make the count wrong by two, which is the whole signal. |
+| Let the kernel close the connection after one lost probe | Every lost packet would cost an innocent client its connection. |
+| Watch every connection from its start | Each idle producer would cost a packet a second. So the first admin request of a connection is not covered. |
+
+A broker watches up to 256 connections, and can miss an outage of under 1.75 s.
 
 ## What it costs
 

@@ -1,17 +1,18 @@
 # abandoned-commit
 
-**Status:** open, tried. **Kind:** B.
+**Status:** partly fixed. **Kind:** B.
 
 **What is left:** A commit of offsets that its client has given up can undo a later one, if its socket stays open, as at a proxy that does not pass the close on. A consumer that starts just then reads records again, or skips what it was to read again.
 
 **Met:** in rare faults.
 
-**Test:** `timed-out-commit-of-librdkafka-undoes-a-later-one`.
+**Test:** `first-timed-out-commit-undoes-a-later-one`.
 
 **Found by:** the storm. An independent check of the first fix found what that left.
 
 **What is fixed.** A commit whose socket has been closed undoes no later one, whether or not the close ever arrives: [it is fenced, and its client is probed](../late-requests.md). `late_commits.rs` and the cases of `late_resets.py` and `late_requests.py` show it.
-No rule can tell the rest. In one history the client sends the commit after the other change, and waits. In the other it sent that before, and gave up, but its socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
+Over an open socket, a commit is dropped if its admin client [was out of reach](timed-out-commit-of-librdkafka-undoes-a-later-one.md) meanwhile.
+Behind a proxy no rule can tell. In one history the client sends the commit after the other change, and waits. In the other it sent that before, and gave up, but its socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
 
 ## The bug, and the fixes before that
 

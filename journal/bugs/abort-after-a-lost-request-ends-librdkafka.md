@@ -1,11 +1,15 @@
 # abort-after-a-lost-request-ends-librdkafka
 
-**Status:** open, not reproduced. **Kind:** C.
-
-**What is left:** A producer of librdkafka that aborts while brokers are killed often ends with a fatal INVALID_TXN_STATE, and must be started anew.
-
-**Met:** in one fault.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0, and again in the runs for [the table of batches](../batch-table.md).
 
-It probably aborts a transaction whose AddPartitionsToTxn was lost, so the coordinator has none open. That was not traced, and Kafka was not compared.
+**How it showed.** A producer of librdkafka that aborted while brokers were killed often ended with a fatal INVALID_TXN_STATE.
+
+**The cause.** It sends EndTxn once it has sent an AddPartitionsToTxn, even if that died with the coordinator. The next coordinator has no transaction open, and refused. Kafka was not run, but its rule for the explicit flow is the one that Shoal had followed.
+
+**The fix.** An abort of nothing succeeds, if the client is librdkafka and its producer is not fenced. Other clients still get the error, since one that aborts after a commit without an answer must not be told that it has.
+
+**The tests.** The case of this name, which fails on 0.3.0.
+
+**The cost.** None.

@@ -1,19 +1,15 @@
 # commit-stays-torn-below-the-minimum
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** A confirmed commit stays half visible while one of its partitions is below `min.insync.replicas`.
-
-**Met:** in one fault.
-
-**Test:** `commit-stays-torn-below-the-minimum`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `commit-stays-torn-below-the-minimum`: X1, X5. A transaction writes to two topics, of which one has min.insync.replicas=3. A follower is stopped, and then the producer commits. If that is confirmed, both records must become readable: each partition has a leader and two copies. On 0.3.0 it says: "30 s after the commit, one topic reads ['x'] and the other []"
+**How it showed.** A transaction wrote to two topics, of which one has `min.insync.replicas=3`. A follower was stopped before the commit. After 30 s only the other topic's record could be read.
 
-**Cause.** `Leader::append_marker` (`replication/src/leader/markers.rs`) goes through `begin_write`, which asks for the topic's minimum.
+**The cause.** A marker was refused below the topic's minimum, like any write.
 
-**Fix.** Append a marker whenever the high watermark can rise. Its decision is safe already.
+**The fix.** A leader appends a marker whenever the high watermark can pass it. It still confirms the marker only once the minimum holds it, so the coordinator keeps its decision until then.
 
-No fix has been tried.
+**The tests.** The case of this name. `late-marker-makes-a-standby-skip-work` had held its marker back by this bug. It now stops one of a topic's two copies, still asserts that the marker is late, and still fails on 0.3.0.
+
+**The cost.** None.

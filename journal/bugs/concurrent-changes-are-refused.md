@@ -1,19 +1,22 @@
 # concurrent-changes-are-refused
 
-**Status:** open, no time. **Kind:** E.
+**Status:** partly fixed. **Kind:** E.
 
-**What is left:** If several clients set one config at once, some get NOT_CONTROLLER.
+**What is left:** If several clients set `cleanup.policy` at once, or sets of configs that overlap only in part, some get NOT_CONTROLLER. Ask again.
 
-**Met:** in one fault.
+**Met:** in overload.
 
-**Test:** `concurrent-changes-are-refused`.
+**Test:** `concurrent-changes-of-a-list-are-refused`.
 
 **Found by:** an independent check of 0.3.0.
 
-- `concurrent-changes-are-refused`: Four clients set one harmless config of a topic at once, in a cluster that is well. On 0.3.0 it says: "44 of 400 are refused, with the codes [41]"
+**How it showed.** Four clients set one config of a topic at once, in a cluster that is well. Of 400 changes, 44 got NOT_CONTROLLER.
 
-**Cause:** Four clients set one config at once, and 65 of 400 get NOT_CONTROLLER. None did at cfeff3c. P59.
+**The cause.** A fenced change is probed with the first byte of its answer. If it is overtaken again, there is no byte left.
 
-**A fix to try:** Confirm it as overwritten. It "seems sound".
+**The fix.** If one decision has set all that such a change would set, and was made after the change had arrived, the change is confirmed without being carried out. It counts as made just before that decision, so nobody can tell the difference.
+A fence does not say whether its decision replaced a list or added to it, so lists are left out.
 
-No fix has been tried.
+**The tests.** The case of this name.
+
+**The cost.** That answer waits 200 ms, as the refusal did.

@@ -2,18 +2,19 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** A change that its client has given up can undo a later one, if its socket stays open, as librdkafka's does. One that destroys or grants does so only if a proxy opens its connection as late, or holds it back amid other requests.
+**What is left:** A change that its client has given up can undo a later one, if its socket stays open and the broker has seen no outage, as behind a proxy or before a connection's first admin request. One that destroys or grants does so only if a proxy opens its connection as late, or holds it back amid other requests.
 
 **Met:** in one fault.
 
-**Test:** `timed-out-long-retention-undoes-a-later-one`.
+**Test:** `first-timed-out-retention-undoes-a-later-one`.
 
 **Found by:** an independent check of the promises, at `d6bdc8e`.
 
 **What is fixed.** A request whose socket has been closed undoes no later one, whether or not the close ever arrives: [it is fenced, and its client is probed](../late-requests.md).
 The cases are `late-change-undoes-a-later-one`, `repeat-within-one-and-a-half-seconds`, `late-deletion-takes-a-new-topic` and `late-requests-without-a-close`.
 Over an open socket, [what destroys or grants is refused](timed-out-retention-of-librdkafka-undoes-a-later-one.md). To refuse all would fail two admin clients that take turns.
-No rule can tell the rest. In one history the client sends the request after the other change, and waits. In the other it sent that before, and gave up, but its socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
+Any overtaken change is refused if its client [was out of reach](../late-requests.md#outages), as in `timed-out-long-retention-undoes-a-later-one`.
+Behind a proxy no rule can tell. In one history the client sends the request after the other change, and waits. In the other it sent that before, and gave up, but its socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
 
 ## The bug, and the fixes before that
 

@@ -1,11 +1,15 @@
 # late-writes-outlast-their-leader
 
-**Status:** open, not reproduced. **Kind:** B.
-
-**What is left:** If two aborted writes of the explicit flow arrive late, their leader then changes, and the producer redoes only the first, the second is committed.
-
-**Met:** in rare faults.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** reading the fix of [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md).
 
-Only the old leader knew over which connection they came. A new one could refuse every such retry after an abort, at the price of aborts in ordinary failovers.
+**How it showed.** Two aborted writes of the explicit flow arrive late, their leader changes, and the producer redoes only the first. That passed for a retry, so the second was committed.
+
+**The cause.** Only the old leader knew that they had come over another connection.
+
+**The fix.** A leader doubts whatever a producer wrote before its own term, as it does what came over an earlier connection.
+
+**The tests.** `reuse::nor_does_it_at_the_next_leader`.
+
+**The cost.** A failover costs one more abort, if the producer's last transaction was aborted and it retries two batches that were both stored.

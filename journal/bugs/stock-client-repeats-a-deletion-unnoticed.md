@@ -1,12 +1,19 @@
 # stock-client-repeats-a-deletion-unnoticed
 
-**Status:** open, not reproduced. **Kind:** A.
+**Status:** open, tried. **Kind:** A.
 
 **What is left:** A stock admin client that loses an answer repeats its request, and the broker notices only most repeats of DeleteTopics. Delete topics by their ids, and records by their offsets.
 
 **Met:** in rare faults.
 
-**Found by:** reading the fix of [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md). No test shows this yet.
+**Test:** `stock-client-repeats-a-deletion-unnoticed`.
 
-**Cause:** A broker takes an answer for read if its connection closes just after it, as when a proxy fails, and it forgets what it has noted when it restarts. The repeat then takes a topic that was made anew within the client's back-off.
+**Found by:** reading the fix of [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md).
+
+**How it showed.** A proxy takes the answer to Java's DeleteTopics, and fails. The application makes the topic again and writes to it, and the client's repeat deletes that.
+
+**The cause.** A broker takes an answer for read if its connection closes just after it. It also forgets what it has noted when it restarts.
 A repeat of DeleteGroups, of DeleteRecords up to the end, or of a change of configs is obeyed too, as in Kafka.
+
+**Why it stays.** A tool that deletes a topic and exits, and is run again for the next topic of that name, sends the broker the same packets. The guard that was built [already refuses some innocent clients](answered-deletion-bars-the-next.md).
+To cover this too, it would have to refuse every second deletion of a name.

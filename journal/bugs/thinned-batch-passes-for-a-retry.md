@@ -1,12 +1,6 @@
 # thinned-batch-passes-for-a-retry
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** After compaction and a move, other records under a used sequence are acknowledged and not stored, if they also have its timestamp to the millisecond. That takes KafkaJS, and an application that sets its own timestamps.
-
-**Met:** in rare faults.
-
-**Test:** `thinned-batch-of-the-same-date-passes-for-a-retry`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -14,10 +8,11 @@
 
 **The cause.** The new copy had neither the original's checksum nor all its records, and went by the sequence alone.
 
-**The fix.** Such a batch is [a retry](../batch-table.md) only if it has the original's date, and agrees with every record that is left. Any other gets UNKNOWN_SERVER_ERROR.
+**The fix.** From cluster version 11 a leader sends its checksums along with thinned batches, and the copy stores them. A batch that [cannot be compared](../batch-table.md) gets UNKNOWN_SERVER_ERROR.
+Until that version is raised, one that has the original's date and agrees with every record that is left is a retry.
 
-**What failed.** The first fix refused them all. Seed 858 then had a true retry fail for good, after two failovers. To close the rest, a leader must send its checksums to a copy that catches up, which takes a new message and a new change of a log.
+**What failed.** The first fix refused them all without sending checksums. Seed 858 then had a true retry fail for good, after two failovers. The second went by the date, which an application may set itself.
 
-**The tests.** The case of this name, and the seeds.
+**The tests.** The case of this name, `thinned-batch-of-the-same-date-passes-for-a-retry`, `retry-of-a-thinned-batch-fails-after-a-move`, and the seeds.
 
-**The cost.** A true retry that is dated anew fails there.
+**The cost.** A new message and a new change of a log. A true retry fails there if it is dated anew, or if the copy was made before the version was raised.

@@ -1,12 +1,12 @@
 # timed-out-commit-of-librdkafka-undoes-a-later-one
 
-**Status:** open, tried. **Kind:** B.
+**Status:** partly fixed. **Kind:** B.
 
-**What is left:** A change of offsets that has timed out in librdkafka's admin client, whose socket stays open, can undo a later commit. Close that client after a time-out.
+**What is left:** A change of offsets that has timed out in librdkafka's admin client, whose socket stays open, can undo a later commit if it was the first admin request on its connection, or passed a proxy. Close that client after a time-out.
 
 **Met:** in one fault.
 
-**Test:** `timed-out-commit-of-librdkafka-undoes-a-later-one`.
+**Test:** `first-timed-out-commit-undoes-a-later-one`.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -14,7 +14,9 @@
 
 **The cause.** The probe takes an open socket for a client that waits.
 
-**What was tried.** An answer on which a client that waits asks again would tell the two apart. A proxy answered librdkafka 2.16's admin client with each error code from 1 to 127, with -1, and with a closed connection. It asked again on none.
+**The fix.** The broker [watches whether an admin client is within reach](../late-requests.md#outages). If it was not, and the offset changed in that silence, the broker hangs up on the commit.
 
-So any refusal reaches the application. And the late request has the packets of an innocent one: an idle connection raises an offset that another has just set, as in `stock-admins-take-turns`, or lowers it, as in `reset-refused-in-a-well-cluster`.
-Refusing those [was tried before](abandoned-commit.md), and was worse than the bug.
+**What failed.** An answer on which a client that waits asks again would tell the two apart. A proxy answered librdkafka 2.16's admin client with each error code from 1 to 127, with -1, and with a closed connection. It asked again on none.
+Refusing every overtaken commit [was worse than the bug](abandoned-commit.md).
+
+**The tests.** The case of this name. `stock-admins-take-turns` and `reset-refused-in-a-well-cluster` go on holding.

@@ -1,6 +1,7 @@
 """What the guards of writes have got wrong."""
 
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -301,3 +302,19 @@ def slow_crowd_stalls_a_quick_producer(cluster):
     with ThreadPoolExecutor(5) as pool:
         waits = list(pool.map(longest_wait, (0.1, 0.2, 0.3, 0.5, 0.7)))
     return max(waits) > 5 and f"the quick producers waited up to {waits} s for one write"
+
+
+@case
+def abort_after_a_lost_request_ends_librdkafka(cluster):
+    """X1. The coordinator dies before it has read a transaction's first request. The producer aborts, and does the work again."""
+    biller, _ = librdkafka_apart_from_its_leader(cluster)
+    broker = coordinator(cluster, "biller", 1)
+    FAULT and cluster.running[broker].send_signal(signal.SIGSTOP)
+    biller.begin_transaction(), biller.produce("t", b"aborted"), biller.flush(0.3)
+    with ThreadPoolExecutor() as pool:
+        abort = pool.submit(biller.abort_transaction, 30)
+        FAULT and (time.sleep(0.2), cluster.end(broker))
+        if error := abort.exception():
+            return f"the abort fails with {error}"
+    biller.begin_transaction(), biller.produce("t", b"redone"), biller.commit_transaction(30)
+    return not until(10, lambda: cluster.read("t")[1:] == ["redone"]) and f"the topic reads {cluster.read('t')}"

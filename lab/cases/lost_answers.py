@@ -11,12 +11,13 @@ from shoal_rig.codec import batch
 from shoal_rig.shell import until
 
 
-def lose_one_answer(cluster, api):
+def lose_one_answer(cluster, api, closes=False):
     """Puts a proxy before each broker. The first answer to that API is lost and its connection falls silent, as when the
-    broker's machine loses power or is cut off just then. Everything else passes."""
+    broker's machine loses power or is cut off just then. Or it closes, as when the proxy fails, and new ones take 3 s. Everything else passes."""
     struck = Event()
 
     def serve(client, broker):
+        time.sleep(3 if closes and struck.is_set() else 0)
         with suppress(OSError, struct.error), client, socket.create_connection((host(broker), 9092)) as server:
             asks, answers = client.makefile("rb"), server.makefile("rb")
             whole = lambda link: (size := link.read(4)) + link.read(struct.unpack(">i", size)[0])
@@ -24,7 +25,7 @@ def lose_one_answer(cluster, api):
                 server.sendall(request := whole(asks))
                 answer = whole(answers)
                 if FAULT and request[4:6] == struct.pack(">h", api) and not struck.is_set():
-                    return struck.set(), asks.read()
+                    return struck.set(), closes or asks.read()
                 client.sendall(answer)
 
     def listen(broker):

@@ -155,7 +155,14 @@ def thinned_batch_of_the_same_date_passes_for_a_retry(cluster):
     return follows_a_thinned_batch(cluster, lambda: now)
 
 
-def follows_a_thinned_batch(cluster, clock):
+@case
+def retry_of_a_thinned_batch_fails_after_a_move(cluster):
+    """As above, but the same batch comes again, and must be acknowledged."""
+    now = time.time()
+    return follows_a_thinned_batch(cluster, lambda: now, is_retry=True)
+
+
+def follows_a_thinned_batch(cluster, clock, is_retry=False):
     def dated(key, value):
         with mock.patch("time.time", clock):
             return batch_of([(key, value)], producer=producer)
@@ -168,6 +175,9 @@ def follows_a_thinned_batch(cluster, clock):
     assert until(60, lambda: put(cluster, "t", batch(b"z", b"filler")) and "replaced" not in cluster.read("t"))
     FAULT and move(cluster, "t", [4, 5, 6])
     time.sleep(3)
+    if is_retry:
+        is_known = cluster.write("t", dated(b"a", b"replaced")) and "replaced" not in cluster.read("t")
+        return not is_known and "the retry is refused, or stored again"
     is_acknowledged = cluster.write("t", dated(b"b", b"invoice"))
     return (
         is_acknowledged and "invoice" not in cluster.read("t") and "the record is acknowledged, and is not in the log"
@@ -342,11 +352,21 @@ def erasure_skips_objects(cluster):
 @case
 def concurrent_changes_are_refused(cluster):
     """Four clients set one harmless config of a topic at once, in a cluster that is well."""
+    return set_at_once(cluster, "max.message.bytes", lambda n: str(10**6 + n))
+
+
+@case
+def concurrent_changes_of_a_list_are_refused(cluster):
+    """The same for a config that is a list."""
+    return set_at_once(cluster, "cleanup.policy", lambda n: ["delete", "compact", "compact,delete"][n % 3])
+
+
+def set_at_once(cluster, name, value):
     cluster.grow(3), cluster.create("t")
 
     def change(client):
         with connect(client % 3 + 1) as link:
-            settings = (string("max.message.bytes") + b"\0" + string(str(10**6 + client * 100 + n)) for n in range(100))
+            settings = (string(name) + b"\0" + string(value(client * 100 + n)) for n in range(100))
             bodies = (array([b"\2" + string("t") + array([setting])]) + b"\0" for setting in settings)
             return [call(link, frame(44, 0, body)).take("iih")[2] for body in bodies]
 

@@ -58,9 +58,19 @@ def has_config(value):
 @case
 def franz_go_deletes_two_topics(cluster):
     """P7, P16. The answer to one DeleteTopics of franz-go is lost. The application makes the topic again, and writes to it."""
-    lose_one_answer(cluster, 20), cluster.create("t")
+    return repeats_a_deletion(cluster, "franz-go", closes=False)
+
+
+@case
+def stock_client_repeats_a_deletion_unnoticed(cluster):
+    """The same with Java, but a proxy takes the answer, and closes both its connections at once."""
+    return repeats_a_deletion(cluster, "Java", closes=True)
+
+
+def repeats_a_deletion(cluster, library, closes):
+    lose_one_answer(cluster, 20, closes), cluster.create("t")
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-    admin = subprocess.Popen([*ADMINS["franz-go"], f"{host(1)}:9192"], text=True, **pipes)
+    admin = subprocess.Popen([*ADMINS[library], f"{host(1)}:9192"], text=True, **pipes)
     print("delete t 0", file=admin.stdin, flush=True)
     assert until(150, lambda: cluster.cli("topic create t --partitions 1").returncode == 0), "the first topic stays"
     assert put(cluster, "t", batch(b"k", b"new", 100))
@@ -111,7 +121,13 @@ def timed_out_long_retention_undoes_a_later_one(cluster):
     return retentions_time_out(cluster, [2 * 10**9])
 
 
-def retentions_time_out(cluster, values):
+@case
+def first_timed_out_retention_undoes_a_later_one(cluster):
+    """The same, but the client had only asked for metadata and groups before."""
+    return retentions_time_out(cluster, [2 * 10**9], is_first=True)
+
+
+def retentions_time_out(cluster, values, is_first=False):
     cluster.segment(3), cluster.grow(3), cluster.create("t", "--partitions 1 --set segment.ms=1000")
     admin = AdminClient(servers(cluster))
 
@@ -122,7 +138,7 @@ def retentions_time_out(cluster, values):
         ).values()
         return bool(future.exception(20))
 
-    assert until(20, lambda: not failure(admin, 10**9))
+    assert admin.list_consumer_groups().result(20) if is_first else until(20, lambda: not failure(admin, 10**9))
     for broker in 1, 2, 3:
         lose_open_connections(cluster, broker)
     assert all(failure(admin, ms) for ms in values), "it did not time out"
@@ -147,12 +163,25 @@ def lose_open_connections(cluster, broker):
 def timed_out_commit_of_librdkafka_undoes_a_later_one(cluster):
     """P55, P16. A client's packets are lost for some seconds, so its change of an offset to 90 times out. It stays connected.
     Another client's commit of 10 is then confirmed. In the control the first has ended by then."""
+    return commit_times_out(cluster, is_first=False)
+
+
+@case
+def first_timed_out_commit_undoes_a_later_one(cluster):
+    """The same, but the client had only read the offset before."""
+    return commit_times_out(cluster, is_first=True)
+
+
+def commit_times_out(cluster, is_first):
     cluster.segment(3), cluster.grow(3), cluster.create("t")
     assert put(cluster, "t", batch(b"k", b"v", 100))
     commit(servers(cluster), 1)
     admin = AdminClient(servers(cluster))
     to = lambda offset: [ConsumerGroupTopicPartitions("g", [TopicPartition("t", 0, offset)])]  # noqa: E731
-    admin.alter_consumer_group_offsets(to(5))["g"].result(20)
+    if is_first:
+        admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions("g")])["g"].result(20)
+    else:
+        admin.alter_consumer_group_offsets(to(5))["g"].result(20)
     lose_open_connections(cluster, ask(1, 10, 0, string("g")).take("hi")[1])
     assert admin.alter_consumer_group_offsets(to(90), request_timeout=2)["g"].exception(20), "it did not time out"
     if not FAULT:
@@ -378,9 +407,9 @@ def stock_list_misses_groups_in_a_clean_restart(cluster):
 
 @case
 def late_marker_makes_a_standby_skip_work(cluster):
-    """M6, X3. A broker is down, so a commit's marker waits in a topic that needs three copies. The site is then lost."""
-    cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "out", [1, 2, 3])
-    do(cluster, "topic set out min.insync.replicas=3"), commit(servers(cluster), 0)
+    """M6, X3. A broker is down, so a commit's marker waits in a topic that has one copy left. The site is then lost."""
+    cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "out", [1, 3])
+    commit(servers(cluster), 0)
     assert put(cluster, "t", batch(b"k", b"trip"))
     running = mirror(addresses(cluster), second := second_cluster(cluster))
     member = Consumer({**servers(cluster), "group.id": "g", "enable.auto.commit": False})

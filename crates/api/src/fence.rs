@@ -9,7 +9,8 @@
 //! last answer was given after the change, its acknowledgement does as well. No clock has a part in this.
 //!
 //! A socket can also outlive its client's interest, as a proxy's does, or that of librdkafka's admin client. So a *grave* change, which
-//! destroys or grants, is refused if it ends a silence in which it was overtaken. Only there do durations count, and a wrong
+//! destroys or grants, is refused if it ends a silence in which it was overtaken. So is any change or commit, if its client was out of
+//! reach in that silence. Only there do durations count, and a wrong
 //! one costs an innocent client a wait or a retry. `journal/late-requests.md` has the designs that lost.
 
 use std::time::Duration;
@@ -63,6 +64,8 @@ pub(crate) struct Fence {
     queued: Tick,
     /// When the last long silence began and ended, until a change is refused. What was stuck behind the request that ended it comes soon after.
     long_silence: Option<(Point, Moment)>,
+    /// Its client was out of reach in that silence.
+    was_out_of_reach: bool,
     /// Whether the next request has arrived, or may have.
     has_next: bool,
     /// Whether more requests lay behind the last one when it went in.
@@ -89,6 +92,7 @@ impl Fence {
             quiet_since: now,
             queued: now.tick,
             long_silence: None,
+            was_out_of_reach: false,
             has_next: false,
             has_backlog: false,
             last_key: None,
@@ -105,7 +109,7 @@ impl Fence {
             (self.quiet_since, self.waits_since) =
                 (self.last, if self.last_key.is_some() { now } else { self.last });
             if now.at - self.last.at >= YOUTH {
-                self.long_silence = Some((self.last, now.at));
+                (self.long_silence, self.was_out_of_reach) = (Some((self.last, now.at)), false);
             }
         }
     }
@@ -113,6 +117,7 @@ impl Fence {
     /// The request goes in. Returns the probe that must come before its handler, if any.
     pub fn begin(&mut self, now: Point, request: &Request) -> Option<Probe> {
         self.note_arrival(now);
+        self.was_out_of_reach |= request.follows_outage;
         let (key, was_behind) =
             (request.header.key, std::mem::replace(&mut self.has_backlog, request.is_followed));
         if self.last_key.is_some() {
@@ -160,6 +165,20 @@ impl Fence {
         self.long_silence.filter(|&(_, ended)| self.waits_since.at < ended + YOUTH).map(|(began, _)| began)
     }
 
+    fn recent_outage(&self) -> Option<Point> {
+        self.recent_silence().filter(|_| self.was_out_of_reach)
+    }
+
+    /// Every decision after this index was made after its last request had been sent, if that had a read index.
+    pub fn index_of_request(&self) -> u64 {
+        self.last.index
+    }
+
+    /// Whether a commit or deletion of offsets may have been stuck in the network while they changed.
+    pub fn may_have_been_stuck(&self, doubt: Doubt) -> bool {
+        self.recent_outage().is_some_and(|began| began.tick < doubt.changed)
+    }
+
     /// What to do about a step that the controller has fenced. `None` means that it is refused.
     pub fn probe_for_change(&mut self, now: Moment, fenced: &Fenced) -> Option<Probe> {
         let heard_by = |index| if index <= self.last.index { self.last.at } else { now };
@@ -168,6 +187,7 @@ impl Fence {
         let may_be_of = self.recent_silence().unwrap_or(self.quiet_since);
         if precedes(self.waits_since, fenced.index) && self.present.index < fenced.index
             || precedes(may_be_of, fenced.grave_index)
+            || self.recent_outage().is_some_and(|began| precedes(began, fenced.index))
             || needs_new_byte && self.has_spent_byte
         {
             mark!("api: a fenced change is refused");

@@ -36,6 +36,11 @@ pub(crate) trait Handler: Guarded + Send {
         None
     }
 
+    /// Whether it commits offsets for a group of which it is no member.
+    fn is_of_outsider(&self) -> bool {
+        false
+    }
+
     fn as_produce(&mut self) -> Option<&mut Produce> {
         None
     }

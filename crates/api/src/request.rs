@@ -31,6 +31,8 @@ pub struct Request {
     pub is_followed: bool,
     /// Whether it may have arrived before the answer to the one before it. Likewise.
     pub was_sent_ahead: bool,
+    /// Whether its client has been out of reach since the one before it. Likewise.
+    pub follows_outage: bool,
     memory: usize,
     decoded_memory: usize,
     /// The part of its memory that recompressing has added.
@@ -93,6 +95,7 @@ impl Request {
                 was_costly: false,
                 is_followed: false,
                 was_sent_ahead: false,
+                follows_outage: false,
             });
         };
         let unparsed = Unparsed { header, body, frame, keep, longest_field: api.longest_field, is_overdue };
@@ -109,6 +112,7 @@ impl Request {
             was_costly: false,
             is_followed: false,
             was_sent_ahead: false,
+            follows_outage: false,
         })
     }
 
@@ -200,6 +204,11 @@ impl Request {
     /// Whether it is an operator's request that waits for the controller. If its client has gone, it must be dropped.
     pub fn awaits_read_index(&self) -> bool {
         self.read_index_need != ReadIndexNeed::None
+    }
+
+    /// Whether it comes from an admin client, which may give a request up and leave its socket open.
+    pub fn is_of_operator(&self) -> bool {
+        self.awaits_read_index() || self.deletes_offsets() || self.handler.is_of_outsider()
     }
 
     /// Whether it does nothing without a read index, as is so of every change to the cluster.

@@ -120,6 +120,11 @@ impl<'a> BatchHeader<'a> {
         self.is_transactional().then(|| self.producer())
     }
 
+    /// Whether compaction has taken records out of it.
+    pub fn is_thinned(self) -> bool {
+        i64::from(self.record_count()) != self.end_offset() - self.base_offset()
+    }
+
     pub fn producer(self) -> ProducerEpoch {
         let (id, epoch) = (self.field(PRODUCER_ID), self.field(PRODUCER_EPOCH));
         ProducerEpoch { id: i64::from_be_bytes(id), epoch: i16::from_be_bytes(epoch) }

@@ -61,6 +61,11 @@ impl Fences {
         self.remembered(subject).and(self.forgotten).against(author)
     }
 
+    /// The same, of the decisions that are remembered.
+    pub fn known_against(&self, author: Author, subject: SubjectId) -> u64 {
+        self.remembered(subject).against(author)
+    }
+
     fn remembered(&self, subject: SubjectId) -> Fence {
         self.newer.get(&subject).or_else(|| self.older.get(&subject)).copied().unwrap_or_default()
     }

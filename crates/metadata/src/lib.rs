@@ -30,6 +30,7 @@ mod partitions;
 mod quotas;
 mod record;
 mod request;
+mod subjects;
 mod tiers;
 mod topic;
 mod usage;
@@ -66,6 +67,7 @@ pub use request::{
     RefusalKind, Reply, Request, VoterStatus,
 };
 pub use shoal_base::Skip;
+pub use subjects::Subjects;
 pub use tiers::{
     BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierProposal, TierRequest, Tiers,
 };

@@ -177,7 +177,8 @@ impl Follower {
             FromLeader::Delete(cutoffs) => return self.delete(cx, cutoffs),
             FromLeader::Compact(compaction) => return self.compact(cx, compaction),
             FromLeader::Ages(ages) if self.has_begun() => return cx.store.learn_ages(cx.now, id, &ages),
-            FromLeader::Ages(_) => return,
+            FromLeader::Checksums(told) if self.has_begun() => return cx.store.learn_checksums(id, told),
+            FromLeader::Ages(_) | FromLeader::Checksums(_) => return,
             FromLeader::Show(from) => {
                 self.showing_from = Some(from);
                 return self.show(cx);

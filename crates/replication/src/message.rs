@@ -5,7 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId, TransactionMessage};
 use shoal_storage::{
-    Age, Cutoffs, Fingerprint, History, PastProducers, Patch, Provenance, Reign, SharedTransactions,
+    Age, Cutoffs, Fingerprint, FirstChecksum, History, PastProducers, Patch, Provenance, Reign,
+    SharedTransactions,
 };
 
 use crate::barrier::changes::Change;
@@ -229,6 +230,8 @@ pub enum FromLeader {
         transactions: SharedTransactions,
         purged: Offset,
     },
+    /// Since version 11: these are of batches that you have got, perhaps thinned.
+    Checksums(Vec<FirstChecksum>),
 }
 
 /// How far a follower is to remove the values that tombstones have replaced.

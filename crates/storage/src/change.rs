@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
 
-use crate::log::{History, Label, PastProducers, Provenance, SharedTransactions, Transferred};
+use crate::log::{FirstChecksum, History, Label, PastProducers, Provenance, SharedTransactions, Transferred};
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -52,6 +52,8 @@ pub(crate) enum Change {
     AdoptWith(Box<Transferred>, SharedTransactions),
     /// Since version 10: what the leader knows of the transactions up to the log's end, and how far its log is purged.
     Transactions(SharedTransactions, Offset),
+    /// Since version 11.
+    Checksums(Vec<FirstChecksum>),
 }
 
 impl Change {
@@ -70,6 +72,7 @@ impl Change {
             Self::Append { batch, .. } => batch.0.len() as u64,
             Self::Adopt(transferred) => transferred.bytes(),
             Self::Restart { past, .. } => past.bytes(),
+            Self::Checksums(checksums) => size_of_val(&**checksums) as u64,
             Self::Expect(history) => history.bytes(),
             Self::Transactions(transactions, _) => transactions.get().bytes(),
             Self::AdoptWith(transferred, transactions) => transferred.bytes() + transactions.get().bytes(),

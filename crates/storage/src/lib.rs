@@ -44,9 +44,9 @@ pub use identity::Identity;
 pub use job::{Done, Job, Lane};
 pub use limits::Limits;
 pub use log::{
-    Aborted, AbortedBatches, Age, Cutoffs, Expiry, Fingerprint, Generation, History, Label, LastMarker, Log,
-    OpenTransaction, Original, Parting, PastProducers, Provenance, Reign, SequenceCheck, SharedTransactions,
-    Transactions, Vintage,
+    Aborted, AbortedBatches, Age, Cutoffs, Expiry, Fingerprint, FirstChecksum, Generation, History, Label,
+    LastMarker, Log, OpenTransaction, Original, Parting, PastProducers, Provenance, Reign, SequenceCheck,
+    SharedTransactions, Transactions, Vintage,
 };
 pub use reads::Reader;
 pub use repair::Patch;

@@ -10,7 +10,9 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{Account, BrokerId, Moment, Now, Shares};
 use shoal_kafka_codec::{Encodable, ErrorCode};
-use shoal_metadata::{Acl, Admin, Author, Done, Fenced, FencingToken, Image, NewPartitions, Reply, Topic};
+use shoal_metadata::{
+    Acl, Admin, Author, Done, Fenced, FencingToken, Image, NewPartitions, Reply, Subjects, Topic,
+};
 
 use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
@@ -67,6 +69,18 @@ struct ForwardedRequest {
     expires: Moment,
     memory: usize,
     finish: Finish,
+}
+
+impl ForwardedRequest {
+    /// A fenced step that has been overwritten while it was here counts as done, and then undone.
+    fn confirm_overwritten(&mut self, image: &Image, arrived_by: u64) {
+        let Some(FencingToken { author, .. }) = self.fencing_token else { return };
+        for (token, Fenced { admin, .. }) in &self.fenced {
+            if Subjects::are_overwritten(image, admin, author, arrived_by) {
+                self.outcomes[(token - self.first_token) as usize] = Ok(());
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -337,6 +351,9 @@ impl ForwardedRequests {
                 if outcome.is_ok() && image.index < forwarded_request.index {
                     *outcome = Err(timed_out());
                 }
+            }
+            if let Some(fence) = connections.fence(connection) {
+                forwarded_request.confirm_overwritten(image, fence.index_of_request());
             }
             if let Some(rights) = &forwarded_request.audited {
                 rights.audit(|| {

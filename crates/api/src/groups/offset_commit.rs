@@ -17,6 +17,10 @@ use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 impl Handler for OffsetCommitRequest {
+    fn is_of_outsider(&self) -> bool {
+        self.generation_id_or_member_epoch < 0
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let request = *self;
         let (mut positions, mut copies, mut errors) = (Committed::new(), Vec::new(), Vec::new());

@@ -109,7 +109,11 @@ impl Groups {
         self.coordinator.poll(now, replicas);
         while let Some((connection, doubt)) = self.coordinator.next_doubt() {
             let connection = ConnectionId(connection);
-            if let Some(probe) = connections.fence(connection).map(|fence| fence.probe_for_offsets(doubt)) {
+            let Some(fence) = connections.fence(connection) else { continue };
+            if fence.may_have_been_stuck(doubt) {
+                connections.hang_up(connection, "its client was out of reach while the offsets changed");
+            } else {
+                let probe = fence.probe_for_offsets(doubt);
                 connections.probe(connection, probe);
             }
         }

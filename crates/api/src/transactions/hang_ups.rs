@@ -117,6 +117,10 @@ impl HangUps {
         self.clients.get(&connection).map(|client| client.fingerprint)
     }
 
+    pub fn is_librdkafka(&self, connection: ConnectionId) -> bool {
+        self.clients.contains_key(&connection)
+    }
+
     pub fn expect_offsets(&mut self, expected: ExpectedOffsets) {
         let ExpectedOffsets { transactional_id: id, producer: epoch, fingerprint, home, awaited_until } =
             expected;

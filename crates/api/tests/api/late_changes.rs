@@ -30,6 +30,10 @@ fn overtaken() -> (Cluster, Client) {
 /// Whether the change goes to the controller again, after that has fenced it.
 fn passes(cluster: &mut Cluster, client: Client, is_grave: bool) -> bool {
     cluster.send(client, 2, &change());
+    goes_again(cluster, client, is_grave)
+}
+
+fn goes_again(cluster: &mut Cluster, client: Client, is_grave: bool) -> bool {
     let ((token, admin), index) = (cluster.asked.pop_front().unwrap(), cluster.image.index);
     let fenced = Fenced { admin, index, grave_index: if is_grave { index } else { 0 } };
     cluster.brokers[0].api.handle_admin_reply(token, Err(fenced.into()));
@@ -49,6 +53,16 @@ fn an_overtaken_change_that_destroys_is_refused_once_even_behind_a_harmless_one(
         assert!(!is_behind || passes(&mut cluster, client, false));
         assert_eq!([(); 2].map(|()| passes(&mut cluster, client, true)), [false, true]);
     }
+}
+
+#[test]
+fn so_is_a_harmless_one_if_its_client_was_out_of_reach() {
+    let (mut cluster, client) = overtaken();
+    let mut stuck = shoal_api::Request::parse(frame_of(&change(), 2)).unwrap();
+    stuck.follows_outage = true;
+    cluster.submit(client, stuck);
+    assert!(!goes_again(&mut cluster, client, false));
+    assert!(passes(&mut cluster, client, false));
 }
 
 #[test]

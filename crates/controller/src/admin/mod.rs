@@ -11,7 +11,6 @@ mod partitions;
 pub(crate) mod queue;
 mod quotas;
 mod size_limit;
-mod subjects;
 mod topics;
 mod versions;
 
@@ -20,14 +19,13 @@ use std::net::IpAddr;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId, mark};
 use shoal_metadata::{
-    Acl, Admin, Author, Fenced, FencingToken, Image, Partition, Record, Refusal, RefusalKind, Topic,
+    Acl, Admin, Author, Fenced, FencingToken, Image, Partition, Record, Refusal, RefusalKind, Subjects, Topic,
 };
 
 pub use self::effort::{EFFORT_A_DECISION, rest_after};
 pub use self::fencing_tokens::check_fencing_token;
 use self::grave::is_grave;
 pub use self::size_limit::SizeLimit;
-use self::subjects::Subjects;
 use crate::draft::Draft;
 use crate::layout::Layout;
 use crate::recovery::Reports;

@@ -239,6 +239,14 @@ impl<T: Transport> Socket for Client<T> {
         self.here().is_some_and(|here| here.is_broken())
     }
 
+    fn probe_often(&self, does: bool) -> bool {
+        self.here().is_some_and(|here| here.probe_often(does))
+    }
+
+    fn is_out_of_reach(&self) -> bool {
+        self.here().is_some_and(|here| here.is_out_of_reach())
+    }
+
     fn is_acknowledged(&self) -> bool {
         self.unwritten_bytes() == 0 && self.here().is_some_and(|here| here.is_acknowledged())
     }

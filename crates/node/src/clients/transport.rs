@@ -47,6 +47,12 @@ pub trait Transport {
     fn has_hung_up(&self) -> bool;
     fn is_broken(&self) -> bool;
     fn is_acknowledged(&self) -> bool;
+    fn probe_often(&self, _: bool) -> bool {
+        false
+    }
+    fn is_out_of_reach(&self) -> bool {
+        false
+    }
     fn unwritten_bytes(&self) -> usize;
     fn held_bytes(&self) -> usize;
 }

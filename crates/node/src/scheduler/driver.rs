@@ -25,6 +25,14 @@ pub trait Socket {
     fn is_broken(&self) -> bool;
     /// The client's kernel is known to have taken every answer. This may cost a system call.
     fn is_acknowledged(&self) -> bool;
+    /// Whether the kernel is to probe the client after each second of silence. Returns whether that could be set.
+    fn probe_often(&self, _: bool) -> bool {
+        false
+    }
+    /// The last such probe is overdue. This costs a system call.
+    fn is_out_of_reach(&self) -> bool {
+        false
+    }
     fn unwritten_bytes(&self) -> usize;
     /// All that its buffers hold, in either direction.
     fn held_bytes(&self) -> usize;

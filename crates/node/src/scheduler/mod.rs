@@ -20,6 +20,7 @@ mod eviction;
 mod fair_queue;
 mod intake;
 mod light;
+mod outages;
 mod parsing;
 mod probes;
 mod room;
@@ -46,6 +47,7 @@ pub use self::fair_queue::{FairQueue, Key, Priority};
 use self::intake::Intake;
 pub use self::intake::WHOLE_READ;
 use self::light::LightRate;
+use self::outages::Outages;
 pub use self::parsing::{ParseJob, Parsed};
 pub use self::room::Pressure;
 use self::room::Room;
@@ -115,6 +117,7 @@ pub struct Scheduler<S> {
     timers: BTreeSet<(Moment, Timer)>,
     /// When to look next whether each probe has been acknowledged.
     probes: BTreeSet<(Moment, ConnectionId)>,
+    outages: Outages,
     closing: Vec<ConnectionId>,
     /// Those whose client has hung up on a request that may yet be answered in this turn.
     lingering: Vec<ConnectionId>,
@@ -154,6 +157,7 @@ impl<S: Socket> Scheduler<S> {
             queues: Queues(Resource::QUANTA.map(FairQueue::new)),
             timers: BTreeSet::new(),
             probes: BTreeSet::new(),
+            outages: Outages::default(),
             closing: Vec::new(),
             lingering: Vec::new(),
             abandoned: Vec::new(),
@@ -284,6 +288,7 @@ impl<S: Socket> Scheduler<S> {
                 self.settle(now, slot);
             }
         }
+        self.look_for_outages(now);
         self.light.advance(now);
         self.room.advance(now, self.light.has_light_producers(now), !self.queues[Resource::Room].is_empty());
         while let Some(&(until, timer)) = self.timers.first()
@@ -312,6 +317,7 @@ impl<S: Socket> Scheduler<S> {
             self.is_behind().then_some(self.rest_until),
             self.timers.first().map(|&(until, _)| until),
             self.probes.first().map(|&(at, _)| at),
+            self.outages.deadline(),
             self.intake_deadline(),
             self.room.window.deadline(self.room.in_flight),
         ])

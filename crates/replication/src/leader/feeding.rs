@@ -10,6 +10,7 @@ use super::Leader;
 use super::deletion::would_miss_tombstones;
 use super::markers::tell_transactions;
 use super::progress::{Feed, LastTransfer, Progress};
+use super::retries::tell_checksums;
 use crate::catch_up::pace::Hurry;
 use crate::catch_up::window::RANGE_BYTES;
 use crate::context::Context;
@@ -94,6 +95,9 @@ impl Leader {
             (*sent, *told) = (batch.header().end_offset(), high_watermark);
         }
         tell_transactions(cx, to, *session, from..*sent);
+        if batches.iter().any(|it| it.header().is_thinned()) {
+            tell_checksums(cx, to, *session, from..*sent);
+        }
         if let Some(peer) = cx.links.peer(to).filter(|_| *sent >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, *session, *sent);
         }
@@ -136,6 +140,7 @@ impl Leader {
             peer.fall_behind(session.partition);
             if let Feed::Streaming { sent, .. } = follower.feed {
                 tell_transactions(cx, to, session, 0..sent);
+                tell_checksums(cx, to, session, 0..sent);
             }
         }
     }

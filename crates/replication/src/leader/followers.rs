@@ -82,8 +82,16 @@ impl Followers {
 
     /// Whether enough of the ISR could store a write.
     pub fn can_take_writes(&self) -> bool {
-        let able = 1 + self.all.iter().filter(|f| f.live && f.is_in_sync() && !f.is_full).count();
-        able >= self.min_isr
+        self.able() >= self.min_isr
+    }
+
+    /// Whether enough could for the high watermark to pass it.
+    pub fn can_commit(&self) -> bool {
+        self.able() >= self.safe_isr
+    }
+
+    fn able(&self) -> usize {
+        1 + self.all.iter().filter(|f| f.live && f.is_in_sync() && !f.is_full).count()
     }
 }
 

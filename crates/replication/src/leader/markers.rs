@@ -9,7 +9,7 @@ use shoal_storage::SequenceCheck;
 use super::Leader;
 use crate::context::Context;
 use crate::message::{FromLeader, Session};
-use crate::notice::{Refusal, Waiter};
+use crate::notice::{Notice, Refusal, Waiter};
 
 /// The follower has got these offsets, and its log now ends with them. If any were given up it may have missed a marker, and
 /// would give that transaction another outcome. It must be told before it is asked to confirm them.
@@ -32,7 +32,14 @@ impl Leader {
         let outcome = cx.may_take(batch.len()).and_then(|()| {
             // They would open another transaction, about which nobody has asked the coordinator.
             self.writes.give_up_doubted_of(cx, marker.producer.id);
-            self.take(cx, batch, SequenceCheck::Next, waiter)
+            if self.followers.can_take_writes() || self.writes.stuck || !self.followers.can_commit() {
+                return self.take(cx, batch, SequenceCheck::Next, waiter);
+            }
+            // Readers need not wait for the topic's minimum. The coordinator keeps its decision until that has the marker.
+            self.watch(cx);
+            self.push(cx, batch, cx.log(self.id).end(), None);
+            cx.notices.push_back(Notice::Written(waiter, Err(Refusal::TooFewReplicasAfterAppend)));
+            Ok(())
         });
         // It may need the very room that retention would make.
         if outcome.is_err() && !marker.commits {

@@ -13,7 +13,7 @@
 //! | Used, but not by one batch since the last marker | Open | | `Reused` |
 //! | Used, but not by one remembered batch | None | | `OutOfOrder`, or new as a [`Shown::WindsBack`] if the last began with it |
 //! | Used | | The same, or with headers repeated | A retry |
-//! | Used, and its checksum is lost | | The same date, and the same as far as any is left | A retry |
+//! | Used, and its checksum is lost, before version 11 | | The same date, and the same as far as any is left | A retry |
 //! | Used | | Other headers, or too little left to compare | `Unknowable`, or new as a [`Shown::Replacement`] |
 //! | Used | Open | Other keys or values | `Reused`: either batch may be a late one of an aborted transaction |
 //! | Used by the last batch | None | Other keys or values | New |
@@ -23,19 +23,22 @@
 //! checksums differ, the original is read and the records are compared. A write that is no retry pays for none of this.
 
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
-use shoal_base::{Batch, NewBatch};
+use shoal_base::{Batch, BrokerId, NewBatch, Offset, Version};
 use shoal_records::{Likeness, has_same_bytes, likeness};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
 use super::Leader;
 use super::writes::Doubted;
 use crate::context::Context;
+use crate::message::{FromLeader, Message, Session};
 use crate::notice::{Notice, Refusal, Shown, Waiter};
 
 /// What all comparisons of a broker may go through in a second, since writers wait meanwhile.
 const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
+const CHECKSUMS_A_MESSAGE: usize = 4096;
 
 enum Verdict {
     Retry(Original),
@@ -134,7 +137,10 @@ impl Leader {
             let stored = found.first().filter(|it| it.header().sequence() == batch.header().sequence());
             match stored.map(|stored| compare(cx, batch, stored)).transpose()?.flatten() {
                 Some(Likeness::Same | Likeness::HeadersRepeated) => return Ok(Verdict::Retry(original)),
-                None if original.checksum.is_none() && has_date_of(batch, &original, stored) => {
+                None if cx.image.version < Version::THIRD
+                    && original.checksum.is_none()
+                    && has_date_of(batch, &original, stored) =>
+                {
                     return Ok(Verdict::Retry(original));
                 }
                 Some(Likeness::OtherHeaders) | None => verdict = Verdict::Unknowable,
@@ -142,6 +148,17 @@ impl Leader {
             }
         }
         Ok(verdict)
+    }
+}
+
+/// The follower has got these offsets, perhaps after compaction had thinned their batches.
+pub(super) fn tell_checksums(cx: &mut Context, to: BrokerId, session: Session, got: Range<Offset>) {
+    let log = cx.log(session.partition);
+    let compacted = got.start..got.end.min(log.provenance().whole_from());
+    if cx.image.version >= Version::THIRD && !compacted.is_empty() {
+        for some in log.checksums_within(compacted).chunks(CHECKSUMS_A_MESSAGE) {
+            cx.links.send(to, &Message::ToFollower(session, FromLeader::Checksums(some.to_vec())));
+        }
     }
 }
 

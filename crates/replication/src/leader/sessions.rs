@@ -111,6 +111,9 @@ impl Leader {
         cx.links.send(with, &Message::ToFollower(session, begin));
         self.tell_ages(cx, with, session, theirs.end);
         super::markers::tell_transactions(cx, with, session, theirs.start..theirs.end);
+        if self.followers.get_mut(with).is_some_and(|it| !it.is_in_sync()) {
+            super::retries::tell_checksums(cx, with, session, theirs.start..theirs.end);
+        }
         if let Some(peer) = cx.links.peer(with).filter(|_| theirs.end >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, session, theirs.end);
         }

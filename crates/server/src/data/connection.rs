@@ -134,6 +134,14 @@ impl Transport for Connection {
         self.framed.stream.is_broken()
     }
 
+    fn probe_often(&self, does: bool) -> bool {
+        self.framed.stream.probe_often(does).is_ok()
+    }
+
+    fn is_out_of_reach(&self) -> bool {
+        self.framed.stream.is_out_of_reach()
+    }
+
     fn is_acknowledged(&self) -> bool {
         self.framed.stream.is_acknowledged()
     }

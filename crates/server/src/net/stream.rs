@@ -17,6 +17,14 @@ use super::tls::{Tls, Wire};
 
 /// Longer than any stall that a broker outlasts without being fenced.
 const CLOSED_WINDOW_PATIENCE: Duration = Duration::from_secs(15);
+/// Since the answer to the one before it.
+const PROBE_OVERDUE_MS: u32 = 1500;
+
+// Places in `struct tcp_info`, in words.
+const SINCE_DATA_MS: usize = 13;
+const SINCE_ACKNOWLEDGEMENT_MS: usize = 14;
+const ROUND_TRIP_US: usize = 17;
+const SEND_WINDOW: usize = 57;
 
 pub struct Stream {
     socket: Socket,
@@ -79,10 +87,23 @@ impl Stream {
 
     /// Sends without delay, and breaks two minutes after the other machine has vanished, if it is idle.
     pub fn tune(&self) -> io::Result<()> {
-        let socket = SockRef::from(&self.socket.tcp);
-        socket.set_tcp_nodelay(true)?;
-        let probes = TcpKeepalive::new().with_time(Duration::from_secs(60));
-        socket.set_tcp_keepalive(&probes.with_interval(Duration::from_secs(10)).with_retries(6))
+        self.socket.tcp.set_nodelay(true)?;
+        self.probe_often(false)
+    }
+
+    pub fn probe_often(&self, does: bool) -> io::Result<()> {
+        let (first, then, count) = if does { (1, 1, 120) } else { (60, 10, 6) };
+        let probes = TcpKeepalive::new().with_time(Duration::from_secs(first)).with_retries(count);
+        SockRef::from(&self.socket.tcp).set_tcp_keepalive(&probes.with_interval(Duration::from_secs(then)))
+    }
+
+    /// For one that is probed often.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.info([SINCE_DATA_MS, SINCE_ACKNOWLEDGEMENT_MS, ROUND_TRIP_US]).is_some_and(
+            |[data, acknowledgement, round_trip]| {
+                data.min(acknowledgement) > PROBE_OVERDUE_MS + round_trip / 1000
+            },
+        )
     }
 
     pub fn is_tuned(&self) -> bool {
@@ -110,21 +131,26 @@ impl Stream {
         Ok(())
     }
 
-    #[cfg(target_os = "linux")]
     fn is_window_closed(&self) -> bool {
-        // `struct tcp_info` as far as `tcpi_snd_wnd`. A failure, or a kernel before 5.4, leaves that open.
-        let mut info = [u32::MAX; 58];
+        self.info([SEND_WINDOW]) == Some([0])
+    }
+
+    /// These words of `struct tcp_info`, if the kernel has them.
+    #[cfg(target_os = "linux")]
+    fn info<const N: usize>(&self, words: [usize; N]) -> Option<[u32; N]> {
+        let mut info = [0u32; SEND_WINDOW + 1];
         let (fd, mut size) = (self.socket.tcp.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
         // SAFETY: the kernel writes no more than `size` bytes.
-        unsafe {
+        let status = unsafe {
             libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut size)
         };
-        info.last() == Some(&0)
+        (status == 0 && words.iter().all(|&word| word < size as usize / 4))
+            .then(|| words.map(|word| info[word]))
     }
 
     #[cfg(not(target_os = "linux"))]
-    fn is_window_closed(&self) -> bool {
-        false
+    fn info<const N: usize>(&self, _: [usize; N]) -> Option<[u32; N]> {
+        None
     }
 
     /// A reset leaves nothing behind in either kernel, where a close holds a port for a minute.

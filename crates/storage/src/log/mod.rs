@@ -35,7 +35,7 @@ pub use self::epochs::{History, Parting, Reign};
 pub use self::fingerprint::Fingerprint;
 pub use self::generation::{Generation, Provenance};
 use self::producers::Producers;
-pub use self::producers::{Original, PastProducers, SequenceCheck};
+pub use self::producers::{FirstChecksum, Original, PastProducers, SequenceCheck};
 use self::retention::Trimming;
 pub use self::retention::{Cutoffs, Expiry, Vintage};
 use self::tail::Tail;
@@ -250,6 +250,15 @@ impl Log {
         self.state.producers.begins_as_last(sequence)
     }
 
+    /// Of the batches that end within these offsets, and that their producers may send again.
+    pub fn checksums_within(&self, offsets: std::ops::Range<Offset>) -> Vec<FirstChecksum> {
+        self.state.producers.checksums_within(offsets)
+    }
+
+    pub(crate) fn lacks_checksum(&self, told: &FirstChecksum) -> bool {
+        self.state.producers.place_for(told).is_some()
+    }
+
     /// Whether its producer has written this far in this epoch.
     pub fn has_used(&self, sequence: Sequence) -> bool {
         self.state.producers.has_used(sequence)
@@ -340,6 +349,7 @@ impl Log {
             | Change::Expect(_)
             | Change::Provenance(_)
             | Change::Transactions(..)
+            | Change::Checksums(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -411,6 +421,10 @@ impl Log {
             }
             Change::Adopt(transferred) => {
                 self.add_segments(transferred);
+                Vec::new()
+            }
+            Change::Checksums(checksums) => {
+                checksums.iter().for_each(|it| self.state.producers.learn_checksum(it));
                 Vec::new()
             }
             Change::Uptime(_) => Vec::new(),

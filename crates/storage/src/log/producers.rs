@@ -89,8 +89,16 @@ pub struct Original {
     pub base_offset: Offset,
     pub end_offset: Offset,
     pub max_timestamp: i64,
-    /// Unknown if compaction had thinned the batch before this log got it, or if an earlier format noted it.
+    /// Unknown if compaction had thinned the batch before this log got it and no leader has told, or if an earlier format noted it.
     pub checksum: Option<NonZero<u32>>,
+}
+
+/// The checksum of a batch as it was first stored, which a log cannot learn from what compaction has left of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FirstChecksum {
+    producer: i64,
+    base_offset: Offset,
+    checksum: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -401,6 +409,29 @@ impl Producers {
         })
     }
 
+    pub fn checksums_within(&self, offsets: Range<Offset>) -> Vec<FirstChecksum> {
+        let all =
+            self.known.sorted().flat_map(|(id, producer)| producer.sent.iter().map(move |sent| (id, sent)));
+        let within = all.filter(|(_, sent)| offsets.contains(&(sent.end_offset() - 1)));
+        Vec::from_iter(within.filter_map(|(producer, sent)| {
+            Some(FirstChecksum { producer, base_offset: sent.base_offset, checksum: sent.checksum?.get() })
+        }))
+    }
+
+    /// The place of its batch among its producer's, if that has no checksum.
+    pub fn place_for(&self, told: &FirstChecksum) -> Option<usize> {
+        let sent = &self.known.get(told.producer)?.sent;
+        let at = sent.binary_search_by_key(&told.base_offset, |it| it.base_offset).ok()?;
+        sent[at].checksum.is_none().then_some(at)
+    }
+
+    pub fn learn_checksum(&mut self, told: &FirstChecksum) {
+        if let Some(at) = self.place_for(told) {
+            self.known.get_or_insert(told.producer, Producer::default).sent[at].checksum =
+                NonZero::new(told.checksum);
+        }
+    }
+
     /// Where the producer's last batch ends.
     pub fn end_of(&self, producer: i64) -> Option<Offset> {
         self.known.get(producer).map(Producer::end_offset)
@@ -447,7 +478,7 @@ impl Producers {
         let (count, leader_epoch) = ((header.end_offset() - base_offset) as u32, header.leader_epoch());
         let before = producer.sent.last().filter(|last| last.leader_epoch == leader_epoch);
         let place = before.map_or(0, |before| before.stamp.place() + 1);
-        let checksum = NonZero::new(header.checksum()).filter(|_| header.record_count() as u32 == count);
+        let checksum = NonZero::new(header.checksum()).filter(|_| !header.is_thinned());
         let sent = Sent {
             epoch,
             first,

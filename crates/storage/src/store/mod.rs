@@ -54,7 +54,7 @@ use crate::change::{Change, Stored};
 use crate::identity::Identity;
 use crate::job::{Done, Job, Work};
 use crate::limits::Limits;
-use crate::log::{Expiry, History, Label, Log, PastProducers, SharedTransactions};
+use crate::log::{Expiry, FirstChecksum, History, Label, Log, PastProducers, SharedTransactions};
 use crate::memo::Memo;
 use crate::probe::Probe;
 use crate::reads::Reads;
@@ -215,6 +215,13 @@ impl Store {
     /// For a log that may have missed markers, since records were given up. See [`Log::transactions_until`].
     pub fn correct_transactions(&mut self, id: PartitionId, theirs: SharedTransactions, purged: Offset) {
         self.record(id, Change::Transactions(theirs, purged));
+    }
+
+    pub fn learn_checksums(&mut self, id: PartitionId, mut checksums: Vec<FirstChecksum>) {
+        checksums.retain(|it| self.log(id).is_some_and(|log| log.lacks_checksum(it)));
+        if !checksums.is_empty() {
+            self.record(id, Change::Checksums(checksums));
+        }
     }
 
     /// The log's next batches will be of this history. If it has none, it takes the earlier part too.
@@ -468,6 +475,7 @@ impl Store {
             | Change::Expect(_)
             | Change::Provenance(_)
             | Change::Transactions(..)
+            | Change::Checksums(_)
             | Change::Uptime(_) => {
                 return Vec::new();
             }

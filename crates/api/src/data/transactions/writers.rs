@@ -30,7 +30,7 @@ struct Writer {
     epoch_began: Option<Offset>,
     /// The first sequence of its last batch whose request failed for good, and where the log ended then.
     failed: Option<(i32, Offset)>,
-    /// Where its batches ended when it last left a connection, if its transaction before was aborted.
+    /// Where its batches ended when it last left a connection or came from another leader, if its transaction before was aborted.
     doubted_end: Option<Offset>,
     /// It has written since the last sweep, so its first batch may still await a permit.
     is_recent: bool,
@@ -50,6 +50,11 @@ impl Writers {
         }
         let (Sequence { producer, epoch, .. }, leading) = (batch, replicas.leading(id).ok());
         let leader_epoch = leading.as_ref().map(|it| it.epoch);
+        let end_in_doubt = || {
+            let log = leading.as_ref()?.log;
+            let marker = log.transactions().last_markers().get(&producer).filter(|it| it.epoch == epoch)?;
+            log.end_of_producer(producer).filter(|_| !log.transactions().may_have_committed(marker))
+        };
         let new = || Writer {
             epoch,
             connection,
@@ -59,12 +64,15 @@ impl Writers {
             doubted_end: None,
             is_recent: true,
         };
-        let writer = self.newest.entry((id, producer)).or_insert_with(new);
+        let writer = self
+            .newest
+            .entry((id, producer))
+            .or_insert_with(|| Writer { doubted_end: end_in_doubt(), ..new() });
         let has_seen_all = writer.leader_epoch == leader_epoch;
         if epoch != writer.epoch {
             if epoch > writer.epoch {
-                *writer =
-                    Writer { epoch_began: leading.filter(|_| has_seen_all).map(|it| it.log.end()), ..new() };
+                let epoch_began = leading.as_ref().filter(|_| has_seen_all).map(|it| it.log.end());
+                *writer = Writer { epoch_began, doubted_end: end_in_doubt(), ..new() };
             }
             return true;
         }
@@ -85,16 +93,8 @@ impl Writers {
             return false;
         }
         let failed = writer.failed.filter(|_| has_seen_all && connection == writer.connection);
-        let has_aborted = |log: &&Log| {
-            let known = log.transactions();
-            known
-                .last_markers()
-                .get(&producer)
-                .is_some_and(|it| it.epoch == epoch && !known.may_have_committed(it))
-        };
-        let doubted =
-            leading.map(|it| it.log).filter(|_| connection != writer.connection).filter(has_aborted);
-        let doubted_end = doubted.map_or(writer.doubted_end, |log| log.end_of_producer(producer));
+        let has_moved = connection != writer.connection || !has_seen_all;
+        let doubted_end = has_moved.then(end_in_doubt).flatten().or(writer.doubted_end);
         *writer = Writer { epoch_began: writer.epoch_began, failed, doubted_end, ..new() };
         true
     }

@@ -108,6 +108,16 @@ fn a_redone_write_does_not_vouch_for_a_late_one_behind_its_twin() {
 }
 
 #[test]
+fn nor_does_it_at_the_next_leader() {
+    let (mut cluster, old) = after_an_abort();
+    assert_eq!([1, 2].map(|first| cluster.write_in(2, old, first, 5)), [Some(Ok(2)), Some(Ok(3))]);
+    cluster.elect(0, 1);
+    cluster.wait(200);
+    let new = cluster.connect(1);
+    assert_eq!(cluster.write_in(2, new, 1, 5), REUSED);
+}
+
+#[test]
 fn an_evicted_producer_can_begin_a_new_epoch_but_not_repeat_an_old_one() {
     for (version, epoch, is_taken) in [(11, 0, false), (11, 1, true), (12, 1, true)] {
         let (mut cluster, client) = after_an_abort();

@@ -1,13 +1,16 @@
-//! What each admin request decides, and which decisions it would undo. See [`Fences`](shoal_metadata::Fences).
+//! What each admin request decides, and which decisions it would undo. See [`Fences`](crate::Fences).
 //!
 //! Requests whose order makes no difference have no subject in common, so that they cost each other nothing.
+
+use std::collections::BTreeMap;
 
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId, TopicId, encode};
-use shoal_metadata::{
-    Acl, AclFilter, Admin, ConfigKey, Fenced, FencingToken, Image, MirrorChange, NameFilter, Operation,
-    QuotaEntity, QuotaKey, Settings, SubjectId, TopicConfig,
+
+use crate::{
+    Acl, AclFilter, Admin, Author, ConfigKey, ConfigKind, Fenced, FencingToken, Image, MirrorChange,
+    NameFilter, Operation, QuotaEntity, QuotaKey, Settings, SubjectId, TopicConfig,
 };
 
 /// Their hashes are on record, so new kinds go at the end.
@@ -97,6 +100,22 @@ impl Subjects {
         Some(Fenced { admin: admin.clone(), index, grave_index: latest(&self.namesake).unwrap_or(0) })
     }
 
+    /// Whether another connection's decision after this index has set all that the change would set. Just before that decision,
+    /// the change would have made no difference to anybody.
+    pub fn are_overwritten(image: &Image, admin: &Admin, author: Author, after: u64) -> bool {
+        let sets_values = match admin {
+            Admin::ConfigureCluster { changes, replace: false } => !names_list(Settings::KEYS, changes),
+            Admin::ConfigureTopic { changes, replace: false, .. } => !names_list(TopicConfig::KEYS, changes),
+            Admin::ConfigureCluster { .. } | Admin::ConfigureTopic { .. } | Admin::ChangeQuotas { .. } => {
+                true
+            }
+            _ => false,
+        };
+        let mut indexes =
+            Self::of(image, admin).decided.into_iter().map(|it| image.fences.known_against(author, it));
+        sets_values && indexes.next().is_some_and(|first| first > after && indexes.all(|it| it == first))
+    }
+
     fn overwritten<'a>(subjects: impl IntoIterator<Item = Subject<'a>>) -> Self {
         let decided = Vec::from_iter(subjects.into_iter().map(Subject::id));
         Self { undone: decided.clone(), decided, ..Self::default() }
@@ -123,6 +142,11 @@ fn topic_of(admin: &Admin) -> Option<TopicId> {
 
 fn keys<T>(all: &[ConfigKey<T>], is_changed: impl Fn(&str) -> bool) -> impl Iterator<Item = &'static str> {
     all.iter().map(|key| key.name).filter(move |name| is_changed(name))
+}
+
+/// A decision may only have added to a list.
+fn names_list<T, V>(all: &[ConfigKey<T>], changes: &BTreeMap<String, V>) -> bool {
+    all.iter().any(|key| matches!(key.kind, ConfigKind::List) && changes.contains_key(key.name))
 }
 
 fn deletion_by(filter: &AclFilter) -> Subject<'_> {
