@@ -8,11 +8,15 @@ from collections import Counter
 from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 from copies import second_cluster
+from copying import member, put, said, take
 from doors import do
-from mirrors import KAFKA, addresses, everything, mirror, start_kafka
-from rig import FAULT, case
-from shoal_rig.shell import until
-from transactions import servers
+from mirrors import KAFKA, addresses, commit, committed, everything, mirror, start_kafka
+from operators_tools import output_lags
+from rig import FAULT, ask, case
+from shoal_rig.codec import pack
+from shoal_rig.shell import sh, until
+from tiers import with_store
+from transactions import begin, committed_values, producer, servers
 
 
 def transact(settings, name, topic, stop):
@@ -67,3 +71,68 @@ def busy_standby_of_kafka_has_whole_transactions(cluster):
     """X1, M6. Likewise from Kafka, whose markers have no numbers."""
     start_kafka(cluster), cluster.grow(3)
     return next(filter(None, (unless_promoted_whole(KAFKA, cluster, turn) for turn in range(4))), None)
+
+
+@case
+def moved_group_outruns_its_output(cluster):
+    """M6. A group moves, and works on at the standby, while its last invoices are being copied. The site is then lost. In the control they arrive."""
+    running, second = output_lags(cluster)
+    put(cluster, "t", [100])
+    assert take(moved := member(servers(second)), 1) == [100]
+    moved.commit(asynchronous=False)
+    FAULT or (sh("nft flush ruleset"), until(60, lambda: second.read("out")), time.sleep(5))
+    running.kill(), cluster.end(1, 2, 3, 4)
+    if (early := second.cli("mirror promote --force --yes")).returncode != int(FAULT):
+        return f"the group still runs, and the promotion says: {said(early)}"
+    moved.close(), do(second, "mirror promote --force --yes")
+    if (found := committed(servers(second))[0]) != (0 if FAULT else 101):
+        return f"the standby has {len(second.read('out'))} of 100 invoices, and the group goes on at {found}"
+
+
+@case
+def group_that_moves_without_a_mirror_loses_its_place(cluster):
+    """M2. A group makes its first commit while the mirror is away, and moves before that is back. The control waits for it."""
+    cluster.grow(3), cluster.create("t"), put(cluster, "t", range(100))
+    do(second := second_cluster(cluster), copy := f"mirror --once --from {addresses(cluster)}")
+    commit(servers(cluster), 40), FAULT or do(second, copy)
+    read = take(member(servers(second), **{"auto.offset.reset": "latest"}), 60)
+    return read != list(range(40, 100)) and f"the group had 60 records left, and gets {len(read)}"
+
+
+@case
+def killed_backup_leaves_a_part_of_an_object(cluster):
+    """A put to a folder writes KEY#1 and renames it. A killed backup has left two such files, and one that is under way has a third."""
+    cluster.grow(1), cluster.create("t"), put(cluster, "t", range(10))
+    store = cluster.folder / "backups"
+    files = [store / it for it in ("records/1-0badcafe/0#1", "backups/1-0badcafe.json#1", "records/2-00c0ffee/0#1")]
+    for file in files if FAULT else files[2:]:
+        file.parent.mkdir(parents=True), file.write_text("a part")
+    [do(cluster, f"backup --to {store} --keep 1") for _ in range(2)]
+    return (left := [it.exists() for it in files]) != [False, False, True] and f"of those files, these are left: {left}"
+
+
+@case
+def mirrored_producer_ids_collide(cluster):
+    """Two runs can give out one id only if all but the last 32 bits of their ids agree."""
+    cluster.grow(3), second_cluster(cluster)
+    ids = [[ask(broker, 22, 0, pack("hi", -1, 0)).take("ihq")[2] for broker in it] for it in ((1, 2, 3), (7, 8, 9))]
+    assert min(ids[0] + ids[1]) >= 0, ids
+    return {it >> 32 for it in ids[0]} & {it >> 32 for it in ids[1]} and f"both clusters draw from the same ids: {ids}"
+
+
+@case
+def copy_of_a_forced_tier_guesses_outcomes(cluster):
+    """M4. An aborted record is in the store, and its marker is lost with every disk. Its producer commits again. The control loses none."""
+    with_store(cluster, 6, replicas=(4, 5, 6))
+    first, other = producer(cluster, "a"), producer(cluster, "b")
+    begin(first, "never", "t"), begin(other, "open", "t"), first.abort_transaction(20)
+    assert until(40, lambda: any(cluster.folder.glob("store/*/*/0/*"))), "nothing is uploaded"
+    time.sleep(3)
+    if FAULT:
+        cluster.end(4, 5, 6), cluster.reboot(4, 5, 6), [(cluster.wipe(it), cluster.start(it)) for it in (4, 5, 6)]
+        assert until(60, lambda: cluster.cli("force-leader --yes") and cluster.leader("t") > 0)
+    producer(cluster, "b"), begin(first := producer(cluster, "a"), "kept", "t"), first.commit_transaction(20)
+    assert until(30, lambda: committed_values(cluster, "t") == ["kept"])
+    do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
+    do(cluster, f"restore --from {cluster.folder}/backups --topics t")
+    return (read := committed_values(cluster, "t")) != ["kept"] and f"the restored topic has committed {read}"

@@ -50,7 +50,7 @@ use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
 use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing};
 use crate::fence::{Point, Probe};
-use crate::groups::{Arrivals, Groups};
+use crate::groups::{Arrivals, Groups, PastEnds};
 use crate::handler::{Call, Handler};
 use crate::lists::Lists;
 use crate::security::Logins;
@@ -142,6 +142,7 @@ pub struct Api {
     lists: Lists,
     groups: Groups,
     arrivals: Arrivals,
+    past_ends: PastEnds,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -174,6 +175,7 @@ impl Api {
             lists: Lists::default(),
             groups: Groups::new(seed),
             arrivals: Arrivals::default(),
+            past_ends: PastEnds::new(seed),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }
@@ -194,6 +196,7 @@ impl Api {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.forget(connection);
         self.arrivals.forget(connection);
+        self.past_ends.forget(connection);
         self.transactions.hang_ups.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
@@ -208,6 +211,7 @@ impl Api {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.give_up(connection);
         self.arrivals.forget(connection);
+        self.past_ends.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
@@ -416,6 +420,7 @@ impl Api {
         }
         self.poll_participant(now, replicas);
         self.poll_arrivals(now, replicas);
+        self.poll_past_ends(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -462,6 +467,7 @@ impl Api {
             self.logins.deadline(),
             self.groups.deadline(),
             self.arrivals.deadline(),
+            self.past_ends.deadline(),
             self.transactions.deadline(),
             self.offset_permits.deadline(),
         ])

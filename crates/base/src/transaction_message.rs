@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::PartitionId;
+use crate::{Offset, PartitionId};
 
 /// The partitions of the coordinators' topic. A transactional producer's id modulo this is its coordinator's partition.
 pub const TRANSACTION_PARTITIONS: u32 = 50;
@@ -59,6 +59,16 @@ pub enum TransactionMessage {
     Marked {
         partition: PartitionId,
         marker: Marker,
+    },
+    /// From a group's coordinator, about a commit that may lie beyond the log. Since cluster version 11.
+    AskEnd {
+        serial: u64,
+        partition: PartitionId,
+    },
+    End {
+        serial: u64,
+        partition: PartitionId,
+        end: Offset,
     },
 }
 

@@ -106,6 +106,11 @@ impl Bucket {
     /// A put to a folder writes `KEY#NUMBER` and renames it, and no listing shows that. This removes such files at any depth, for
     /// the keys that sort before `before`. A put that is still under way then fails.
     pub fn discard_unfinished(&self, folder: &str, before: Option<&str>) -> io::Result<()> {
+        self.discard_unfinished_if(folder, &|key| before.is_none_or(|before| key < before))
+    }
+
+    /// Likewise, for the keys that are meant.
+    pub fn discard_unfinished_if(&self, folder: &str, is_meant: &dyn Fn(&str) -> bool) -> io::Result<()> {
         let unless_gone =
             |error: io::Error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) };
         let discard = |entry: io::Result<fs::DirEntry>| {
@@ -113,8 +118,8 @@ impl Bucket {
             let key = format!("{folder}/{}", entry.file_name().display());
             let is_unfinished = key.rsplit_once('#').is_some_and(|(_, number)| number.parse::<u64>().is_ok());
             if entry.file_type()?.is_dir() {
-                self.discard_unfinished(&key, before)
-            } else if is_unfinished && before.is_none_or(|before| *key < *before) {
+                self.discard_unfinished_if(&key, is_meant)
+            } else if is_unfinished && is_meant(&key) {
                 fs::remove_file(entry.path()).or_else(unless_gone)
             } else {
                 Ok(())

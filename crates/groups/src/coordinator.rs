@@ -13,6 +13,7 @@ use shoal_replication::{Replicas, Waiter};
 use crate::context::World;
 use crate::hosted::{FormerTerm, Hosted};
 use crate::limits::{LONGEST_ID, Room};
+use crate::offsets::Offsets;
 use crate::{Asked, Doubt, Outcome, Question, Refusal, Sender, Tick, Ticket, TransactionNotice, home_of};
 
 /// Java's consumer repeats a heartbeat of the consumer protocol at once when it is told that we are loading.
@@ -98,6 +99,20 @@ impl Coordinator {
     pub fn bytes_of(&self, image: &Image, group: &str) -> usize {
         let hosted = home_of(image, group).and_then(|id| self.runtime.shard(id.index));
         hosted.map_or(0, |hosted| hosted.shard.bytes_of(group))
+    }
+
+    /// As it is in memory, which may not be durable or whole.
+    pub fn offset_of(&self, image: &Image, group: &str, id: PartitionId) -> Option<shoal_base::Offset> {
+        self.offsets_of(image, group)?.offset_of(id)
+    }
+
+    /// Likewise, the topics in which it has a copied commit that is not safe yet.
+    pub fn unsafe_topics(&self, image: &Image, group: &str) -> impl Iterator<Item = shoal_base::TopicId> {
+        self.offsets_of(image, group).into_iter().flat_map(Offsets::unsafe_topics)
+    }
+
+    fn offsets_of(&self, image: &Image, group: &str) -> Option<&Offsets> {
+        self.runtime.shard(home_of(image, group)?.index)?.shard.offsets_of(group)
     }
 
     /// Asks each shard for its groups. One answer follows for each ticket taken. Returns their size.

@@ -40,7 +40,7 @@ pub struct Group {
     standing: Option<Standing>,
     classic: Classic,
     consumer: Consumer,
-    offsets: Offsets,
+    pub offsets: Offsets,
     pending: Pending,
     silences: Silences,
     member_bytes: usize,
@@ -161,10 +161,10 @@ impl Group {
                 self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
                 self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
             }
-            Question::SafeOffsets(caller, wanted) => {
+            Question::SafeOffsets(caller, wanted, viewer) => {
                 let mut answer = self.decide(cx, ticket, sender, Question::Offsets(caller, wanted))?;
                 if let Some(Answer::Offsets(committed, _)) = &mut answer {
-                    self.offsets.make_safe(committed);
+                    self.offsets.make_safe(cx, committed, &viewer);
                 }
                 return Ok(answer);
             }

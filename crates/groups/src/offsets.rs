@@ -17,8 +17,10 @@ pub struct Entry {
     pub committed: Since,
     /// Of the group.
     pub owner: Account,
-    /// Of a copied commit whose output may not have been copied yet: where a forced promotion takes the group back to.
+    /// Where a forced promotion takes the group back to, while what it has written at the source may not have been copied yet.
     safe: Option<Offset>,
+    /// A consumer was last given the position, and not the safe offset.
+    has_moved: bool,
     fence: Fence,
 }
 
@@ -31,7 +33,7 @@ shoal_base::stored_form! {
         #[serde(deserialize_with = "or_default")]
         safe: Option<Offset>,
     }
-    without fence
+    without has_moved, fence
 }
 
 #[derive(Default)]
@@ -115,7 +117,9 @@ impl Offsets {
     }
 
     fn save(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
-        self.save_with(cx, id, position, None, fence);
+        let moved = self.entries.get(&id).filter(|old| old.is_of_moved_group());
+        let safe = moved.and_then(|old| old.safe_in(cx, id)).filter(|&safe| safe < position.offset);
+        self.save_with(cx, id, position, safe, fence);
     }
 
     fn save_with(
@@ -126,7 +130,16 @@ impl Offsets {
         safe: Option<Offset>,
         fence: Fence,
     ) {
-        let entry = Entry { position, committed: cx.clock.at(cx.world.time), owner: cx.owner, safe, fence };
+        let has_moved = safe.is_some()
+            && self.entries.get(&id).is_some_and(|old| old.has_moved && old.position == position);
+        let entry = Entry {
+            position,
+            committed: cx.clock.at(cx.world.time),
+            owner: cx.owner,
+            safe,
+            has_moved,
+            fence,
+        };
         cx.save(Key::Offset(id), &entry);
         self.set(id, Some(entry));
     }
@@ -137,6 +150,10 @@ impl Offsets {
 
     pub fn commit_times(&self) -> impl Iterator<Item = Since> {
         self.entries.values().map(|entry| entry.committed)
+    }
+
+    pub fn offset_of(&self, id: PartitionId) -> Option<Offset> {
+        Some(self.entries.get(&id)?.position.offset)
     }
 
     pub fn read(&self, wanted: Option<&Partitions>) -> Committed {

@@ -1,11 +1,12 @@
 //! What clients ask of a group.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, Offset, PartitionId, ProducerEpoch};
+use shoal_base::{Account, Offset, PartitionId, ProducerEpoch, TopicId};
 use shoal_metadata::{Caller as User, CommitCopy};
 
 use crate::{Assignor, Sender, Ticket};
@@ -45,11 +46,19 @@ pub enum Question {
     Copy(Vec<(PartitionId, Position, CommitCopy)>),
     /// Of these partitions, or of all.
     Offsets(Caller, Option<Partitions>),
-    /// The same for a consumer that no mirror has shown to have moved from a live source. It gets the safe ones of copied commits.
-    SafeOffsets(Caller, Option<Partitions>),
+    /// The same, with the safe ones in place of some copied commits.
+    SafeOffsets(Caller, Option<Partitions>, Viewer),
     DeleteOffsets(Partitions),
     Describe,
     Delete,
+}
+
+#[derive(Clone, Debug)]
+pub enum Viewer {
+    /// It gets the newest commits only of these topics, whose mirror has shown that their source is live.
+    Consumer(Arc<BTreeSet<TopicId>>),
+    /// A forced promotion or a backup, which gets every safe one.
+    Tool,
 }
 
 impl Question {

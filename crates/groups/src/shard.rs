@@ -115,6 +115,10 @@ impl Shard {
         self.groups.get(group).map_or(0, Group::bytes)
     }
 
+    pub fn offsets_of(&self, group: &str) -> Option<&crate::offsets::Offsets> {
+        Some(&self.groups.get(group)?.offsets)
+    }
+
     pub fn run_timers(&mut self, world: &mut World) {
         let now = world.now.at;
         while let Some((_, name)) = self.alarms.first().filter(|(at, _)| *at <= now).cloned() {

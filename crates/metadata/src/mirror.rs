@@ -16,7 +16,8 @@ use crate::{Refusal, RefusalKind};
 /// at which the log must end. On OffsetCommit and DeleteRecords it is empty, and on a partition of the former it is a
 /// [`CommitCopy`]. Each is refused unless the topic is mirrored. On a change of ACLs, configs or quotas it is [`Promotions`].
 /// On Fetch it is empty, and asks for every placeholder of records that were given up. On ListTransactions and its response it
-/// is empty, and a producer with any commit marker under way is then in PrepareCommit.
+/// is empty, and a producer with any commit marker under way is then in PrepareCommit. On OffsetFetch it is one byte, which asks
+/// for the safe commits if it is 1, and else for the newest.
 pub const MIRROR_TAG: i32 = 0x536d;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +86,19 @@ impl CopyNote {
     pub const SEALED: &str = "sealed";
     /// How the names begin of those that come and go with each round of transactions.
     pub const TIES: &str = "ties/";
+
+    /// How the names begin of the [ends](Self::name_of_ends) beyond which another history had records.
+    pub const REUSED: &str = "reused/";
+    /// They stand in the order of their partitions, with spaces between them.
+    pub const ENDS_A_NOTE: u32 = 1000;
+
+    pub fn name_of_ends(prefix: &str, index: u32) -> String {
+        format!("{prefix}{}", index / Self::ENDS_A_NOTE)
+    }
+
+    pub fn end_in(text: &str, index: u32) -> Option<Offset> {
+        text.split(' ').nth((index % Self::ENDS_A_NOTE) as usize)?.parse().ok()
+    }
 
     /// One that says nothing but its name.
     pub fn mark(topic: Uuid, name: &str, is_set: bool) -> Self {

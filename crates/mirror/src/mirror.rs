@@ -13,9 +13,9 @@ use shoal_metadata::CommitCopy;
 use shoal_metadata::words::{count, number};
 use tokio::time::{Instant, sleep};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Outline};
 use crate::cluster::Cluster;
-use crate::commits::{self, Commit, without_ends};
+use crate::commits::{self, Commit, Groups, end_in, ends_of, without_ends};
 use crate::ends::Key;
 use crate::flow::Progress;
 use crate::horizon::Horizon;
@@ -98,19 +98,21 @@ impl Mirror {
         let (catalog, plan) = self.first_look().await?;
         report(News::Preview(plan.preview.clone()));
         let mut doubted = BTreeSet::from_iter(plan.compacted());
-        let keys = self.planner.carry_out_whole(&catalog, plan).await?.mirrored();
+        let plan = self.planner.carry_out_whole(&catalog, plan).await?;
+        let keys = plan.mirrored();
         let are_safe = groups.is_empty() || self.await_open_transactions(&keys).await?;
         let (_, flow) = self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
 
         let present = target.groups().await?;
-        let wanted =
-            commits::select(&commits::wanted(&groups, &present, &without_ends(&keys)), |_, _, _, it| {
-                Some(Commit {
-                    how: Some(CommitCopy::Newest { safe: are_safe.then_some(it.offset), start: 0 }),
-                    ..it.clone()
-                })
-            });
-        let wanted = source.with_starts(wanted, &keys).await;
+        let starts = ends_of(&keys, flow.flow.standings().values().map(|it| it.start));
+        let spared = if plan.remembers { &Groups::new() } else { &present };
+        let wanted = commits::select(
+            &commits::wanted(&groups, spared, &without_ends(&keys)),
+            |_, topic, index, it| {
+                let (safe, start) = (are_safe.then_some(it.offset), end_in(&starts, topic, index)?);
+                Some(Commit { how: Some(CommitCopy::Newest { safe, start }), ..it.clone() })
+            },
+        );
         let mut left =
             Vec::from_iter(target.commit(&wanted, true).await?.iter().map(|it| has_members_here(it)));
         target.commit(&source.deleted_commits(&groups, &present, &keys).await, true).await?;
@@ -191,7 +193,9 @@ impl Mirror {
                         let keys = plan.mirrored();
                         followed.replace(Followed {
                             keys: keys.clone(),
-                            outline: plan.outline.clone(),
+                            outline: Outline(
+                                plan.copies.values().map(|(it, _)| (it.id, it.partitions)).collect(),
+                            ),
                             keeps_both: plan.remembers,
                         });
                         flow.follow(&keys, &selection, &plan.outline);
@@ -212,7 +216,7 @@ impl Mirror {
         };
         let committing = async {
             let (mut told, mut pace) = (BTreeSet::new(), Pace::new(BETWEEN_COMMITS));
-            let mut trailing = Trailing::new(&source, &target, &selection);
+            let mut trailing = Trailing::new(&source, &target, &selection, &flow.flow);
             loop {
                 let followed = followed.borrow().clone();
                 warn(
@@ -226,10 +230,8 @@ impl Mirror {
             let (mut told, mut pace) = (BTreeSet::new(), Pace::new(BETWEEN_PLANS));
             loop {
                 pace.rest().await;
-                warn(
-                    &mut told,
-                    flow.audit(&mut doubted).await.unwrap_or_else(|error| vec![format!("{error:#}")]),
-                );
+                let flaws = flow.audit(&mut doubted).await;
+                warn(&mut told, flaws.unwrap_or_else(|error| vec![format!("{error:#}")]));
             }
         };
         let reporting = async {

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use shoal_base::{LeaderEpoch, Offset};
-use shoal_metadata::{CommitCopy, MirrorChange};
+use shoal_metadata::{CommitCopy, CopyNote, MirrorChange};
 use shoal_status::MirroredTopic;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Selection;
-use crate::cluster::{Cluster, DOUBTS};
+use crate::cluster::{Cluster, DOUBTS, ENDS};
 use crate::commits::{self, Commit, Ends, Groups, end_in, ends_of, without_ends};
 use crate::ends::{Key, Source};
 use crate::mirror::{Mirror, first_and_count, has_members_here};
@@ -49,10 +49,14 @@ impl Mirror {
         target.promote(copies.map(|(topic, copy)| (copy, topic.epoch)), &keys).await?;
 
         // A mirror that was running may have put an older commit over ours, until the promotion stopped it. And a
-        // promotion that was interrupted here is finished by the next.
-        let all = plan.keys(|_, _| true);
+        // promotion that was interrupted here is finished by the next, but the groups of a forced one have gone back on purpose.
+        let (notes, earlier) = (target.notes().await?, plan.keys(|_, copy| copy.mirror.is_promoted));
+        let has_all = self.left_behind(&earlier).await?.is_empty();
+        let all = plan.keys(|_, copy| {
+            !copy.mirror.is_promoted || has_all && !notes.has(Some(copy.id), CopyNote::SEALED)
+        });
         let (reached, present) =
-            (ends_of(&all, target.ends_at_promotion(&all).await?), target.groups().await?);
+            (ends_of(&all, target.ends_at_promotion(&all).await?), target.safe_groups().await?);
         let occupied =
             target.commit(&commits::lacking(&source.groups().await?, &present, &reached), false).await?;
         if let Some(key) = moved(&keys, &ends, &source.ends(&keys).await?) {
@@ -102,7 +106,9 @@ impl Mirror {
             Some(format!("group {group:?} is still committing at the source; stop it, or let it finish"))
         } else {
             // All are written, since each is safe now, and begins to age.
-            let wanted = commits::wanted(&groups, &self.target.groups().await?, &by_name);
+            let present = self.target.groups().await?;
+            self.target.commit(&self.source.deleted_commits(&groups, &present, keys).await, true).await?;
+            let wanted = commits::wanted(&groups, &present, &by_name);
             let occupied = self.target.commit(&wanted, true).await?;
             occupied.first().map(|group| has_members_here(group) + "; stop those here for a moment")
         })
@@ -159,7 +165,7 @@ pub async fn promote_by_force(
     let running = Vec::from_iter(back.keys().filter(|&name| present[name].has_members && goes_back(name)));
     ensure!(
         running.is_empty(),
-        "nothing was promoted: the groups {running:?} run here beyond the copy's end, and would pass over what is written next; \
+        "nothing was promoted: the groups {running:?} run here beyond the copy's end, or beyond their copied output, and would skip work; \
          stop them for a moment"
     );
     target.commit(&back, true).await?;
@@ -201,9 +207,13 @@ impl Cluster {
         let (groups, located) = (self.groups().await?, self.locate_all(keys).await?);
         let starts = ends_of(keys, located.iter().map(|it| it.bounds.start));
         let ends = ends_of(keys, located.iter().map(|it| it.bounds.end));
-        let back = commits::select(&groups, |_, topic, index, commit| {
+        let safe = self.safe_groups().await?;
+        let back = commits::select(&groups, |name, topic, index, commit| {
             let [start, end, copied] = [&starts, &ends, copied].map(|it| end_in(it, topic, index));
             let offset = commit.offset.min(if commit.is_copied { end.min(copied)? } else { end? });
+            // The brokers see to the safe commits of the groups that have not moved.
+            let moved = commits::find(&safe, name, topic, index).filter(|it| !it.is_copied);
+            let offset = offset.min(moved.map_or(offset, |it| it.offset).max(start?));
             let how = Some(CommitCopy::TakeBack { from: commit.offset, start: start? });
             (commit.is_copied || offset < commit.offset).then(|| Commit { offset, how, ..commit.clone() })
         });
@@ -222,7 +232,7 @@ impl Cluster {
         };
         crate::at_once(topics, promote).await.into_iter().collect::<Result<()>>()?;
         self.await_first_epochs(keys).await?;
-        self.note_ends(keys, &self.ends_at_promotion(keys).await?).await?;
+        self.note_ends(ENDS, keys, &self.ends_at_promotion(keys).await?).await?;
         self.forget_ties().await
     }
 

@@ -7,14 +7,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
+use shoal_base::Offset;
 use shoal_metadata::CommitCopy;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use crate::catalog::{Outline, Selection};
 use crate::cluster::Cluster;
-use crate::commits::{self, Commit, Groups, find, select, without_ends};
+use crate::commits::{self, Commit, Ends, Groups, end_in, ends_of, find, select, without_ends};
 use crate::ends::Key;
+use crate::flow::{Flow, Standing};
 use crate::horizon::Horizon;
 use crate::mirror::has_members_here;
 
@@ -29,7 +31,7 @@ const SLACK: Duration = Duration::from_secs(5);
 pub struct Followed {
     /// The mirrored partitions, in order.
     pub keys: Vec<Key>,
-    /// Of the source, with the topics that are promoted or cannot be copied.
+    /// The source's topics that have a copy, though it be promoted.
     pub outline: Outline,
     /// Whether the target's cluster version lets it keep two commits.
     pub keeps_both: bool,
@@ -39,8 +41,11 @@ pub struct Trailing<'a> {
     source: &'a Cluster,
     target: &'a Cluster,
     selection: &'a Selection,
+    flow: &'a Flow,
     /// The source's at the last look, and when that ended.
     seen: (Groups, Instant),
+    /// When every partition was last seen to be followed.
+    all_copied: Instant,
     waiting: Option<Waiting>,
     safe: Groups,
     /// The target does not tell its safe commits, so this is what we have told it.
@@ -54,13 +59,15 @@ struct Waiting {
 }
 
 impl<'a> Trailing<'a> {
-    pub fn new(source: &'a Cluster, target: &'a Cluster, selection: &'a Selection) -> Self {
+    pub fn new(source: &'a Cluster, target: &'a Cluster, selection: &'a Selection, flow: &'a Flow) -> Self {
         let (waiting, safe, told, announced) = Default::default();
         Self {
             source,
             target,
             selection,
+            flow,
             seen: (Groups::new(), Instant::now()),
+            all_copied: Instant::now(),
             waiting,
             safe,
             told,
@@ -75,38 +82,63 @@ impl<'a> Trailing<'a> {
         let new = Vec::from_iter(&topics - &std::mem::replace(&mut self.announced, topics.clone()));
         let began = target.tell_commits_copied(&new, &BTreeMap::new(), SLACK).await;
 
+        let before = self.flow.standings();
         // The source's are read last, so that they are the newer.
         let (present, listed) = (target.groups().await?, source.groups().await?);
         // Commits name their topics, and those names may be other topics' by now, or another cluster's.
         let outline = source.outline(self.selection).await?;
-        let sound =
-            Vec::from_iter(keys.iter().filter(|key| outline.0.contains_key(&key.topic.source_id)).cloned());
-        let newest = commits::wanted(&listed, &present, &without_ends(&sound));
-        // Output may lie in a partition that no plan has seen yet.
+        // Or the source may have lost records, and given out their offsets again.
+        let standings = self.flow.standings();
+        let (sound, unsound): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(|key| {
+            let joined_in = standings.get(key).and_then(|it| it.joined_in);
+            outline.0.contains_key(&key.topic.source_id)
+                && joined_in.is_some()
+                && joined_in >= source.epoch_of(key)
+        });
+        // A group that has moved keeps its own commit, and learns when the source's is safe.
+        let none = Groups::new();
+        let spared = if followed.keeps_both { &none } else { &present };
+        let newest = commits::wanted(&listed, spared, &without_ends(&sound));
+        // Output may lie in a partition that is not being copied.
+        let is_all_copied = followed.outline.has_all_of(&outline) && unsound.is_empty();
+        if is_all_copied {
+            self.all_copied = Instant::now();
+        }
         if self.waiting.is_none()
-            && followed.outline.has_all_of(&outline)
+            && is_all_copied
             && !commits::lacking(&newest, &self.safe, &without_ends(keys)).is_empty()
         {
             let horizon = source.all_ends_now(keys).await.map(Horizon::at);
             self.waiting = horizon.map(|horizon| Waiting { groups: newest.clone(), horizon });
         }
         self.review(keys).await;
-        let mut warnings = self.write(followed, &listed, &newest, &present).await?;
-        target.commit(&source.deleted_commits(&listed, &present, keys).await, true).await?;
+        let mut warnings = self.write(followed, &before, &listed, &newest, &present).await?;
+        target.commit(&source.deleted_commits(&listed, &present, &sound).await, true).await?;
         let period = self.seen.1.elapsed().min(LASTING);
-        target.tell_commits_copied(&Vec::from_iter(topics), &began, 2 * period + SLACK).await;
+        let lacking = commits::lacking(&listed, &present, &without_ends(&unsound));
+        let behind = unsound
+            .iter()
+            .filter(|key| lacking.values().any(|it| it.get(&key.topic.text, key.index).is_some()));
+        let copied = &topics - &BTreeSet::from_iter(behind.map(|key| key.topic.copy_id));
+        target.tell_commits_copied(&Vec::from_iter(copied), &began, 2 * period + SLACK).await;
 
         if self.waiting.is_some() {
             sleep(SOON).await;
             self.review(keys).await;
             match &self.waiting {
-                None => warnings = self.write(followed, &listed, &newest, &present).await?,
+                None => warnings = self.write(followed, &before, &listed, &newest, &present).await?,
                 Some(Waiting { horizon, .. }) if horizon.since.elapsed() > LASTING => warnings.push(format!(
                     "a forced promotion would take groups far back, since the copy of {} is behind or has an open transaction",
                     horizon.awaited().expect("it is waited for")
                 )),
                 Some(_) => {}
             }
+        }
+        if self.all_copied.elapsed() > LASTING && !listed.is_empty() {
+            warnings.push(
+                "a forced promotion would take groups far back, since some partition is not being copied"
+                    .into(),
+            );
         }
         self.seen = (listed, Instant::now());
         Ok(warnings)
@@ -120,9 +152,35 @@ impl<'a> Trailing<'a> {
         }
     }
 
+    /// The source's from `before` the groups were listed. But the copy keeps the records that a group would have to read again.
+    fn allowed_starts(
+        &self,
+        before: &BTreeMap<Key, Standing>,
+        listed: &Groups,
+        present: &Groups,
+        keeps_both: bool,
+    ) -> Ends {
+        let mut needed = BTreeMap::<_, Offset>::new();
+        for (name, group) in listed {
+            for (topic, index, newest) in group.all() {
+                let safe = find(&self.safe, name, topic, index).map_or(0, |it| it.offset);
+                let goes_back = keeps_both || find(present, name, topic, index).is_none_or(|it| it.is_copied);
+                if safe < newest.offset && goes_back {
+                    needed.entry((topic, index)).and_modify(|it| *it = safe.min(*it)).or_insert(safe);
+                }
+            }
+        }
+        let starts = before.iter().map(|(key, it)| {
+            let needed = needed.get(&(&key.topic.text, key.index)).copied().unwrap_or(Offset::MAX);
+            it.source_start.min(needed).max(it.start)
+        });
+        ends_of(&Vec::from_iter(before.keys().cloned()), starts)
+    }
+
     async fn write(
         &mut self,
         followed: &Followed,
+        before: &BTreeMap<Key, Standing>,
         listed: &Groups,
         newest: &Groups,
         present: &Groups,
@@ -131,21 +189,23 @@ impl<'a> Trailing<'a> {
             !group.has_members && self.seen.0.get(*name).is_some_and(|seen| seen.commits == group.commits)
         };
         let stopped = BTreeSet::from_iter(listed.iter().filter(has_stopped).map(|(name, _)| name.as_str()));
+        let starts = self.allowed_starts(before, listed, present, followed.keeps_both);
         let wanted = select(newest, |name, topic, index, newest| {
             let safe = find(&self.safe, name, topic, index);
             // Where only one is kept, a group that has stopped may be about to move, and any other needs the safe one.
             let commit = if followed.keeps_both || stopped.contains(name) { newest } else { safe? };
-            Some(Commit {
-                how: Some(CommitCopy::Newest { safe: safe.map(|it| it.offset), start: 0 }),
-                ..commit.clone()
-            })
+            // A consumer that is sent before the log's start may skip all.
+            let safe = safe.map(|it| it.offset);
+            let start = end_in(&starts, topic, index).filter(|_| safe < Some(commit.offset)).unwrap_or(0);
+            Some(Commit { how: Some(CommitCopy::Newest { safe, start }), ..commit.clone() })
         });
         let news = select(&wanted, |name, topic, index, commit| {
             let is_there = find(present, name, topic, index)
-                .is_some_and(|it| (it.offset, &it.note) == (commit.offset, &commit.note));
+                .is_some_and(|it| !it.is_copied || (it.offset, &it.note) == (commit.offset, &commit.note));
             (!is_there || find(&self.told, name, topic, index) != Some(commit)).then(|| commit.clone())
         });
-        let occupied = self.target.commit(&self.source.with_starts(news, &followed.keys).await, true).await?;
+        let occupied = self.target.commit(&news, true).await?;
+        self.flow.allow_starts(|key| end_in(&starts, &key.topic.text, key.index).unwrap_or(0));
         self.told = wanted;
         Ok(occupied.iter().map(|group| has_members_here(group)).collect())
     }

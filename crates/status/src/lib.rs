@@ -22,6 +22,7 @@ pub use mirrors::{MirroredTopic, Standstill, Standstills};
 pub use object_store::ObjectStore;
 pub use question::{DID_NOTHING, Question, UNLISTED_TAG};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling, TransactionTally};
+pub use shoal_metadata::MIRROR_TAG;
 pub use status::{BrokerStatus, Finding, Happening, Health, ShownState, Status, Viewpoint};
 pub use topic_loads::{TopicLoad, TopicLoads, TopicTraffic};
 pub use traffic::{Meter, Second, Traffic, Waits};

@@ -1,9 +1,14 @@
 //! An id is its owner, this broker's registration ordinal and then a counter. No ordinal is given twice, so ids are
 //! unique without a word to the controller or the disk. Metadata that was rolled back does give one twice, and an id has
 //! room for only half a million, so each run counts from a random place.
+//!
+//! A mirror brings the ids of another cluster, so each cluster numbers its ordinals from a place of its own.
 
-use shoal_base::{ProducerEpoch, ProducerOwner};
+use shoal_base::{ProducerEpoch, ProducerOwner, crc32c};
 use shoal_replication::Replicas;
+
+/// Those places lie from here on, and within half as much again. Earlier releases began at zero.
+const FIRST_PLACE: u32 = 1 << 18;
 
 #[derive(Default)]
 pub struct ProducerIds {
@@ -15,7 +20,8 @@ impl ProducerIds {
         let run = replicas.own_registration()?;
         self.given = self.given.checked_add(1)?;
         let count = ((run.incarnation().0 >> 33) as u32).checked_add(self.given)?;
-        Some(owner.id(run.ordinal, count))
+        let place = FIRST_PLACE + crc32c(replicas.image().cluster.0.as_bytes()) % (FIRST_PLACE / 2);
+        Some(owner.id(run.ordinal.wrapping_add(place), count))
     }
 
     /// One by which a leader finds the coordinator, when all that it has is a batch in its log.

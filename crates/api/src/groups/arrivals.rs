@@ -3,12 +3,13 @@
 //!
 //! Nobody waits for a mirror that has fallen silent, since it or its source may be gone for good. Such a consumer gets its safe commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_base::{Moment, Now, TopicId};
+use shoal_groups::Viewer;
 use shoal_kafka_codec::messages::OffsetFetchRequest;
-use shoal_metadata::{Image, Topic};
+use shoal_metadata::{Image, MIRROR_TAG, Topic};
 use shoal_replication::Replicas;
 use uuid::Uuid;
 
@@ -77,9 +78,9 @@ impl Arrivals {
         self.due
     }
 
-    fn is_any_behind(&self, image: &Image, topics: &[TopicId], since: Moment) -> bool {
-        let mut mirrored = topics.iter().filter(|&&id| image.topic(id).is_some_and(Topic::is_mirrored));
-        mirrored.any(|id| self.followed.get(id).is_none_or(|it| it.as_of < since))
+    fn viewer(&self, topics: &[TopicId], since: Moment) -> Option<Viewer> {
+        let live = topics.iter().filter(|id| self.followed.get(id).is_some_and(|it| since <= it.as_of));
+        Some(Viewer::Consumer(BTreeSet::from_iter(live.copied()).into()))
     }
 
     /// `None` if there is nothing to wait for.
@@ -91,19 +92,32 @@ impl Arrivals {
 
 impl Api {
     pub(super) fn fetch_offsets_once_copied(&mut self, request: Box<OffsetFetchRequest>, call: Call<'_>) {
+        if let Some(tag) = request.unknown_tagged_fields.get(&MIRROR_TAG) {
+            let viewer = (tag[..] == [1]).then_some(Viewer::Tool);
+            return offset_fetch::answer(*request, viewer, self, call);
+        }
+        let image = call.replicas.image();
         let (arrivals, since) = (&mut self.arrivals, call.now.at);
         let of_many = request.groups.iter().flat_map(|it| it.topics.iter().flatten()).map(|it| &it.name);
         let names = request.topics.iter().flatten().map(|it| &it.name).chain(of_many);
-        let topics =
-            Vec::from_iter(names.filter_map(|name| Some(call.replicas.image().topic_named(name)?.id)));
+        let mut topics = Vec::from_iter(names.filter_map(|name| Some(image.topic_named(name)?.id)));
+        if !arrivals.followed.is_empty() {
+            // Monitors ask for all commits of every group, so that waits only if it would not get the newest otherwise.
+            let whole = request.groups.iter().filter(|it| it.topics.is_none()).map(|it| &it.group_id);
+            let only = (request.groups.is_empty() && request.topics.is_none()).then_some(&request.group_id);
+            let whole = BTreeSet::from_iter(whole.chain(only)).into_iter();
+            topics.extend(BTreeSet::from_iter(
+                whole.flat_map(|it| self.groups.coordinator.unsafe_topics(image, it)),
+            ));
+        }
         if arrivals.waits_until(since, &topics, since).is_some()
             && arrivals.waiting.values().map(|it| it.to.memory).sum::<usize>() + call.to.memory <= MOST_MEMORY
         {
             arrivals.waiting.insert(call.to.connection, Waiting { request, to: call.to, topics, since });
             return arrivals.review_soon();
         }
-        let wants_safe = arrivals.is_any_behind(call.replicas.image(), &topics, since);
-        offset_fetch::answer(*request, wants_safe, self, call);
+        let viewer = arrivals.viewer(&topics, since);
+        offset_fetch::answer(*request, viewer, self, call);
     }
 
     pub(crate) fn poll_arrivals(&mut self, now: Now, replicas: &mut Replicas) {
@@ -117,14 +131,8 @@ impl Api {
                 self.arrivals.waiting.insert(connection, waiting);
             } else if let Some(fence) = self.connections.fence(connection) {
                 self.groups.sender = fence.sender(connection);
-                let wants_safe =
-                    self.arrivals.is_any_behind(replicas.image(), &waiting.topics, waiting.since);
-                offset_fetch::answer(
-                    *waiting.request,
-                    wants_safe,
-                    self,
-                    Call { now, replicas, to: waiting.to },
-                );
+                let viewer = self.arrivals.viewer(&waiting.topics, waiting.since);
+                offset_fetch::answer(*waiting.request, viewer, self, Call { now, replicas, to: waiting.to });
             }
         }
     }

@@ -11,6 +11,7 @@ mod membership;
 mod offset_commit;
 mod offset_delete;
 mod offset_fetch;
+mod past_ends;
 mod questions;
 
 use std::collections::BTreeSet;
@@ -30,6 +31,7 @@ use crate::topics::by_topic;
 
 pub(crate) use arrivals::Arrivals;
 pub(crate) use offset_commit::position;
+pub(crate) use past_ends::PastEnds;
 pub(crate) use questions::{Groups, partition_code};
 
 /// A request along with its client's name for itself.

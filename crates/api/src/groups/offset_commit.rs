@@ -1,7 +1,7 @@
 //! OffsetCommit. It is answered once the offsets are synced on every in-sync replica, like any write.
 
 use shoal_base::PartitionId;
-use shoal_groups::{Committed, LONGEST_NOTE, Position, Question};
+use shoal_groups::{Committed, LONGEST_NOTE, Position, Question, Sender};
 use shoal_kafka_codec::messages::offset_commit_request::OffsetCommitRequestPartition;
 use shoal_kafka_codec::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
@@ -15,6 +15,17 @@ use super::{caller, owned};
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
+
+/// A request whose partitions have been checked.
+pub(super) struct Commit {
+    pub request: OffsetCommitRequest,
+    pub positions: Committed,
+    /// Those of a mirror or a restore.
+    copies: Option<Vec<(PartitionId, Position, CommitCopy)>>,
+    /// For each partition of the request.
+    errors: Vec<Option<ErrorCode>>,
+    sender: Sender,
+}
 
 impl Handler for OffsetCommitRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -49,11 +60,21 @@ impl Handler for OffsetCommitRequest {
                 errors.push(taken.err());
             }
         }
+        let (copies, sender) = (is_copied.then_some(copies), api.groups.sender);
+        api.commit_within_ends(Commit { request, positions, copies, errors, sender }, call);
+    }
+}
+
+impl Commit {
+    pub fn submit(self, leave: Result<(), ErrorCode>, api: &mut Api, call: Call<'_>) {
+        let Self { request, positions, copies, errors, sender } = self;
+        api.groups.sender = sender;
         let caller =
             caller(&request.member_id, &request.group_instance_id, request.generation_id_or_member_epoch);
         let OffsetCommitRequest { group_id, topics, .. } = request;
-        let question = if is_copied { Question::Copy(copies) } else { Question::Commit(caller, positions) };
-        api.groups.ask_one(call, Ok((&group_id, question)), |_, answer| {
+        let question = copies.map_or_else(|| Question::Commit(caller, positions), Question::Copy);
+        let part = leave.map(|()| (group_id.as_str(), question)).map_err(Into::into);
+        api.groups.ask_one(call, part, |_, answer| {
             let mut errors = errors.into_iter();
             let topics = topics.into_iter().map(|topic| {
                 let partitions = topic.partitions.iter().zip(&mut errors).map(|(partition, error)| {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shoal_groups::{Answer, Partitions, Position, Question};
+use shoal_groups::{Answer, Partitions, Position, Question, Viewer};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
 use shoal_kafka_codec::messages::offset_fetch_response::*;
@@ -26,7 +26,8 @@ impl Handler for OffsetFetchRequest {
     }
 }
 
-pub(super) fn answer(request: OffsetFetchRequest, wants_safe: bool, api: &mut Api, call: Call<'_>) {
+/// Without a viewer it gives the newest commits.
+pub(super) fn answer(request: OffsetFetchRequest, viewer: Option<Viewer>, api: &mut Api, call: Call<'_>) {
     let (version, is_stable) = (call.to.header.version, request.require_stable);
     let mut groups = if version >= 8 { request.groups } else { vec![only_group(request)] };
     let mut seen = BTreeSet::new();
@@ -37,7 +38,7 @@ pub(super) fn answer(request: OffsetFetchRequest, wants_safe: bool, api: &mut Ap
         return api.connections.close(call.to, "it asks for the offsets of too many unknown partitions");
     }
     let questions =
-        Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked, wants_safe)));
+        Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked, viewer.clone())));
     let ids = Vec::from_iter(groups.iter().map(|asked| asked.group_id.clone()));
     let parts = ids.iter().map(|id| id.as_str()).zip(questions).map(Ok);
     let rights = call.to.rights.clone();
@@ -60,12 +61,15 @@ fn count_unknown(image: &Image, rights: &Rights, asked: &OffsetFetchRequestTopic
     asked.partition_indexes.iter().filter(is_unknown).count()
 }
 
-fn question(image: &Image, asked: &OffsetFetchRequestGroup, wants_safe: bool) -> Question {
+fn question(image: &Image, asked: &OffsetFetchRequestGroup, viewer: Option<Viewer>) -> Question {
     let caller = caller(asked.member_id.as_deref().unwrap_or_default(), &None, asked.member_epoch);
     let wanted = asked.topics.as_ref().map(|named| {
         topics::find_all(image, named.iter().map(|topic| (&topic.name, &topic.partition_indexes)))
     });
-    if wants_safe { Question::SafeOffsets(caller, wanted) } else { Question::Offsets(caller, wanted) }
+    match viewer {
+        Some(viewer) => Question::SafeOffsets(caller, wanted, viewer),
+        None => Question::Offsets(caller, wanted),
+    }
 }
 
 fn group(

@@ -25,6 +25,7 @@ pub(super) fn addressee(
         TransactionMessage::Marked { partition, marker } => {
             (leader(partition)?, coordinator(marker.producer)?)
         }
+        TransactionMessage::AskEnd { .. } | TransactionMessage::End { .. } => return None,
     };
     (author == from && from != me && ![me, from].contains(&addressee)).then_some(addressee)
 }

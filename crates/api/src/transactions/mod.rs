@@ -109,6 +109,12 @@ impl Api {
             TransactionMessage::Mark { partition, markers } if is_of_groups(partition) => {
                 self.handle_markers_for_groups(now, replicas, from, partition, &markers);
             }
+            TransactionMessage::AskEnd { serial, partition } => {
+                Self::tell_end(now, from, serial, partition, replicas)
+            }
+            TransactionMessage::End { serial, partition, end } => {
+                self.handle_end(now, serial, partition, end, replicas)
+            }
             _ => self.handle_transaction_for_partition(now, from, message, replicas),
         }
     }

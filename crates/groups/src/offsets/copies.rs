@@ -1,11 +1,35 @@
 //! The commits that mirrors and restores bring. See [`CommitCopy`].
 
-use shoal_base::{PartitionId, Version};
+use shoal_base::{Offset, PartitionId, TopicId, Version};
 use shoal_metadata::{CommitCopy, Mirror, Topic};
 
-use super::Offsets;
+use super::{Entry, Offsets};
 use crate::context::Context;
-use crate::{Committed, Position, Refusal, Sender};
+use crate::{Committed, Position, Refusal, Sender, Viewer};
+
+impl Entry {
+    fn is_copied(&self) -> bool {
+        self.position.leader_epoch == Mirror::COPIED_COMMIT
+    }
+
+    /// Whether a consumer here has gone on from beyond the safe offset.
+    pub(super) fn is_of_moved_group(&self) -> bool {
+        self.has_moved || !self.is_copied()
+    }
+
+    /// That of a group which has moved counts only until the promotion. Others may outlast one by release 0.3.0, which knows none.
+    pub(super) fn safe_in(&self, cx: &Context, id: PartitionId) -> Option<Offset> {
+        self.safe.filter(|_| {
+            !self.is_of_moved_group() || cx.world.image.topic(id.topic).is_some_and(Topic::is_mirrored)
+        })
+    }
+
+    /// The note was made for the later offset.
+    fn taken_back_to(&self, offset: Offset) -> Position {
+        let note = if offset == self.position.offset { self.position.note.clone() } else { String::new() };
+        Position { offset, leader_epoch: self.position.leader_epoch, note }
+    }
+}
 
 impl Offsets {
     pub fn copy(
@@ -22,10 +46,25 @@ impl Offsets {
         Ok(())
     }
 
-    /// Gives each its safe offset.
-    pub fn make_safe(&self, committed: &mut Committed) {
-        for (id, position) in committed {
-            position.offset = self.entries.get(id).and_then(|it| it.safe).unwrap_or(position.offset);
+    pub fn unsafe_topics(&self) -> impl Iterator<Item = TopicId> {
+        self.entries.iter().filter(|(_, it)| it.safe.is_some() && it.is_copied()).map(|(id, _)| id.topic)
+    }
+
+    /// To a tool, the safe commit of a group that has moved does not look copied.
+    pub fn make_safe(&mut self, cx: &Context, committed: &mut Committed, viewer: &Viewer) {
+        for (&id, position) in committed {
+            let Some(entry) = self.entries.get_mut(&id) else { continue };
+            let Some(safe) = entry.safe_in(cx, id) else { continue };
+            match viewer {
+                Viewer::Tool if entry.is_of_moved_group() => {
+                    *position = Position { leader_epoch: -1, ..entry.taken_back_to(safe) }
+                }
+                Viewer::Tool => *position = entry.taken_back_to(safe),
+                Viewer::Consumer(live) if live.contains(&id.topic) || !entry.is_copied() => {
+                    entry.has_moved = true
+                }
+                Viewer::Consumer(_) => (*position, entry.has_moved) = (entry.taken_back_to(safe), false),
+            }
         }
     }
 
@@ -41,26 +80,22 @@ impl Offsets {
         let was_safe = old.map_or(0, |old| old.safe.unwrap_or(old.position.offset));
         let (position, safe) = match how {
             CommitCopy::Newest { safe, start } => {
-                let is_own = old.is_some_and(|old| old.position.leader_epoch != Mirror::COPIED_COMMIT);
-                if is_own || !image.topic(id.topic).is_some_and(Topic::is_mirrored) {
+                if !image.topic(id.topic).is_some_and(Topic::is_mirrored) {
                     return;
-                }
-                if new.offset < 0 {
-                    return self.delete(cx, id);
                 }
                 let safe = Some(safe.unwrap_or(was_safe).max(start))
                     .filter(|&it| it < new.offset && image.version >= Version::THIRD);
-                (Position { leader_epoch: Mirror::COPIED_COMMIT, ..new }, safe)
+                match old.filter(|old| !old.is_copied()) {
+                    Some(own) if own.safe.is_none() || new.offset < 0 => return,
+                    Some(own) => (own.position.clone(), safe.filter(|&it| it < own.position.offset)),
+                    None if new.offset < 0 => return self.delete(cx, id),
+                    None => (Position { leader_epoch: Mirror::COPIED_COMMIT, ..new }, safe),
+                }
             }
             CommitCopy::TakeBack { from, start } => {
                 let Some(old) = old.filter(|old| old.position.offset == from) else { return };
-                (
-                    Position {
-                        offset: new.offset.min(from).min(was_safe.max(start)),
-                        ..old.position.clone()
-                    },
-                    None,
-                )
+                let safe = if old.is_copied() { was_safe } else { old.safe_in(cx, id).unwrap_or(from) };
+                (old.taken_back_to(new.offset.min(from).min(safe.max(start))), None)
             }
         };
         let fence = old.map_or_else(|| cx.fence_of_absent.after_first_commit(sender, false), |old| old.fence);

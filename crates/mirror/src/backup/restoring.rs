@@ -114,8 +114,9 @@ impl Store {
         // Commits come before records. So a consumer that is running finds its commit, or else an empty log.
         let keys = plan.mirrored();
         let ends = Vec::from_iter(keys.iter().map(|key| manifest.log(key).bounds.end));
-        let lacking =
-            commits::lacking(&manifest.groups, &target.groups().await?, &ends_of(&keys, ends.clone()));
+        target.note_ends(CopyNote::REUSED, &keys, &ends).await?;
+        let restored = ends_of(&keys, ends.clone());
+        let lacking = commits::lacking(&manifest.groups, &target.groups().await?, &restored);
         let occupied = target.commit(&lacking, true).await?;
         ensure!(
             occupied.is_empty(),
@@ -124,6 +125,11 @@ impl Store {
         let flow = Flow::start(Arc::new(Records::new(self.clone(), manifest.clone())), target.clone());
         flow.copy(keys.iter().cloned().zip(ends.into_iter().map(Some)));
         flow.finish(|progress| report(News::Progress(progress))).await?;
+
+        // A consumer may have committed its place in the deleted topic before the brokers knew these ends.
+        if notes.are_kept {
+            target.commit(&commits::taken_back(&target.groups().await?, &restored), true).await?;
+        }
 
         // They come late, so that they do not slow the restore.
         for quota in

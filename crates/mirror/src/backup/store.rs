@@ -109,13 +109,20 @@ impl Store {
         }
         self.delete(&old).await?;
         // A backup with any later number may still be under way, and would be among those that are kept.
-        let is_of_earlier = |key: &String| {
+        let deleted = old.len();
+        let is_of_earlier = move |key: &str| {
             let maker = key.split('/').nth(1).unwrap_or_default();
             number_of(maker).is_some_and(|it| Some(it) < oldest) || old.iter().any(|name| name == maker)
         };
         let objects = self.objects().await?.0.into_keys();
         let unneeded = Vec::from_iter(objects.filter(|key| is_of_earlier(key) && !needed.contains(key)));
-        self.call(move |bucket| bucket.delete(&unneeded)).await.map(|()| old.len())
+        let delete = move |bucket: &Bucket| {
+            [RECORDS, MANIFESTS]
+                .iter()
+                .try_for_each(|it| bucket.discard_unfinished_if(it, &is_of_earlier))?;
+            bucket.delete(&unneeded)
+        };
+        self.call(delete).await.map(|()| deleted)
     }
 }
 

@@ -1,6 +1,6 @@
 //! A cluster's groups and their [commits](crate::commits).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -12,8 +12,8 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
 use kafka_protocol::messages::{GroupId, OffsetCommitRequest, OffsetFetchRequest};
 use shoal_base::Moment;
-use shoal_client::{BrokerId, Edge, Target, check, topic_name};
-use shoal_metadata::{CommitCopy, MIRROR_TAG, Mirror};
+use shoal_client::{BrokerId, Target, check, topic_name};
+use shoal_metadata::{MIRROR_TAG, Mirror};
 use shoal_status::Question;
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
@@ -31,9 +31,20 @@ const TELLING: Duration = Duration::from_secs(1);
 impl Cluster {
     /// All that the user may see. It fails if a coordinator stays away, since its groups would seem to have no commits.
     pub(crate) async fn groups(&self) -> Result<Groups> {
+        self.list_groups(false).await
+    }
+
+    /// Likewise, with the [safe](shoal_metadata::CommitCopy) commits of mirrored topics. Those of a group that has moved do not look copied.
+    pub(crate) async fn safe_groups(&self) -> Result<Groups> {
+        self.list_groups(true).await
+    }
+
+    async fn list_groups(&self, only_safe: bool) -> Result<Groups> {
         let give_up = Instant::now() + self.client.config().patience;
         loop {
-            let listed = self.needed("list the groups", self.client.groups(None).await)?;
+            let listed =
+                if only_safe { self.client.safe_groups().await } else { self.client.groups(None).await };
+            let listed = self.needed("list the groups", listed)?;
             if listed.lacks_coordinator || !listed.unanswered.is_empty() {
                 ensure!(
                     Instant::now() < give_up,
@@ -160,26 +171,6 @@ impl Cluster {
         let found = without_ends(&Vec::from_iter(found.map(|(key, _)| key.clone())));
         commits::select(&gone, |_, topic, index, commit| {
             commits::end_in(&found, topic, index).map(|_| commit.clone())
-        })
-    }
-
-    /// Adds where this source's logs start to the commits that are not safe. A consumer that is sent before there may skip all.
-    pub(crate) async fn with_starts(&self, groups: Groups, keys: &[Key]) -> Groups {
-        let is_ahead =
-            |it: &Commit| matches!(it.how, Some(CommitCopy::Newest { safe, .. }) if safe < Some(it.offset));
-        let ahead = groups.values().flat_map(Group::all).filter(|(.., it)| is_ahead(it));
-        let ahead = BTreeSet::from_iter(ahead.map(|(topic, index, _)| (topic, index)));
-        let keys =
-            Vec::from_iter(keys.iter().filter(|key| ahead.contains(&(&key.topic.text, key.index))).cloned());
-        let starts =
-            self.offsets(&keys, Edge::Start, false).await.into_iter().map(|it| it.map_or(0, |it| it.0));
-        let starts = commits::ends_of(&keys, starts);
-        commits::select(&groups, |_, topic, index, commit| {
-            let mut commit = commit.clone();
-            if let Some(CommitCopy::Newest { start, .. }) = &mut commit.how {
-                *start = commits::end_in(&starts, topic, index).unwrap_or(0);
-            }
-            Some(commit)
         })
     }
 

@@ -24,7 +24,7 @@ use uuid::Uuid;
 
 use crate::ends::{Key, Outcome};
 
-pub(crate) use self::notes::{DOUBTS, Notes};
+pub(crate) use self::notes::{DOUBTS, ENDS, Notes};
 
 pub struct Cluster {
     pub(crate) client: Client,
@@ -115,6 +115,12 @@ impl Cluster {
         let names = Vec::from_iter(BTreeSet::from_iter(keys.into_iter().map(|key| key.topic.text.clone())));
         self.learn(&self.client.metadata(Some(&names)).await.map_err(|error| self.in_words(&error))?);
         Ok(())
+    }
+
+    /// As of the last look at its topic.
+    pub(crate) fn epoch_of(&self, key: &Key) -> Option<i32> {
+        let routes = self.routes.read().expect("nobody panics with the lock");
+        Some(routes.get(&key.topic.text)?.leaders.get(&key.index)?.1)
     }
 
     fn route<'a, I>(

@@ -5,6 +5,7 @@
 //! whole                a restore has brought settings, rights and quotas
 //! alone                of a topic: it was restored without those
 //! ends/N               of a topic: where its Nth thousand of partitions ended at the promotion
+//! reused/N             of a topic: likewise, if the source had records beyond them, or may have
 //! flaw/N               of a topic: how its partition N was found to differ from the source's
 //! doubt/…              of a topic: why a forced promotion might leave it flawed
 //! sealed               of a topic: a forced promotion has begun
@@ -24,7 +25,7 @@ use super::Cluster;
 use crate::ends::Key;
 
 pub(crate) const DOUBTS: &str = "doubt/";
-const ENDS_A_NOTE: i32 = 1000;
+pub(crate) const ENDS: &str = "ends/";
 const BYTES_A_REQUEST: usize = 256 << 10;
 
 #[derive(Default)]
@@ -53,13 +54,13 @@ impl Notes {
     }
 
     pub fn end_at_promotion(&self, key: &Key) -> Option<Offset> {
-        let text = self.texts.get(&(Some(key.topic.copy_id), name_of_ends(key)))?;
-        text.split(' ').nth((key.index % ENDS_A_NOTE) as usize)?.parse().ok()
+        self.end(ENDS, key)
     }
-}
 
-fn name_of_ends(key: &Key) -> String {
-    format!("ends/{}", key.index / ENDS_A_NOTE)
+    fn end(&self, prefix: &str, key: &Key) -> Option<Offset> {
+        let name = CopyNote::name_of_ends(prefix, key.index as u32);
+        CopyNote::end_in(self.texts.get(&(Some(key.topic.copy_id), name))?, key.index as u32)
+    }
 }
 
 impl Cluster {
@@ -115,14 +116,16 @@ impl Cluster {
 
     /// Where the source's records end in all partitions of some topics, unless that is noted already. A promoted topic's logs
     /// tell it too, but only until retention has passed those offsets.
-    pub(crate) async fn note_ends(&self, keys: &[Key], ends: &[Offset]) -> Result<()> {
+    pub(crate) async fn note_ends(&self, prefix: &str, keys: &[Key], ends: &[Offset]) -> Result<()> {
         let notes = self.notes().await?;
-        let is_new = |(key, _): &(&Key, _)| notes.are_kept && notes.end_at_promotion(key).is_none();
+        let is_new = |(key, _): &(&Key, _)| notes.are_kept && notes.end(prefix, key).is_none();
         let ends = Vec::from_iter(keys.iter().zip(ends).filter(is_new));
-        let together = ends.chunk_by(|(a, _), (b, _)| a.topic == b.topic && b.index % ENDS_A_NOTE != 0);
+        let together = ends.chunk_by(|(a, _), (b, _)| {
+            a.topic == b.topic && !(b.index as u32).is_multiple_of(CopyNote::ENDS_A_NOTE)
+        });
         self.note(together.map(|ends| CopyNote {
             topic: Some(ends[0].0.topic.copy_id),
-            name: name_of_ends(ends[0].0),
+            name: CopyNote::name_of_ends(prefix, ends[0].0.index as u32),
             text: Some(Vec::from_iter(ends.iter().map(|(_, end)| end.to_string())).join(" ")),
         }))
         .await

@@ -52,8 +52,10 @@ impl Cluster {
 
     /// A cheaper look than [`Self::catalog`].
     pub(crate) async fn outline(&self, selection: &Selection) -> Result<Outline> {
-        let topics = self.needed("list the topics", self.client.metadata(None).await)?.topics;
-        let chosen = topics
+        let metadata = self.needed("list the topics", self.client.metadata(None).await)?;
+        self.learn(&metadata);
+        let chosen = metadata
+            .topics
             .iter()
             .filter(|it| !it.is_internal && it.name.as_ref().is_some_and(|name| selection.has(name)));
         Ok(Outline(chosen.map(|it| (it.topic_id, it.partitions.len() as i32)).collect()))

@@ -51,7 +51,9 @@ impl Track {
         (self.epoch, self.end) = (source.epoch, bounds.end);
         self.unchecked = last.filter(|last| last.end == bounds.end && source.bounds.start < bounds.end);
         self.read_at = source.bounds.start.max(bounds.end - Offset::from(self.unchecked.is_some()));
-        self.partition.state().is_joined = self.unchecked.is_none();
+        if self.unchecked.is_none() {
+            self.partition.state().join(self.epoch);
+        }
     }
 
     fn is_over(&self) -> bool {
@@ -107,7 +109,8 @@ impl Track {
             {
                 return Err(PARTED.into());
             }
-            (self.unchecked, self.read_at, state.is_joined) = (None, self.read_at.max(self.end), true);
+            (self.unchecked, self.read_at) = (None, self.read_at.max(self.end));
+            state.join(self.epoch);
         }
         let mut batches = skips::until_next_skip(batches);
         if let Some(goal) = state.goal.map(|goal| goal.max(self.read_at + Offset::from(self.end < goal))) {

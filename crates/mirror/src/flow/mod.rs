@@ -36,6 +36,8 @@ const LAST_BACKOFF: Duration = Duration::from_secs(2);
 const LASTING: Duration = Duration::from_secs(5);
 /// For a copy that is to end, without any progress.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(45);
+/// A copy's start waits no longer, since its disks would fill.
+const LONGEST_HOLD: Duration = Duration::from_hours(1);
 /// A broker answers one request of a connection at a time, and a connection over a long link is only as fast as its window.
 const LANES_A_SERVER: usize = 8;
 /// Beyond this a server gets only one.
@@ -55,6 +57,15 @@ pub struct Progress {
     pub troubles: BTreeMap<String, Vec<String>>,
 }
 
+/// How the copy of one partition stands.
+pub struct Standing {
+    /// The source's last leader epoch in which it was seen to have the copy's history.
+    pub joined_in: Option<i32>,
+    pub source_start: Offset,
+    /// Where the copy starts, or is about to.
+    pub start: Offset,
+}
+
 /// It stops when it is dropped.
 pub struct Flow {
     board: Arc<Board>,
@@ -68,6 +79,7 @@ struct Board {
     /// Those whose rounds are full.
     busy_lanes: AtomicUsize,
     new_goals: Notify,
+    holds_starts: bool,
 }
 
 struct Partition {
@@ -88,6 +100,12 @@ struct State {
     copied: Option<Bounds>,
     /// The source has been seen to hold what the sink ends with.
     is_joined: bool,
+    /// The source's leader epoch in which that was last seen.
+    joined_in: Option<i32>,
+    /// If starts are held, the sink's rises no further.
+    allowed_start: Option<Offset>,
+    /// A start of the source that is beyond that, and when it was first seen.
+    held_start: Option<(Offset, Instant)>,
     missed: u64,
     /// Where the source ended when the sink first got a [thinned](Piece::is_thinned) piece.
     doubted_until: Option<Offset>,
@@ -117,8 +135,9 @@ impl Attempts {
 }
 
 impl Partition {
-    fn new(key: &Key) -> Arc<Self> {
-        Arc::new(Self { key: key.clone(), state: Mutex::default(), probed: AtomicU64::new(0) })
+    fn new(key: &Key, board: &Board) -> Arc<Self> {
+        let state = State { allowed_start: board.holds_starts.then_some(0), ..State::default() };
+        Arc::new(Self { key: key.clone(), state: state.into(), probed: AtomicU64::new(0) })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -133,7 +152,30 @@ impl State {
 
     fn due_start(&self) -> Option<Offset> {
         let Bounds { start, end } = self.copied.filter(|_| self.is_joined)?;
-        Some(self.source.start).filter(|&theirs| start < theirs && theirs <= end)
+        Some(self.wanted_start()).filter(|&theirs| start < theirs && theirs <= end)
+    }
+
+    fn wanted_start(&self) -> Offset {
+        self.source.start.min(self.allowed_start.unwrap_or(Offset::MAX))
+    }
+
+    fn allow_start(&mut self, start: Offset) {
+        self.allowed_start = self.allowed_start.map(|allowed| allowed.max(start));
+    }
+
+    fn review_held_start(&mut self) {
+        let (wanted, now) = (self.wanted_start(), Instant::now());
+        if let Some((start, _)) =
+            self.held_start.take_if(|(start, since)| *start <= wanted || now - *since > LONGEST_HOLD)
+        {
+            self.allow_start(start);
+        } else if wanted < self.source.start {
+            self.held_start.get_or_insert((self.source.start, now));
+        }
+    }
+
+    fn join(&mut self, epoch: i32) {
+        (self.is_joined, self.joined_in) = (true, Some(epoch));
     }
 
     fn trouble(&self) -> Option<&(Instant, String)> {
@@ -143,7 +185,16 @@ impl State {
 
 impl Flow {
     pub fn start(source: Arc<impl Source>, sink: Arc<impl Sink>) -> Self {
-        let (board, mut supervisor) = (Arc::<Board>::default(), JoinSet::new());
+        Self::on(Board::default(), source, sink)
+    }
+
+    /// The sink then deletes only as far as it is [allowed](Self::allow_starts) to.
+    pub fn holding_starts(source: Arc<impl Source>, sink: Arc<impl Sink>) -> Self {
+        Self::on(Board { holds_starts: true, ..Board::default() }, source, sink)
+    }
+
+    fn on(board: Board, source: Arc<impl Source>, sink: Arc<impl Sink>) -> Self {
+        let (board, mut supervisor) = (Arc::new(board), JoinSet::new());
         supervisor.spawn(supervise(board.clone(), source, sink));
         Self { board, _supervisor: supervisor }
     }
@@ -153,7 +204,7 @@ impl Flow {
         let mut partitions = self.board.partitions.lock().expect("nobody panics with the lock");
         let mut before = std::mem::take(&mut *partitions);
         for (key, goal) in goals {
-            let partition = before.remove(&key).unwrap_or_else(|| Partition::new(&key));
+            let partition = before.remove(&key).unwrap_or_else(|| Partition::new(&key, &self.board));
             partition.state().goal = goal;
             partitions.insert(key, partition);
         }
@@ -166,11 +217,24 @@ impl Flow {
         let mut partitions = self.board.partitions.lock().expect("nobody panics with the lock");
         for key in keys {
             if let Some(partition) = partitions.get_mut(key) {
-                let old = std::mem::replace(partition, Partition::new(key));
+                let old = std::mem::replace(partition, Partition::new(key, &self.board));
                 old.state().is_unwanted = true;
                 partition.state().goal = old.state().goal;
             }
         }
+    }
+
+    pub fn allow_starts(&self, start_of: impl Fn(&Key) -> Offset) {
+        self.board.all().iter().for_each(|it| it.state().allow_start(start_of(&it.key)));
+    }
+
+    pub fn standings(&self) -> BTreeMap<Key, Standing> {
+        let standing = |state: &State| Standing {
+            joined_in: state.joined_in,
+            source_start: state.source.start,
+            start: state.wanted_start().max(state.copied.unwrap_or_default().start),
+        };
+        self.board.all().iter().map(|it| (it.key.clone(), standing(&it.state()))).collect()
     }
 
     pub fn progress(&self) -> Progress {
@@ -244,6 +308,7 @@ async fn supervise(board: Arc<Board>, source: Arc<impl Source>, sink: Arc<impl S
         let (mut detached, mut starts) = (Vec::new(), Vec::new());
         for partition in board.all() {
             let mut state = partition.state();
+            state.review_held_start();
             if !state.is_attached && !state.has_reached_goal() && state.copying.is_due() {
                 state.is_attached = true;
                 detached.push(Track::new(partition.clone()));
@@ -326,6 +391,10 @@ fn join(partition: &Partition, tail: Tail, located: Located) -> Outcome<(Tail, L
     (state.source, state.copied, state.is_joined) = (located.bounds, Some(tail.bounds), false);
     if located.bounds.end < tail.bounds.end {
         return Err("the source ends before its copy does, so it has lost records that the copy has".into());
+    }
+    // There is nothing to keep, or a hole would follow it.
+    if tail.bounds.start == tail.bounds.end || tail.bounds.end < located.bounds.start {
+        state.allow_start(located.bounds.start);
     }
     Ok((tail, located))
 }

@@ -100,7 +100,7 @@ impl Mirror {
     }
 
     /// Tells of the records that the source has beyond the promotion of these partitions.
-    async fn left_behind(&self, keys: &[Key]) -> Result<Vec<String>> {
+    pub(crate) async fn left_behind(&self, keys: &[Key]) -> Result<Vec<String>> {
         let ends = self.target.ends_at_promotion(keys).await?.into_iter().zip(self.source.ends(keys).await?);
         let longer = keys.iter().zip(ends).filter(|(_, (ours, theirs))| ours < theirs);
         Ok(longer
@@ -138,6 +138,11 @@ impl Mirror {
                     };
                     let between = first.offset.min(last.offset)..=first.offset.max(last.offset);
                     let is_right = ours.is_some_and(|ours| between.contains(&ours.offset));
+                    if is_right && first == last && ours.is_some_and(|ours| ours.note != last.note) {
+                        differences.push(format!(
+                            "in {topic}-{index}, the commit of group {name:?} has other metadata here"
+                        ));
+                    }
                     count += 1;
                     differences.extend((!is_right).then(|| {
                         let ours = ours.map_or("nothing".to_owned(), |it| it.offset.to_string());

@@ -8,7 +8,7 @@ use shoal_metadata::{CopyNote, MirrorChange};
 use shoal_status::MirroredTopic;
 
 use super::ties::{Place, Tie, place_of};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ENDS};
 use crate::ends::{Batches, Key, Name, Outcome, Piece, Sink};
 use crate::flow::stand_in;
 
@@ -25,7 +25,9 @@ impl Cluster {
         };
         crate::at_once(topics, begin_epoch).await.into_iter().collect::<Result<()>>()?;
         self.await_first_epochs(keys).await?;
-        self.note_ends(keys, &self.ends(keys).await?).await
+        let ends = self.ends(keys).await?;
+        self.note_ends(ENDS, keys, &ends).await?;
+        self.note_ends(CopyNote::REUSED, keys, &ends).await
     }
 
     /// In sealed partitions.

@@ -55,7 +55,7 @@ const AWAITED: &str = "no transaction is committed here until its copy has caugh
 pub struct WholeFlow {
     source: Arc<Cluster>,
     gate: Arc<Gate>,
-    flow: Flow,
+    pub flow: Flow,
     /// In order.
     keys: RefCell<Vec<Key>>,
     /// If the keys follow the source: the topics that are meant, and those of them that were known then.
@@ -86,7 +86,15 @@ impl WholeFlow {
     /// Markers are written only while [`Self::run`] or [`Self::catch_up`] is awaited.
     pub fn start(source: Arc<Cluster>, target: Arc<Cluster>) -> Self {
         let (gate, (keys, known, noted, trouble)) = (Arc::new(Gate::new(target)), Default::default());
-        Self { flow: Flow::start(source.clone(), gate.clone()), source, gate, keys, known, noted, trouble }
+        Self {
+            flow: Flow::holding_starts(source.clone(), gate.clone()),
+            source,
+            gate,
+            keys,
+            known,
+            noted,
+            trouble,
+        }
     }
 
     /// These partitions and no others, for ever. They were chosen among those of the `outline`.
@@ -152,6 +160,9 @@ impl WholeFlow {
             never = self.run() => match never {},
         }
         self.copy(keys, ends.iter().copied().map(Some));
+        // Only now has it all that was made of the records which the source has deleted.
+        self.flow.allow_starts(|_| Offset::MAX);
+        self.flow.finish(report).await?;
         self.gate.target.note_if_kept(self.take_finished_ties()).await
     }
 

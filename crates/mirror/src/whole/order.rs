@@ -2,7 +2,7 @@
 //!
 //! There always is one, since the source wrote them so.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use shoal_base::Offset;
 
@@ -89,9 +89,9 @@ pub fn order(queues: &BTreeMap<Key, Queue>, round: u64, settled: &BTreeSet<i64>)
         if !step.is_empty() {
             step.iter().for_each(|&(at, end)| reached[at] = end);
             order.steps.push(step.into_iter().map(|(at, end)| (holding[at].0.clone(), end)).collect());
-        } else if let Some(number) = first_of_a_cycle(&transactions, &ahead, &reached) {
-            let is_later = |(at, it): &mut Placed| reached[*at] < it.records_end;
-            let markers = Vec::from_iter(transactions[number].markers.extract_if(.., is_later));
+        } else if let Some(number) = merged_in_a_cycle(&transactions, &ahead, &reached) {
+            let merged = &mut transactions[number].markers;
+            let markers = merged.split_off(longest_pause(merged).1);
             markers.iter().for_each(|(at, it)| _ = ahead[*at].insert(it.offset, transactions.len()));
             transactions.push(Transaction { markers, is_known: true });
         } else {
@@ -116,8 +116,8 @@ fn lacking(markers: &[Placed], reached: &[Offset]) -> Option<usize> {
     markers.iter().find(|(at, it)| reached[*at] < it.records_end).map(|&(at, _)| at)
 }
 
-/// Transactions wait for each other only if two were taken for one. The one with the earliest marker then goes first.
-fn first_of_a_cycle(
+/// Transactions wait for each other only if two were taken for one. This gives the likeliest such.
+fn merged_in_a_cycle(
     transactions: &[Transaction],
     ahead: &[BTreeMap<Offset, usize>],
     reached: &[Offset],
@@ -129,7 +129,13 @@ fn first_of_a_cycle(
         path.push(next);
         next = next_in(lacking(&transactions[next].markers, reached)?)?;
     }
-    path.into_iter().skip_while(|&it| it != next).min_by_key(time)
+    path.into_iter().skip_while(|&it| it != next).max_by_key(|&it| longest_pause(&transactions[it].markers))
+}
+
+/// Its length, and how many markers come before it.
+fn longest_pause(markers: &[Placed]) -> (u64, usize) {
+    let pauses = markers.windows(2).map(|pair| pair[0].1.unix_ms.abs_diff(pair[1].1.unix_ms));
+    pauses.zip(1..).max().expect("there are several")
 }
 
 /// The markers of each transaction, the earliest first.
@@ -142,18 +148,17 @@ fn group(markers: impl Iterator<Item = Placed>) -> Vec<Vec<Placed>> {
     let mut groups = Vec::new();
     for mut markers in alike.into_values() {
         markers.sort_by_key(|(_, it)| it.unix_ms);
-        let (mut group, mut partitions) = (VecDeque::<Placed>::new(), BTreeSet::new());
+        let (mut group, mut partitions) = (Vec::<Placed>::new(), BTreeSet::new());
         for marker in markers {
-            group.push_back(marker);
+            group.push(marker);
             if partitions.contains(&marker.0) {
                 let twin = group.iter().position(|it| it.0 == marker.0).expect("it has just been found");
-                let pause_before = |&at: &usize| group[at].1.unix_ms.abs_diff(group[at - 1].1.unix_ms);
-                let next = (twin + 1..group.len()).max_by_key(pause_before).expect("it follows its twin");
+                let next = twin + longest_pause(&group[twin..]).1;
                 groups.push(group.drain(..next).inspect(|it| _ = partitions.remove(&it.0)).collect());
             }
             partitions.insert(marker.0);
         }
-        groups.push(group.into());
+        groups.push(group);
     }
     groups
 }

@@ -57,6 +57,29 @@ impl Log {
         keys.range(..stable).map(|(&offset, &key)| (key, offset)).collect()
     }
 
+    /// Whether some transaction that is open in this copy must be aborted before an offset, and the source leaves too few free.
+    fn lacks_room_in(&self, source: &Self) -> bool {
+        let producer_of = |batch: &Batch| batch.header().transactional_producer().map(|it| it.id);
+        let offset_of = |batch: &Batch| batch.header().base_offset();
+        let (end, (kept, _)) = (self.bounds.end, source.committed());
+        let deadline = |producer| {
+            let ours = self.batches.iter().rev().filter(|it| producer_of(it) == Some(producer));
+            let open = Vec::from_iter(ours.take_while(|it| !it.header().is_control()));
+            let theirs =
+                source.batches.iter().filter(|it| offset_of(it) >= end && producer_of(it) == Some(producer));
+            let mut theirs = theirs.filter(|it| it.header().is_control() || it.header().record_count() > 0);
+            // Otherwise a marker that is there ends it, or can be made to.
+            let next = theirs.next().filter(|it| !it.header().is_control())?;
+            let commits = theirs.find(|it| it.header().is_control()).and_then(|it| marker_of(it))?.commits;
+            let has_vanished = !open.is_empty() && open.iter().all(|it| !kept.contains_key(&offset_of(it)));
+            (has_vanished && commits).then(|| offset_of(next))
+        };
+        let free_before =
+            |offset| (end..offset).filter(|&at| source.batches.iter().all(|it| offset_of(it) != at)).count();
+        let deadlines = BTreeSet::from_iter((1..=3).filter_map(deadline));
+        deadlines.into_iter().enumerate().any(|(earlier, deadline)| free_before(deadline) <= earlier)
+    }
+
     /// A marker goes only after its records. Any batch that is emptied may stay as a header, and the last does.
     fn compact(&mut self, rng: &mut SmallRng) {
         let (values, stable, mut awaited) = (self.values(), self.committed().1, BTreeSet::new());
@@ -79,7 +102,6 @@ impl Log {
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_has_the_outcomes_of_its_source_or_stops_and_says_so() {
-    let mut stopped = 0;
     for seed in 0..5000 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let side =
@@ -117,11 +139,13 @@ async fn a_copy_has_the_outcomes_of_its_source_or_stops_and_says_so() {
             }
             Err(error) => {
                 assert!(error.to_string().contains("mirror the topic again"), "in seed {seed}: {error}");
-                stopped += 1;
+                assert!(
+                    sink.log().lacks_room_in(&source.log()),
+                    "in seed {seed} it has stopped without need"
+                );
             }
         }
     }
-    assert!(stopped <= 10, "{stopped} copies had no room for their aborts");
 }
 
 #[tokio::test(start_paused = true)]

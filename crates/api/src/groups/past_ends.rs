@@ -1,0 +1,153 @@
+//! After a restore or a forced promotion, offsets beyond the copy's end are given out anew. A consumer that has kept running
+//! may commit its old place there, and its group would miss the new records before that.
+//!
+//! So a group's first commit beyond that end waits until the partition's leader has told where the log ends now. One that
+//! lies further is of the lost history, and stands for all that was copied.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_base::{BrokerId, Moment, Now, Offset, PartitionId, TransactionMessage};
+use shoal_groups::Position;
+use shoal_kafka_codec::ErrorCode;
+use shoal_metadata::Image;
+use shoal_replication::Replicas;
+
+use super::offset_commit::Commit;
+use crate::connections::Responder;
+use crate::handler::Call;
+use crate::{Api, ConnectionId};
+
+const ASK_AGAIN: Duration = Duration::from_millis(200);
+/// Clients then retry.
+const GIVE_UP: Duration = Duration::from_secs(2);
+/// What the waiting requests may take. Any more are told to retry.
+const MOST_MEMORY: usize = 16 << 20;
+
+pub(crate) struct PastEnds {
+    /// By the serials of their questions.
+    waiting: BTreeMap<u64, Waiting>,
+    serial: u64,
+    due: Option<Moment>,
+}
+
+struct Waiting {
+    commit: Commit,
+    to: Responder,
+    since: Moment,
+    /// The partitions whose leaders have yet to answer, with the ends of their copies.
+    doubted: BTreeMap<PartitionId, Offset>,
+}
+
+impl PastEnds {
+    pub fn new(seed: u64) -> Self {
+        // An answer to an earlier run's question must not pass for one to ours.
+        Self { waiting: BTreeMap::new(), serial: seed >> 1, due: None }
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.waiting.retain(|_, it| it.to.connection != connection);
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.due
+    }
+}
+
+/// The end of the partition's copy, if the position lies beyond it and does not name a record that was written since.
+fn passed_end(image: &Image, id: PartitionId, position: &Position) -> Option<Offset> {
+    let topic = image.topic(id.topic)?;
+    topic.mirror.as_ref().filter(|it| !it.is_promoted || position.leader_epoch < it.first_epoch.0)?;
+    image.reused_from(topic.uuid, id.index).filter(|&end| end < position.offset)
+}
+
+impl Waiting {
+    fn ask(&self, now: Now, serial: u64, replicas: &mut Replicas) {
+        for &partition in self.doubted.keys() {
+            if let Some((leader, _)) = replicas.leader_of(partition) {
+                replicas.send_transaction(now, leader, TransactionMessage::AskEnd { serial, partition });
+            }
+        }
+    }
+}
+
+impl Api {
+    pub(super) fn commit_within_ends(&mut self, commit: Commit, call: Call<'_>) {
+        let image = call.replicas.image();
+        let doubted = BTreeMap::from_iter(commit.positions.iter().filter_map(|(&id, position)| {
+            let end = passed_end(image, id, position)?;
+            (self.groups.coordinator.offset_of(image, &commit.request.group_id, id) <= Some(end))
+                .then_some((id, end))
+        }));
+        if doubted.is_empty() {
+            return commit.submit(Ok(()), self, call);
+        }
+        let PastEnds { waiting, serial, due } = &mut self.past_ends;
+        if waiting.values().map(|it| it.to.memory).sum::<usize>() > MOST_MEMORY {
+            return commit.submit(Err(ErrorCode::CoordinatorLoadInProgress), self, call);
+        }
+        *serial += 1;
+        let new = Waiting { commit, to: call.to, since: call.now.at, doubted };
+        new.ask(call.now, *serial, call.replicas);
+        waiting.insert(*serial, new);
+        due.get_or_insert(call.now.at + ASK_AGAIN);
+    }
+
+    pub(crate) fn tell_end(
+        now: Now,
+        to: BrokerId,
+        serial: u64,
+        partition: PartitionId,
+        replicas: &mut Replicas,
+    ) {
+        if let Ok(end) = replicas.leading(partition).map(|it| it.log.end()) {
+            replicas.send_transaction(now, to, TransactionMessage::End { serial, partition, end });
+        }
+    }
+
+    pub(crate) fn handle_end(
+        &mut self,
+        now: Now,
+        serial: u64,
+        id: PartitionId,
+        end: Offset,
+        replicas: &mut Replicas,
+    ) {
+        let Some(Waiting { commit, doubted, .. }) = self.past_ends.waiting.get_mut(&serial) else { return };
+        if let Some((copied, position)) = doubted.remove(&id).zip(commit.positions.get_mut(&id))
+            && end < position.offset
+        {
+            *position = Position { offset: copied, leader_epoch: -1, note: String::new() };
+        }
+        if doubted.is_empty() {
+            self.release_commit(now, serial, Ok(()), replicas);
+        }
+    }
+
+    pub(crate) fn poll_past_ends(&mut self, now: Now, replicas: &mut Replicas) {
+        if self.past_ends.due.take_if(|due| *due <= now.at).is_none() {
+            return;
+        }
+        while let Some((&serial, oldest)) = self.past_ends.waiting.first_key_value()
+            && now.at - oldest.since >= GIVE_UP
+        {
+            self.release_commit(now, serial, Err(ErrorCode::CoordinatorLoadInProgress), replicas);
+        }
+        for (&serial, waiting) in &self.past_ends.waiting {
+            waiting.ask(now, serial, replicas);
+            self.past_ends.due = Some(now.at + ASK_AGAIN);
+        }
+    }
+
+    fn release_commit(
+        &mut self,
+        now: Now,
+        serial: u64,
+        leave: Result<(), ErrorCode>,
+        replicas: &mut Replicas,
+    ) {
+        if let Some(Waiting { commit, to, .. }) = self.past_ends.waiting.remove(&serial) {
+            commit.submit(leave, self, Call { now, replicas, to });
+        }
+    }
+}
