@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (480)
+## Fixed (483)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -120,10 +120,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [own-epoch-ends-too-late](own-epoch-ends-too-late.md), [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
-  [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md), [recreated-for-producer](recreated-for-producer.md),
-  [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
-  [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
-  [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
+  [ready-though-out-of-sync](ready-though-out-of-sync.md), [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md),
+  [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
+  [removed-file-raises-alarm](removed-file-raises-alarm.md), [replay-revives-aborted-records](replay-revives-aborted-records.md),
+  [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
   [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
@@ -156,9 +156,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
   [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
   [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md), [hung-leader-elected-again](hung-leader-elected-again.md),
-  [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idle-leader-stays](idle-leader-stays.md),
-  [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
-  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
+  [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md), [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md),
+  [idle-leader-stays](idle-leader-stays.md), [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md),
+  [interface-made-anew](interface-made-anew.md), [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
   [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
   [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
@@ -181,6 +181,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
   [sync-while-loading](sync-while-loading.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
+  [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md),
   [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
   [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
   [unvouched-leader-stays](unvouched-leader-stays.md), [way-back-pins-kafkajs-to-a-dead-leader](way-back-pins-kafkajs-to-a-dead-leader.md),
@@ -260,10 +261,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (21)
+## Partly fixed (23)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
+  [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [old-broker-expires-while-the-alarm-says-that-nothing-does](old-broker-expires-while-the-alarm-says-that-nothing-does.md),
   [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md).
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
@@ -276,9 +278,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [starved-failover-is-late](starved-failover-is-late.md),
   [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (7)
+## Tried without success (5)
 
-- **Lost data:** [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
 - **Crashes and hangs:** [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md).
@@ -293,8 +294,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 
 ## There was no time for these (41)
 
-- **Lost data:** [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md),
-  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
+- **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
+  [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
   [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md).
@@ -309,7 +310,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [no-controller-unexplained](no-controller-unexplained.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
-  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md), [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md).
+  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
   [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md), [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md),
@@ -324,10 +325,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (51)
+## No test shows these yet (49)
 
-- **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
-  [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
+- **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
   [moved-group-outruns-its-output](moved-group-outruns-its-output.md), [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md),
   [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
@@ -336,8 +336,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [given-up-transaction-state](given-up-transaction-state.md), [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [other-false-alarms](other-false-alarms.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
-  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [ready-though-out-of-sync](ready-though-out-of-sync.md),
-  [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
+  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md),
+  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
 - **Crashes and hangs:** [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
   [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [half-deaf-voter](half-deaf-voter.md),

@@ -43,18 +43,27 @@ def unadopted_copy_deletes_production_objects(cluster):
     return delete_in_a_copy(cluster, "adopt --moved")
 
 
-def delete_in_a_copy(cluster, adoption):
+@case
+def clone_that_starts_first_deletes_production_objects(cluster):
+    """The same, but production is started again only once the copy has run for 40 s."""
+    return delete_in_a_copy(cluster, "adopt --moved", head_start=40 * FAULT)
+
+
+def delete_in_a_copy(cluster, adoption, head_start=0):
     with_store(cluster, 3)
     values = fill(cluster, 0, 100)
     await_cold(cluster, 50)
     cluster.end(1, 2, 3, how=signal.SIGTERM)
     for broker in 1, 2, 3:
-        sh(f"cp -a {cluster.data(broker)} {cluster.data(broker + 3)}"), cluster.start(broker)
-    assert cluster.healthy()
+        sh(f"cp -a {cluster.data(broker)} {cluster.data(broker + 3)}"), head_start or cluster.start(broker)
+    assert head_start or cluster.healthy()
     join = ",".join(f"{host(copy)}:9093" for copy in (4, 5, 6))
     for copy in 4, 5, 6:
         start(cluster, copy, id=copy - 3, join=join)
     assert (adopted := cluster.tell_seeds(adoption, join)).returncode == 0, adopted.stderr
+    if head_start:
+        time.sleep(head_start), cluster.start(1), cluster.start(2), cluster.start(3)
+        assert cluster.healthy()
     if FAULT:
         assert until(40, lambda: cli_at(cluster, 4, "topic delete t --yes").returncode == 0)
     time.sleep(30)
@@ -102,8 +111,20 @@ def idempotent_kafkajs_skips_records(cluster):
     return kafkajs_loses_records(cluster, cluster.stop, "idempotent")
 
 
-def kafkajs_loses_records(cluster, stop, *words):
-    cluster.grow(3), cluster.create("t", "--partitions 6")
+@case
+def thinly_split_send_loses_records(cluster):
+    """They are stopped cleanly, and each of six brokers leads one partition."""
+    return kafkajs_loses_records(cluster, cluster.stop, brokers=6)
+
+
+@case
+def thinly_split_send_skips_records(cluster):
+    """The same, but they are killed."""
+    return kafkajs_loses_records(cluster, lambda broker: (cluster.end(broker), time.sleep(3)), brokers=6)
+
+
+def kafkajs_loses_records(cluster, stop, *words, brokers=3):
+    cluster.grow(brokers), cluster.create("t", "--partitions 6")
     environment = os.environ | {"NODE_PATH": f"{TARGET}/node-client/node_modules"}
     with open(told := cluster.folder / "confirmed", "w") as out:
         line = ["node", f"{PROGRAMS}/recorded/sender.js", addresses(cluster), *words]
