@@ -104,6 +104,10 @@ impl Billing {
         Self { sim: sim.clone(), applications, outputs, others, resumed: None }
     }
 
+    pub fn any_output(&self) -> TopicPartition {
+        self.sim.roll(|dice| dice.pick(&self.outputs))
+    }
+
     /// After [`Self::finish`].
     pub fn resume(&mut self) {
         let applications = self.applications.clone();

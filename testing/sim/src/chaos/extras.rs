@@ -80,6 +80,9 @@ impl Extras {
             mirroring.finish().await;
         }
         if let Some(billing) = self.billing {
+            if sim.roll(|dice| dice.chance(0.25)) {
+                super::lost_batches::strike(sim, &billing.any_output()).await;
+            }
             billing.finish_for_good().await;
         }
         sim.world().audit_alarms();

@@ -21,6 +21,7 @@ mod holes;
 mod late_mount;
 mod load;
 mod lone_voter;
+mod lost_batches;
 mod mirrored;
 mod mishaps;
 mod nemesis;

@@ -10,7 +10,7 @@ use shoal_storage::Store;
 use super::audit::read;
 use super::remains::{Remains, end_of_damage};
 use crate::promise::broken;
-use crate::world::World;
+use crate::world::{Drive, World};
 use crate::{ms, secs};
 
 /// Only an operator removes files with these words in their names.
@@ -32,7 +32,13 @@ impl World {
         }
         let (files, copy) = (disk.files(), disk.copy());
         let mut store = Store::recover_with(&copy, self.setup.storage).expect("likewise");
-        let served = served_batches(&mut store, &copy);
+        let mut served = served_batches(&mut store, &copy);
+        // A write that the power cut has torn was not deleted.
+        let uncut = self.machine(broker).device(Drive::Logs).disk.copy();
+        served.extend(served_batches(
+            &mut Store::recover_with(&uncut, self.setup.storage).expect("likewise"),
+            &uncut,
+        ));
         let has_damage =
             rot.is_any() && store.partitions().any(|id| store.log(id).is_some_and(|it| it.is_damaged()));
         // Without peers nothing is repaired, so a harmed file stays, and so do the shared files that it points into.

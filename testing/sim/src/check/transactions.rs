@@ -84,11 +84,20 @@ struct Output {
     placed: BTreeMap<Offset, usize>,
     /// The highest last stable offset that a broker has told of.
     stable: Option<(Offset, BrokerId)>,
+    given_up: Vec<Offset>,
 }
 
 impl Transactions {
     pub fn add_output(&mut self, partition: &TopicPartition, cleanup: Cleanup) {
-        self.outputs.insert(partition.clone(), Output { cleanup, placed: BTreeMap::new(), stable: None });
+        self.outputs.insert(
+            partition.clone(),
+            Output { cleanup, placed: BTreeMap::new(), stable: None, given_up: Vec::new() },
+        );
+    }
+
+    /// Every copy of the batch at this offset is about to be damaged.
+    pub fn give_up(&mut self, partition: &TopicPartition, offset: Offset) {
+        self.outputs.get_mut(partition).expect("it is an output").given_up.push(offset);
     }
 
     pub fn begin(&mut self, producer: ProducerEpoch) -> TransactionId {
@@ -237,7 +246,10 @@ impl Transactions {
             });
         }
         let output = &self.outputs[partition];
-        let passed = output.placed.range(from..end).filter(|(offset, _)| !served.contains_key(offset));
+        let passed = output
+            .placed
+            .range(from..end)
+            .filter(|(offset, _)| !served.contains_key(offset) && !output.given_up.contains(offset));
         for (offset, id) in
             Vec::from_iter(passed.map(|(&offset, &number)| (offset, self.writes[number].transaction)))
         {
@@ -294,6 +306,10 @@ impl Transactions {
         }
         for (key, numbers) in latest {
             let has = table.get(&key);
+            let Output { placed, given_up, .. } = &self.outputs[partition];
+            if given_up.iter().filter_map(|it| placed.get(it)).any(|it| numbers.contains(it)) {
+                continue;
+            }
             if !numbers
                 .iter()
                 .any(|number| has.map_or(self.writes[*number].is_tombstone, |has| has == number))
