@@ -6,7 +6,7 @@ import time
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions
 from copies import second_cluster
-from copying import member, put, said, take
+from copying import as_user, member, put, said, take
 from copying_again import lock
 from deeds_and_alarms import adopt_backups, put_deed
 from doors import do
@@ -273,6 +273,25 @@ def standby_compacts_what_the_source_keeps(cluster):
         for side in (cluster, second)
     )
     return kept < due and f"the standby lacks {due - kept} of {due} records that came after the change: {said(done)}"
+
+
+@case
+def standby_compacts_before_it_has_the_new_policy(cluster):
+    """M1. The same without luck, since the mirror may not change configs for a while. In the control it may."""
+    lock(cluster), cluster.grow(3)
+    cluster.create("t", "--partitions 1 --set cleanup.policy=compact --set max.compaction.lag.ms=1000")
+    do(second := second_cluster(cluster), "user set copier")
+    [do(second, f"acl allow copier all {it}") for it in ("--cluster", "--topic *", "--group *")]
+    mirror(source := addresses(cluster), second, "--user copier --without-access")
+    writer = Producer({**servers(cluster), **as_user("admin")})
+    writer.produce("t", "v", "old")
+    assert until(30, lambda: second.read("t"))
+    FAULT and do(second, "acl deny copier alter-configs --topic t")
+    do(cluster, "topic set t cleanup.policy=delete"), time.sleep(5)
+    [writer.produce("t", "v", "k") for _ in range(100)]
+    assert writer.flush(30) == 0
+    time.sleep(6), do(second, f"mirror promote --from {source}")
+    return (kept := len(second.read("t"))) < 101 and f"the standby has {kept} of 101 records"
 
 
 @case

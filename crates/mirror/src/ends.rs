@@ -19,6 +19,11 @@ pub trait Source: Send + Sync + 'static {
     /// A partition may get nothing though it has more, but not all do. The first batch is the one that holds the offset, or
     /// else the next.
     fn read(&self, cursors: &[Cursor], limits: Limits) -> impl Future<Output = Vec<Outcome<Fetched>>> + Send;
+
+    /// Whether the sink would keep what has been read so far as the source does.
+    fn confirm(&self, keys: &[Key]) -> impl Future<Output = Vec<Outcome<()>>> + Send {
+        std::future::ready(vec![Ok(()); keys.len()])
+    }
 }
 
 /// Likewise. It can be read back.
@@ -124,6 +129,7 @@ pub struct Fetched {
 }
 
 /// What continues a sink that ends at `from`.
+#[derive(Clone)]
 pub struct Piece {
     pub key: Key,
     pub from: Offset,

@@ -51,7 +51,9 @@ pub struct Mirror {
 
 impl Mirror {
     pub fn new(source: Arc<Cluster>, target: Arc<Cluster>, options: Options) -> Self {
-        Self { source, planner: Planner::new(target.clone(), options), target, source_id: None }
+        let mut planner = Planner::new(target.clone(), options);
+        planner.copied_rules = source.copied_rules.clone();
+        Self { source, planner, target, source_id: None }
     }
 
     pub(crate) async fn look(&mut self) -> Result<(Catalog, Plan)> {

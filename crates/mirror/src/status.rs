@@ -1,6 +1,7 @@
 //! How far each copy is, whether or not a mirror runs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::Result;
 use serde::Serialize;
@@ -9,6 +10,7 @@ use uuid::Uuid;
 use crate::catalog::Selection;
 use crate::cluster::Cluster;
 use crate::ends::Bounds;
+use crate::flow::rehearsal::stops;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct TopicStatus {
@@ -26,7 +28,7 @@ pub struct TopicStatus {
 /// The topics that mirrors have made, and those of the source that they have not.
 pub async fn status(
     source: Option<&Cluster>,
-    target: &Cluster,
+    target: &Arc<Cluster>,
     selection: &Selection,
 ) -> Result<Vec<TopicStatus>> {
     let (ours, mirrors, notes) =
@@ -69,13 +71,14 @@ pub async fn status(
     }
     // The copy is asked first, since it follows the source.
     let reached = BTreeMap::from_iter(copied.iter().zip(target.ends(&copied).await?));
+    let stops = source.insist(&copied, |keys| async move { stops(source, target, &keys).await }).await?;
+    let mut stops = BTreeMap::from_iter(copied.iter().zip(stops));
     for (key, located) in keys.iter().zip(source.locate_all(&keys).await?) {
         let (Bounds { start, end }, mut reached) = (located.bounds, reached.get(key).copied().unwrap_or(0));
         let status = topics.get_mut(&key.topic.text).expect("each topic of the source is listed");
+        let stop = stops.remove(key).flatten();
+        status.troubles.extend(stop.map(|why| format!("{key} is not copied: {why}")));
         if reached > end {
-            status
-                .troubles
-                .push(format!("{key} is not copied, since the source has lost records that the copy has"));
             reached = start;
         }
         *status.lag.get_or_insert(0) += end - reached.max(start);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Store;
 use super::manifest::{Extent, Log, Manifest};
-use crate::catalog::backup_of;
+use crate::catalog::{Topic, backup_of};
 use crate::cluster::Cluster;
 use crate::ends::{Cursor, Digest, Key, Limits, Source};
 use crate::mirror::News;
@@ -25,7 +25,7 @@ impl Store {
         for (name, topic) in &manifest.catalog.topics {
             let earlier = last.catalog.topics.get(name).filter(|it| it.id == topic.id);
             let mut logs = earlier.and(last.logs.remove(name)).unwrap_or_default();
-            logs.resize(topic.partitions as usize, Log::default());
+            grow(&mut logs, name, topic)?;
             manifest.logs.insert(name.clone(), logs);
             let is_compacted = topic.is_compacted() || earlier.is_some_and(|it| it.is_compacted());
             let keys = if is_compacted { &mut afresh } else { &mut inherited };
@@ -57,6 +57,17 @@ impl Store {
         }
         Ok(())
     }
+}
+
+/// Gives each partition a log. Only a loss makes a topic shrink.
+pub(super) fn grow(logs: &mut Vec<Log>, name: &str, topic: &Topic) -> Result<()> {
+    if logs.iter().skip(topic.partitions as usize).any(|log| log.bounds.start < log.bounds.end) {
+        bail!(
+            "topic {name} has lost partitions whose records were backed up; add --full to go on without them"
+        );
+    }
+    logs.resize(topic.partitions as usize, Log::default());
+    Ok(())
 }
 
 impl Cluster {

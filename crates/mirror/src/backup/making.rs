@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use super::cut::Cut;
-use super::manifest::{Log, Manifest};
+use super::inheriting::grow;
+use super::manifest::Manifest;
 use super::records::Records;
 use super::sifting::sift;
 use crate::catalog::{Catalog, Outline, Selection, Topic};
@@ -76,7 +77,7 @@ impl<R: FnMut(News)> Making<'_, R> {
     async fn attempt(&mut self, catalog: Catalog) -> Result<bool> {
         let (source, selection) = (self.source, self.selection);
         let (plain, keys) = (keys_of(&catalog, |topic| !topic.is_compacted()), keys_of(&catalog, |_| true));
-        self.backup.manifest().follow(catalog.clone());
+        self.backup.manifest().follow(catalog.clone())?;
         // Compacted topics come late, so that they are seldom read for longer than a tombstone lives.
         let ends = BTreeMap::from_iter(plain.iter().zip(source.ends(&plain).await?));
         self.copy(&keys, &Vec::from_iter(keys.iter().map(|key| ends.get(key).copied().unwrap_or(0)))).await?;
@@ -147,11 +148,12 @@ fn keys_of(catalog: &Catalog, is_wanted: impl Fn(&Topic) -> bool) -> Vec<Key> {
 
 impl Manifest {
     /// Takes over the topics and partitions that the cluster has now.
-    fn follow(&mut self, Catalog { topics, .. }: Catalog) {
+    fn follow(&mut self, Catalog { topics, .. }: Catalog) -> Result<()> {
         self.logs.retain(|name, _| topics.get(name).is_some_and(|it| it.id == self.catalog.topics[name].id));
         for (name, topic) in &topics {
-            self.logs.entry(name.clone()).or_default().resize(topic.partitions as usize, Log::default());
+            grow(self.logs.entry(name.clone()).or_default(), name, topic)?;
         }
         self.catalog.topics = topics;
+        Ok(())
     }
 }

@@ -24,6 +24,8 @@ const MAKES_TOPICS: &str = "auto.create.topics.enable";
 /// Names of [notes](crate::cluster::Notes).
 const WHOLE: &str = "whole";
 const ALONE: &str = "alone";
+const KEEPS_ITS_OWN: &str =
+    "this cluster is not new, so its settings, users, ACLs and quotas stay as they are";
 
 impl Store {
     /// The newest whole backup, unless one is named. One that was interrupted goes on where it was, with the backup that it had.
@@ -62,7 +64,7 @@ impl Store {
         let is_in_use = promoted.peek().is_some();
         // Urgent topics may have come first. Then only what is lacking is added.
         let lacks_the_rest = !notes.has(None, WHOLE) && present.cluster != catalog.cluster;
-        let is_new = is_whole && promoted.all(|it| lacks_the_rest && notes.has(Some(it.id), ALONE));
+        let is_new = is_whole && lacks_the_rest && promoted.all(|it| notes.has(Some(it.id), ALONE));
         let promotions = promotions(&mirrors);
         options.with_access &= is_new;
         let mut planner = Planner::new(target.clone(), options);
@@ -87,6 +89,9 @@ impl Store {
         check_earlier_restores(&target, &manifest, &plan).await?;
         if manifest.may_be_torn {
             report(News::Warning(TORN.into()));
+        }
+        if is_whole && !lacks_the_rest && plan.preview.new_topics > 0 {
+            report(News::Warning(KEEPS_ITS_OWN.into()));
         }
 
         let is_partial = is_whole && !is_new && lacks_the_rest && plan.preview.new_topics > 0;

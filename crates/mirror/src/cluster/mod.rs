@@ -1,6 +1,7 @@
 //! A cluster as either end of a copy. This file finds the partitions' leaders, and asks them all at once.
 
 mod access;
+pub(crate) mod compaction;
 mod groups;
 mod notes;
 mod ranges;
@@ -32,6 +33,8 @@ pub struct Cluster {
     routes: RwLock<HashMap<String, Routes>>,
     /// The least that asking any leaders has taken.
     round_trip_us: AtomicU64,
+    /// Of a mirror's source.
+    pub(crate) copied_rules: Arc<compaction::CopiedRules>,
 }
 
 struct Routes {
@@ -77,7 +80,8 @@ impl Cluster {
     fn new(config: Config, role: &'static str) -> Arc<Self> {
         // It may be far away.
         let client = Client::new(Config { connect_timeout: Duration::from_secs(5), ..config });
-        Arc::new(Self { client, role, routes: RwLock::default(), round_trip_us: u64::MAX.into() })
+        let (routes, copied_rules) = Default::default();
+        Arc::new(Self { client, role, routes, round_trip_us: u64::MAX.into(), copied_rules })
     }
 
     pub(crate) fn role(&self) -> &str {

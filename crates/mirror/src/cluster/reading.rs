@@ -41,6 +41,10 @@ impl Source for Cluster {
             false => self.fetch(cursors, limits).await,
         }
     }
+
+    async fn confirm(&self, keys: &[Key]) -> Vec<Outcome<()>> {
+        self.confirm_rules(keys).await
+    }
 }
 
 impl Cluster {

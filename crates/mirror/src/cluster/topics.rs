@@ -18,6 +18,11 @@ const TOPIC: i8 = 2;
 const GIVEN_TO_THE_TOPIC: i8 = 1;
 const TOPICS_A_REQUEST: usize = 500;
 
+pub(super) fn configs_of(topic: &str) -> DescribeConfigsResource {
+    let resource = DescribeConfigsResource::default().with_resource_type(TOPIC);
+    resource.with_resource_name(topic.to_owned().into()).with_configuration_keys(None)
+}
+
 impl Cluster {
     pub(crate) async fn catalog(&self, selection: &Selection, with_access: bool) -> Result<Catalog> {
         let metadata = self.needed("list the topics", self.client.metadata(None).await)?;
@@ -74,10 +79,7 @@ impl Cluster {
         names: &[String],
         topics: &mut BTreeMap<String, Topic>,
     ) -> shoal_client::Result<()> {
-        let resources = names.iter().map(|name| {
-            let resource = DescribeConfigsResource::default().with_resource_type(TOPIC);
-            resource.with_resource_name(name.clone().into()).with_configuration_keys(None)
-        });
+        let resources = names.iter().map(|name| configs_of(name));
         let request = DescribeConfigsRequest::default().with_resources(resources.collect());
         let is_gone = |code| code == ResponseError::UnknownTopicOrPartition.code();
         let describing = self.client.call(Target::Any, &request, |response| {

@@ -21,7 +21,7 @@ const LEAST_BYTES: usize = 64 << 10;
 /// Rounds grow while they take under half of this, and shrink if they take longer. So a narrow link times nothing out.
 const LONGEST_ROUND: Duration = Duration::from_secs(3);
 const LONG_POLL: Duration = Duration::from_millis(500);
-const PARTED: &str =
+pub(super) const PARTED: &str =
     "the source has other records than its copy at the same offsets, so it has lost some that the copy has";
 
 /// A partition's place in a lane. When it is dropped, the partition is attached again.
@@ -54,13 +54,18 @@ impl Track {
         self.partition.state().is_joined = self.unchecked.is_none();
     }
 
+    pub fn cursor(&self) -> Cursor {
+        let (key, end) = (self.partition.key.clone(), self.partition.state().source.end);
+        Cursor { key, offset: self.read_at, epoch: self.epoch, end, density: self.density }
+    }
+
     fn is_over(&self) -> bool {
         let state = self.partition.state();
         state.is_unwanted || self.unchecked.is_none() && state.goal.is_some_and(|goal| self.end >= goal)
     }
 
     /// Gives what to write next, if anything.
-    async fn advance(
+    pub async fn advance(
         &mut self,
         source: &impl Source,
         sink: &impl Sink,
@@ -139,6 +144,15 @@ impl Track {
     }
 }
 
+async fn write_confirmed(source: &impl Source, sink: &impl Sink, pieces: &[Piece]) -> Vec<Outcome<()>> {
+    let mut outcomes = source.confirm(&Vec::from_iter(pieces.iter().map(|it| it.key.clone()))).await;
+    let confirmed = pieces.iter().cloned().zip(&mut outcomes).filter(|(_, outcome)| outcome.is_ok());
+    let (confirmed, places): (Vec<_>, Vec<_>) = confirmed.unzip();
+    let written = sink.write(&confirmed).await;
+    places.into_iter().zip(written).for_each(|(place, outcome)| *place = outcome);
+    outcomes
+}
+
 pub(super) async fn run(
     board: Arc<Board>,
     source: Arc<impl Source>,
@@ -154,18 +168,13 @@ pub(super) async fn run(
             tracks.splice(..0, new);
         }
         let is_read = Vec::from_iter(tracks.iter().map(|track| !track.is_over()));
-        let cursors = tracks.iter().zip(&is_read).filter(|(_, is_read)| **is_read).map(|(track, _)| Cursor {
-            key: track.partition.key.clone(),
-            offset: track.read_at,
-            epoch: track.epoch,
-            end: track.partition.state().source.end,
-            density: track.density,
-        });
+        let cursors =
+            tracks.iter().zip(&is_read).filter(|(_, is_read)| **is_read).map(|(track, _)| track.cursor());
         bytes =
             bytes.min(BYTES_OF_ALL / board.busy_lanes.load(Relaxed).max(1)).clamp(LEAST_BYTES, MOST_BYTES);
         let (cursors, began) = (Vec::from_iter(cursors), Instant::now());
         let writing = async {
-            let outcomes = sink.write(&pieces).await;
+            let outcomes = write_confirmed(&*source, &*sink, &pieces).await;
             let failed = outcomes.iter().map(Result::is_err).collect::<Vec<_>>();
             for ((track, piece), outcome) in
                 tracks[tracks.len() - pieces.len()..].iter().zip(&pieces).zip(outcomes)

@@ -7,6 +7,7 @@
 mod lane;
 mod outcomes;
 mod probe;
+pub mod rehearsal;
 mod skips;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ const PATIENCE: Duration = Duration::from_secs(45);
 const LANES_A_SERVER: usize = 8;
 /// Beyond this a server gets only one.
 const ENOUGH_LANES: usize = 48;
+const SHORTER: &str = "the source ends before its copy does, so it has lost records that the copy has";
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Progress {
@@ -116,6 +118,10 @@ impl Attempts {
 }
 
 impl Partition {
+    fn new(key: &Key) -> Arc<Self> {
+        Arc::new(Self { key: key.clone(), state: Mutex::default(), probed: AtomicU64::new(0) })
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nobody panics with the lock")
     }
@@ -148,10 +154,7 @@ impl Flow {
         let mut partitions = self.board.partitions.lock().expect("nobody panics with the lock");
         let mut before = std::mem::take(&mut *partitions);
         for (key, goal) in goals {
-            let new = || {
-                Arc::new(Partition { key: key.clone(), state: Mutex::default(), probed: AtomicU64::new(0) })
-            };
-            let partition = before.remove(&key).unwrap_or_else(new);
+            let partition = before.remove(&key).unwrap_or_else(|| Partition::new(&key));
             partition.state().goal = goal;
             partitions.insert(key, partition);
         }
@@ -311,7 +314,7 @@ fn join(partition: &Partition, tail: Tail, located: Located) -> Outcome<(Tail, L
     let mut state = partition.state();
     (state.source, state.copied, state.is_joined) = (located.bounds, Some(tail.bounds), false);
     if located.bounds.end < tail.bounds.end {
-        return Err("the source ends before its copy does, so it has lost records that the copy has".into());
+        return Err(SHORTER.into());
     }
     Ok((tail, located))
 }

@@ -14,7 +14,7 @@ use super::probe::{Probe, has_data, twice};
 use crate::ends::{Batches, Open, Outcome, Piece, Sink, Source};
 
 const OVERTAKEN: &str = "compaction has removed records of a transaction while they were being copied";
-const NO_ROOM: &str = "compaction has removed transactions that are open in the copy: delete the copy, and mirror the topic again";
+pub(super) const NO_ROOM: &str = "compaction has removed transactions that are open in the copy: delete the copy, and mirror the topic again";
 
 /// So far a piece may grow in search of room for aborts.
 const MOST_BYTES: usize = 64 << 20;

@@ -9,6 +9,8 @@ use shoal_base::{LeaderEpoch, Offset, Skip};
 use super::outcomes::stand_in;
 use crate::ends::{Batches, Outcome, Piece, Sink};
 
+pub(super) const GIVEN_UP: &str = "the source has given up records";
+
 /// Leaves out the first placeholder that follows another kind of batch, and all after it.
 pub(super) fn until_next_skip(mut batches: Batches) -> Batches {
     let mut is_at_front = true;
@@ -40,7 +42,7 @@ pub(super) async fn prepare(sink: &impl Sink, piece: Piece, start: Offset) -> Ou
 async fn check(sink: &impl Sink, Piece { key, from, batches, .. }: &Piece) -> Outcome<()> {
     match batches.clone().take_while(Skip::is_placeholder).end() {
         Some(end) if sink.has_open_transaction(key, *from).await? => Err(format!(
-            "the source has given up records among offsets {from} to {}, which may have held the marker of a transaction \
+            "{GIVEN_UP} among offsets {from} to {}, which may have held the marker of a transaction \
              that is open before them; delete the source's records before offset {end} (DeleteRecords), or leave the \
              topic out with --exclude",
             end - 1

@@ -21,6 +21,7 @@ use self::configs::Configs;
 use self::seen::{Mark, Seen};
 use crate::catalog::{Acl, Catalog, Outline, Selection, Topic, promotions};
 use crate::cluster::Cluster;
+use crate::cluster::compaction::CopiedRules;
 use crate::ends::Key;
 
 #[derive(Clone, Debug)]
@@ -91,6 +92,8 @@ pub(crate) struct Planner {
     seen: Seen,
     /// The promoted topics were restored without their rights, so none of those has been revoked here.
     pub owes_rights: bool,
+    /// As the last plan found them.
+    pub copied_rules: Arc<CopiedRules>,
 }
 
 impl Plan {
@@ -128,7 +131,8 @@ impl Plan {
 
 impl Planner {
     pub fn new(target: Arc<Cluster>, options: Options) -> Self {
-        Self { target, options, configs: Configs::default(), seen: Seen::default(), owes_rights: false }
+        let (configs, seen, copied_rules) = Default::default();
+        Self { target, options, configs, seen, owes_rights: false, copied_rules }
     }
 
     /// Changes nothing.
@@ -156,6 +160,7 @@ impl Planner {
             remembers: notes.are_kept,
             ..Plan::default()
         };
+        let mut copied_rules = BTreeMap::new();
         for (name, topic) in source.topics.iter().filter(|(name, _)| selection.has(name)) {
             let (copy, present) = (mirrors.remove(name), target.topics.get(name));
             let source_epoch = LeaderEpoch(topic.epoch);
@@ -170,6 +175,10 @@ impl Planner {
                         let wanted =
                             self.configs.wanted(&self.target, &settings, name, topic, &mut plan).await?;
                         let changes = configs::changes(topic, &wanted, present);
+                        if present.is_compacted() {
+                            copied_rules
+                                .insert(name.clone(), configs::copied_rules(topic, &changes, present));
+                        }
                         plan.topic_steps.extend(
                             (!changes.is_empty()).then(|| (name.clone(), TopicStep::Configure(changes))),
                         );
@@ -214,6 +223,7 @@ impl Planner {
             plan.preview.topics += 1;
             plan.preview.partitions += partitions as usize;
         }
+        self.copied_rules.replace(copied_rules);
         for orphan in mirrors
             .values()
             .filter(|it| is_of_source(it) && selection.has(&it.name) && !it.mirror.is_promoted)

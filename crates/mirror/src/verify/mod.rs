@@ -133,9 +133,18 @@ impl Mirror {
                 {
                     let [ours, last] =
                         [&ours, &after].map(|groups| groups.get(name).and_then(|it| it.get(topic, index)));
-                    let Some(last) = last.filter(|_| ours.is_none_or(|ours| ours.is_copied)) else {
+                    let Some(last) = last else { continue };
+                    if let Some(own) = ours.filter(|ours| !ours.is_copied) {
+                        let is_behind = own.offset < last.offset && !plan.copies[topic].1.mirror.is_promoted;
+                        differences.extend(is_behind.then(|| {
+                            format!(
+                                "in {topic}-{index}, group {name:?} has committed {} at the source, and itself {} here, \
+                                 which no mirror replaces: delete the group on the side that is not to count",
+                                last.offset, own.offset
+                            )
+                        }));
                         continue;
-                    };
+                    }
                     let between = first.offset.min(last.offset)..=first.offset.max(last.offset);
                     let is_right = ours.is_some_and(|ours| between.contains(&ours.offset));
                     count += 1;
