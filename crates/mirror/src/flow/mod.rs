@@ -7,6 +7,7 @@
 mod lane;
 mod outcomes;
 mod probe;
+pub mod rehearsal;
 mod skips;
 #[cfg(test)]
 mod tests;
@@ -42,6 +43,7 @@ const LONGEST_HOLD: Duration = Duration::from_hours(1);
 const LANES_A_SERVER: usize = 8;
 /// Beyond this a server gets only one.
 const ENOUGH_LANES: usize = 48;
+const SHORTER: &str = "the source ends before its copy does, so it has lost records that the copy has";
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Progress {
@@ -390,7 +392,7 @@ fn join(partition: &Partition, tail: Tail, located: Located) -> Outcome<(Tail, L
     let mut state = partition.state();
     (state.source, state.copied, state.is_joined) = (located.bounds, Some(tail.bounds), false);
     if located.bounds.end < tail.bounds.end {
-        return Err("the source ends before its copy does, so it has lost records that the copy has".into());
+        return Err(SHORTER.into());
     }
     // There is nothing to keep, or a hole would follow it.
     if tail.bounds.start == tail.bounds.end || tail.bounds.end < located.bounds.start {
