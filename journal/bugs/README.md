@@ -3,13 +3,15 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (488)
+## Fixed (506)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-from-when-alone](backup-from-when-alone.md), [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md),
   [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
-  [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
+  [backup-of-a-standby-takes-the-unsafe-commit](backup-of-a-standby-takes-the-unsafe-commit.md),
+  [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
+  [backup-overlooks-a-lost-partition](backup-overlooks-a-lost-partition.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
   [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [comma-shortens-retention](comma-shortens-retention.md),
@@ -38,13 +40,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [healthy-from-the-past](healthy-from-the-past.md), [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md),
-  [killed-in-recovery](killed-in-recovery.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
-  [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
-  [late-mount-hides-records](late-mount-hides-records.md), [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md),
-  [lingering-candidate](lingering-candidate.md), [live-copy-is-not-asked](live-copy-is-not-asked.md), [lone-take-over](lone-take-over.md),
-  [lone-voter-passes-damage](lone-voter-passes-damage.md), [lost-object-is-called-healthy](lost-object-is-called-healthy.md),
-  [lost-segments-unreadable](lost-segments-unreadable.md), [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md),
-  [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
+  [killed-in-recovery](killed-in-recovery.md), [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md),
+  [last-decision-goes-unseen](last-decision-goes-unseen.md), [last-second-cut-without-alarm](last-second-cut-without-alarm.md),
+  [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md), [late-mount-hides-records](late-mount-hides-records.md),
+  [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md), [lingering-candidate](lingering-candidate.md),
+  [live-copy-is-not-asked](live-copy-is-not-asked.md), [lone-take-over](lone-take-over.md), [lone-voter-passes-damage](lone-voter-passes-damage.md),
+  [lost-object-is-called-healthy](lost-object-is-called-healthy.md), [lost-segments-unreadable](lost-segments-unreadable.md),
+  [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md), [metadata-goes-back](metadata-goes-back.md),
+  [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
   [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
   [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md), [old-replica-after-take-over](old-replica-after-take-over.md),
@@ -57,8 +60,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [producer-id-after-take-over](producer-id-after-take-over.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
-  [recreated-topic](recreated-topic.md), [refused-bytes-expire-records](refused-bytes-expire-records.md),
-  [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
+  [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md), [recreated-topic](recreated-topic.md),
+  [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
   [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
@@ -67,17 +70,20 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
   [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md),
   [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
+  [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md),
   [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [start-deletes-an-operators-file](start-deletes-an-operators-file.md),
   [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
   [static-member-that-moves-during-the-first-copy-misses-records](static-member-that-moves-during-the-first-copy-misses-records.md),
   [successor-forgets-the-blackout](successor-forgets-the-blackout.md), [survivor-is-not-asked](survivor-is-not-asked.md),
-  [three-seeds-lose-records](three-seeds-lose-records.md), [tiers-after-disasters](tiers-after-disasters.md),
+  [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md), [three-seeds-lose-records](three-seeds-lose-records.md),
+  [tiers-after-disasters](tiers-after-disasters.md),
   [timed-out-retention-of-librdkafka-undoes-a-later-one](timed-out-retention-of-librdkafka-undoes-a-later-one.md),
   [timestamps-stand-still](timestamps-stand-still.md), [tombstone-goes-within-the-lag](tombstone-goes-within-the-lag.md),
   [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md), [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md),
-  [twin-unseats-live-broker](twin-unseats-live-broker.md), [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md),
-  [two-old-disks-outvote](two-old-disks-outvote.md), [undated-beside-old](undated-beside-old.md),
-  [uploaded-records-are-given-up](uploaded-records-are-given-up.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
+  [twin-unseats-live-broker](twin-unseats-live-broker.md), [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md),
+  [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md),
+  [undated-beside-old](undated-beside-old.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
+  [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [alarm-before-the-next-read](alarm-before-the-next-read.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
   [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
@@ -109,10 +115,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [last-records-are-counted-from-an-open-transaction](last-records-are-counted-from-an-open-transaction.md),
   [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
+  [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md), [long-key-refused](long-key-refused.md),
   [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md), [lost-assignment](lost-assignment.md),
   [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
+  [mirror-status-overlooks-a-source-that-has-regrown](mirror-status-overlooks-a-source-that-has-regrown.md),
   [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
   [moves-keep-old-records](moves-keep-old-records.md), [new-disk-false-alarm](new-disk-false-alarm.md),
   [new-term-forgets-the-connection-that-kafkajs-has-left](new-term-forgets-the-connection-that-kafkajs-has-left.md),
@@ -124,8 +132,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
   [ready-though-out-of-sync](ready-though-out-of-sync.md), [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md),
   [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
-  [removed-file-raises-alarm](removed-file-raises-alarm.md), [replay-revives-aborted-records](replay-revives-aborted-records.md),
-  [restart-forgets-damage](restart-forgets-damage.md), [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
+  [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
+  [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
+  [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
   [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
@@ -138,9 +147,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
   [two-survivors-take-over](two-survivors-take-over.md), [unawaited-write-dropped](unawaited-write-dropped.md),
   [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md), [unset-unknown-name](unset-unknown-name.md),
-  [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md), [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md),
+  [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md),
+  [verify-passes-a-group-that-went-back-to-the-source](verify-passes-a-group-that-went-back-to-the-source.md),
+  [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md),
   [whole-restore-after-one-topic-drops-access](whole-restore-after-one-topic-drops-access.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
-- **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
+- **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md),
+  [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
   [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
   [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
@@ -176,8 +188,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [odd-session-hangs-broker](odd-session-hangs-broker.md), [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md), [own-name-is-loopback](own-name-is-loopback.md),
   [pair-swaps-addresses](pair-swaps-addresses.md), [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md),
-  [promise-displaces-follow](promise-displaces-follow.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
-  [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
+  [promise-displaces-follow](promise-displaces-follow.md), [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md),
+  [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md), [rebuild-fills-all](rebuild-fills-all.md),
+  [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
   [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md),
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
@@ -202,14 +215,17 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
   [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md),
   [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md), [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md),
-  [revoked-admin](revoked-admin.md), [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [stranger-demotes](stranger-demotes.md),
+  [revoked-admin](revoked-admin.md), [second-whole-restore-brings-a-deleted-user-back](second-whole-restore-brings-a-deleted-user-back.md),
+  [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [stranger-demotes](stranger-demotes.md),
   [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [anchors-window](anchors-window.md), [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md),
   [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [blind-witness](blind-witness.md),
   [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md), [busy-controller-is-deposed](busy-controller-is-deposed.md),
   [busy-log-starves-scrub](busy-log-starves-scrub.md), [busy-partition-never-catches-up](busy-partition-never-catches-up.md),
-  [candidate-helps-its-rival](candidate-helps-its-rival.md), [closed-window-resets](closed-window-resets.md), [compaction-never-fits](compaction-never-fits.md),
-  [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
+  [candidate-helps-its-rival](candidate-helps-its-rival.md), [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
+  [closed-window-resets](closed-window-resets.md), [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md),
+  [compaction-never-fits](compaction-never-fits.md), [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
+  [crash-beside-silent-voter](crash-beside-silent-voter.md), [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md),
   [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
   [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
   [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
@@ -243,11 +259,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md), [move-ends-below-minimum](move-ends-below-minimum.md),
   [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
   [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md),
-  [overloaded-proxy](overloaded-proxy.md), [pattern-dialect](pattern-dialect.md), [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md),
-  [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md),
-  [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md),
-  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
-  [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
+  [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [overloaded-proxy](overloaded-proxy.md), [pattern-dialect](pattern-dialect.md),
+  [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md),
+  [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md),
+  [quick-guessing](quick-guessing.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md),
+  [reassignment-undone](reassignment-undone.md), [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
   [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
   [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md),
   [restarts-starve-scrub](restarts-starve-scrub.md), [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md),
@@ -265,27 +281,31 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (23)
+## Partly fixed (29)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [old-broker-expires-while-the-alarm-says-that-nothing-does](old-broker-expires-while-the-alarm-says-that-nothing-does.md),
-  [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md).
+  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md),
+  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
+  [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
+  [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
 - **Security holes:** [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
-- **Other broken promises:** [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md),
-  [flood-refuses-writes](flood-refuses-writes.md), [other-clients-wait](other-clients-wait.md), [proposed-without-controller](proposed-without-controller.md),
+- **Other broken promises:** [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
+  [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md), [flood-refuses-writes](flood-refuses-writes.md),
+  [other-clients-wait](other-clients-wait.md), [proposed-without-controller](proposed-without-controller.md),
   [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [starved-failover-is-late](starved-failover-is-late.md),
   [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (4)
+## Tried without success (3)
 
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md),
-  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
+- **Lost data:** [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
 - **Crashes and hangs:** [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md).
 
@@ -295,53 +315,41 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (39)
+## There was no time for these (29)
 
 - **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
-  [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
-  [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md),
-  [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md).
+  [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md),
+  [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md).
 - **Wrong answers:** [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
-  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
-  [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
-  [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [no-controller-unexplained](no-controller-unexplained.md),
-  [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
-  [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
-  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md).
+  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md),
+  [no-controller-unexplained](no-controller-unexplained.md), [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
+  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
   [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
-  [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
-  [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
-  [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
-  [erasure-skips-objects](erasure-skips-objects.md),
+  [demoted-leader-keeps-it](demoted-leader-keeps-it.md), [erasure-skips-objects](erasure-skips-objects.md),
   [forced-promotion-takes-a-finished-group-to-the-start](forced-promotion-takes-a-finished-group-to-the-start.md),
   [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
   [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (49)
+## No test shows these yet (44)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
-  [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
-  [moved-group-outruns-its-output](moved-group-outruns-its-output.md), [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md),
-  [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
-  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
-  [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
+  [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
+  [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
+  [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [given-up-transaction-state](given-up-transaction-state.md), [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
-  [other-false-alarms](other-false-alarms.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
-  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md),
+  [given-up-transaction-state](given-up-transaction-state.md), [other-false-alarms](other-false-alarms.md),
+  [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md), [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md),
   [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
-- **Crashes and hangs:** [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
-  [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
+- **Crashes and hangs:** [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
   [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [half-deaf-voter](half-deaf-voter.md),
   [leader-must-compact-first](leader-must-compact-first.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
@@ -357,8 +365,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
   [killed-backup-leaves-a-part-of-an-object](killed-backup-leaves-a-part-of-an-object.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
-  [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [rare-seeds-stall](rare-seeds-stall.md),
-  [right-timestamps-are-refused](right-timestamps-are-refused.md), [sometimes-in-time](sometimes-in-time.md), [wrong-advice](wrong-advice.md).
+  [rare-seeds-stall](rare-seeds-stall.md), [right-timestamps-are-refused](right-timestamps-are-refused.md), [sometimes-in-time](sometimes-in-time.md),
+  [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md), [wrong-advice](wrong-advice.md).
 
 ## Limits that no broker can lift (7)
 
