@@ -61,6 +61,11 @@ struct Measured {
     unknown: Option<io::Error>,
 }
 
+/// The WAL still reaches back to the store's first frame, but a transfer in it rests on a checkpoint that is lost.
+#[derive(Debug, thiserror::Error)]
+#[error("the journal cannot be replayed without its checkpoint")]
+struct NeedsCheckpoint;
+
 impl Store {
     /// Blocks. All that the store then holds is durable. It reads the checkpoint and the WAL, and of
     /// each segment only its size.
@@ -70,15 +75,21 @@ impl Store {
 
     pub fn recover_with(disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
         let found = BTreeSet::from_iter(disk.list()?);
-        Self::try_to_recover(disk, limits).inspect_err(|_| {
-            // The replay has written these from the WAL, and every further try would write them again.
-            let made = disk.list().unwrap_or_default().into_iter().filter(|name| !found.contains(name));
-            let segments = made.filter(|name| FileId::number_in(name).is_some());
-            segments.for_each(|name| _ = disk.remove(&name));
-        })
+        let attempt = |replays| {
+            Self::try_to_recover(disk, limits, replays).inspect_err(|_| {
+                // The replay has written these from the WAL, and every further try would write them again.
+                let made = disk.list().unwrap_or_default().into_iter().filter(|name| !found.contains(name));
+                let segments = made.filter(|name| FileId::number_in(name).is_some());
+                segments.for_each(|name| _ = disk.remove(&name));
+            })
+        };
+        match attempt(true) {
+            Err(error) if error.get_ref().is_some_and(|it| it.is::<NeedsCheckpoint>()) => attempt(false),
+            outcome => outcome,
+        }
     }
 
-    fn try_to_recover(disk: &dyn Disk, limits: Limits) -> io::Result<Self> {
+    fn try_to_recover(disk: &dyn Disk, limits: Limits, replays: bool) -> io::Result<Self> {
         let (checkpoint, first_copy) = Checkpoint::recover(disk)?;
         let has_checkpoint = checkpoint.is_some();
         let Checkpoint {
@@ -148,7 +159,7 @@ impl Store {
             Identity::disown_disk(disk)?;
         }
         let mut replay = Replay::open(disk, replay_from)?;
-        let mut frame = replay.next_frame()?;
+        let mut frame = if replays { replay.next_frame()? } else { None };
         let known = has_checkpoint || frame.is_some();
         let mut strays = store.find_strays(disk, known)?;
         let Measured { grown, mut short, unknown } = measure(disk, store.segments())?;
@@ -158,7 +169,14 @@ impl Store {
         while let Some(written) = frame {
             for (id, change) in &written.entries {
                 if !store.log(*id).unwrap_or(&Log::default()).admits(change) {
-                    return Err(io::Error::other(format!("the journal contradicts itself about log {id}")));
+                    return Err(
+                        match has_checkpoint || !matches!(change, Change::Adopt(_) | Change::AdoptWith(..)) {
+                            true => {
+                                io::Error::other(format!("the journal contradicts itself about log {id}"))
+                            }
+                            false => io::Error::other(NeedsCheckpoint),
+                        },
+                    );
                 }
                 if let Change::Adopt(transferred) | Change::AdoptWith(transferred, _) = change {
                     adopted.extend_from_slice(&transferred.segments);

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use shoal_base::{Batch, Offset, Sequence};
+use shoal_base::{Batch, BrokerId, Offset, Sequence};
 use shoal_disk::Disk;
-use shoal_storage::{Lane, ReceivedRange};
+use shoal_storage::{Identity, Lane, ReceivedRange};
 
 use crate::rig::{P, Rig, keep_all};
 
@@ -132,6 +132,22 @@ fn a_start_knows_if_a_segment_is_missing_that_only_the_wal_names() {
     rig.settle();
     rig.disk.remove(&rig.segment_files().pop().unwrap().0).unwrap();
     assert!(Rig::on(rig.disk.copy()).log().is_damaged());
+}
+
+#[test]
+fn a_store_that_loses_the_checkpoint_on_which_a_transfer_rests_starts_empty_as_another_disk() {
+    let (_, ranges, mut rig) = begun();
+    Identity::claim(&rig.disk, BrokerId(1), 1).unwrap();
+    ranges.into_iter().for_each(|range| rig.store.receive(P, range, 0));
+    rig.wait(1);
+    assert!(rig.store.adopt_segments(P).is_some());
+    rig.settle();
+    ["checkpoint-0", "checkpoint-1"].into_iter().for_each(|copy| rig.disk.flip_bit(copy, 1));
+    let after = Rig::on(rig.disk.copy());
+    assert!(after.store.log(P).is_none() && Identity::read(&after.disk).unwrap().disk.is_none());
+    let kept =
+        after.disk.files().into_iter().filter(|(name, _)| name.contains(".log.") && name.ends_with(".lost"));
+    assert_eq!(kept.count(), rig.segment_files().len());
 }
 
 #[test]
