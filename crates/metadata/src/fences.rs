@@ -24,6 +24,8 @@ pub struct Author(pub u64);
 impl Author {
     /// Of a topic that is created on first use.
     pub const BROKERS: Self = Self(0);
+    /// Of a lost decision that is put back.
+    pub const WITNESSES: Self = Self(u64::MAX);
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +61,11 @@ impl Fences {
     /// The last index at which anybody but this author may have decided the subject, or zero.
     pub fn against(&self, author: Author, subject: SubjectId) -> u64 {
         self.remembered(subject).and(self.forgotten).against(author)
+    }
+
+    /// The same, of the decisions that are remembered.
+    pub fn known_against(&self, author: Author, subject: SubjectId) -> u64 {
+        self.remembered(subject).against(author)
     }
 
     fn remembered(&self, subject: SubjectId) -> Fence {

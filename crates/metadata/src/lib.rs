@@ -28,8 +28,10 @@ mod page;
 mod partition;
 mod partitions;
 mod quotas;
+mod recalled;
 mod record;
 mod request;
+mod subjects;
 mod tiers;
 mod topic;
 mod usage;
@@ -56,16 +58,18 @@ pub use health::{BrokerHealth, BrokerState, Budget, Fitness, Task};
 pub use image::Image;
 pub use log_disk::{Copied, DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
-pub use mirror::{CommitCopy, CopyNote, MIRROR_TAG, Mirror, MirrorChange, Promotions};
+pub use mirror::{CommitCopy, CopyNote, MIRROR_TAG, Mirror, MirrorChange, Promotions, SAFE_COMMITS_TAG};
 pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};
 pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
+pub use recalled::RecalledConfigs;
 pub use record::Record;
 pub use request::{
     Absence, Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Reach, Refusal,
     RefusalKind, Reply, Request, VoterStatus,
 };
 pub use shoal_base::Skip;
+pub use subjects::Subjects;
 pub use tiers::{
     BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierProposal, TierRequest, Tiers,
 };
