@@ -41,7 +41,7 @@ The same run then goes on in the same epoch, and its new objects have the reign 
 Only the contents can tell. So an upload first lists what lies behind its base, and compares the fingerprints of any object that overlaps it. A rival raises the alarm, and is set aside and deleted, before the upload is tried again.
 To use the listing that follows the put would have saved a request in five. But a leader that alone was reverted would then have left a rival of a recorded object. To outrank the rival and leave it would have served it whenever the right object was missing.
 
-A reverted run has no sign that it should look, so the alarm comes with its next upload. If the start passes those offsets with no upload, the forgotten objects go unseen, as the records of a topic that is not tiered would have.
+A reverted run has no sign that it should look, so the alarm comes with its next upload, or [with the sweep](bugs/reverted-cluster-misses-its-objects.md) that would delete them.
 
 ## The tests
 

@@ -2,18 +2,18 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** A mirrored batch that inflates beyond 64 MiB is never compacted, and the tombstones behind it stay.
+**What is left:** A mirrored batch that inflates beyond 1 GiB, or has one record or bare Snappy block of over 64 MiB, is never compacted, and the tombstones behind it stay.
 
 **Met:** in rare faults.
 
-**Test:** `a_huge_batch_loses_a_deleted_value`.
+**Test:** `a_huge_record_goes_when_it_is_deleted`.
 
 **Found by:** an independent check of 0.3.0.
 
 **How it showed.** In `deleted-key-stays-in-a-huge-mirrored-batch` a key of a mirrored batch that inflates to 70 MB was deleted. The tombstone went, and the value stayed.
 
-**The cause.** A broker inflates at most 64 MiB of a batch. Compaction kept such a batch whole, and purged tombstones all the same.
+**The cause.** A broker inflated at most 64 MiB of a batch. Compaction kept such a batch whole, and purged tombstones all the same.
 
-**The fix.** No tombstone behind a batch that cannot be decoded is removed, so every reader learns of the deletion.
+**The fix.** Compaction and erasure inflate up to 1 GiB, and compress what stays in pieces of 64 MiB. No tombstone behind a batch that cannot be decoded is removed, so every reader learns of the deletion.
 
-**The tests.** The case, and `a_key_stays_deleted_although_its_batch_inflates_beyond_what_a_producer_may_send`.
+**The tests.** The case, `a_huge_batch_loses_a_deleted_value`, and `a_key_stays_deleted_although_its_batch_inflates_beyond_what_a_producer_may_send`, whose 70 MB are now one record, so that it still cannot be decoded.

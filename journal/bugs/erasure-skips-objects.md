@@ -1,19 +1,18 @@
 # erasure-skips-objects
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** Deleted records stay in their object until all its other records go, whatever the erasure deadline.
-
-**Met:** in one fault.
-
-**Test:** `erasure-skips-objects`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `erasure-skips-objects`: DeleteRecords takes the first record of a tiered topic, which shares its object with others. On 0.3.0 it says: "after twice the deadline the record is in ['store']"
+**How it showed.** In `erasure-skips-objects` DeleteRecords takes the first record of an object. It was still in the store after twice the erasure deadline.
 
-**Cause:** Records that DeleteRecords has removed stay in their object until the rest go, which without retention is never. P116 says "every file", and is not listed as broken.
+**The cause.** Objects went only whole.
 
-**A fix to try:** Rewrite the cut object within the deadline. "Not built".
+**The fix.** From cluster version 11 a leader writes an object that the start has cut again, from the start on, and deletes the old one once it has read the new one back (`tier/src/erasure.rs`).
+It waits an hour first, or a third of the deadline, since some applications delete every few seconds.
 
-No fix has been tried.
+Each attempt has a name of its own, so a garbled put overwrites nothing. The old object counts for as long as it is there, so a garbled one raises no alarm. A reader that misses the old one looks for its successor.
+
+**The tests.** The case, and `deleted_records_leave_their_object_and_their_batch_although_the_store_garbles_at_first`. The seeds erase objects too.
+
+**The cost.** Up to 32 MiB are written and read twice, for each partition and wait in which its start has moved into an object.

@@ -1,12 +1,12 @@
 # forgotten-history-serves-leftovers
 
-**Status:** open, no time. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
 
-**What is left:** If a tiered partition has lost every disk, and the store also loses an object at a change of leader, the older objects are called missing until it is put back. If an earlier override gave up an upload with that object's very end, total size and greatest timestamp, that upload is served for it.
+**What is left:** If a tiered partition has lost every disk, and the store also loses all objects of its last leader, the older objects are called missing until one is put back. Among objects from before cluster version 11, one lost object at a change of leader is enough. If an earlier override gave up an upload with that object's very end, total size and greatest timestamp, that upload is served for it.
 
 **Met:** in rare faults.
 
-**Test:** `one-lost-object-hides-all-before-it`.
+**Test:** `a_log_without_its_history_finds_the_objects_before_a_lost_last_one`.
 
 **Found by:** reading, while mending [leftovers-hide-an-object](leftovers-hide-an-object.md).
 
@@ -25,7 +25,7 @@ That takes one listing for every 256 objects, once for each leader, and only whe
 | Record every reign in the metadata, or each override's cut | New bytes, and the first grows with what is kept. Objects of 0.3.0 would have none. |
 | Delete leftovers at the override | An upload may arrive at any later time, and after a rollback they are the only copy. |
 
-## What no rule can tell
+## What names cannot tell
 
 Both need the loss of every disk, so that only the metadata's numbers and the store are left, and then a lost object.
 
@@ -34,4 +34,10 @@ Both need the loss of every disk, so that only the metadata's numbers and the st
 - The store has X, and Z counts on from it. In one history X was recorded. In the other it was given up, and the store has lost an object with the same end, total size and greatest timestamp.
   The first is what every loss of all disks leaves, so X is served. If both twins are there, neither is served until the one that was given up is taken out.
 
-This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.
+## An object names its past
+
+That was filed as a limit, but it is one only of the format. From cluster version 11 an object's index ends with the last 32 reigns of its log, under the checksum in its name.
+A log without its history reads that from the first sound object of a reign that it knows. It goes by names only where such an object has none.
+
+The predecessor's checksum in each name would also have told the twins apart. But it bridges no lost object, and a name is already near the 255 bytes of a file's.
+The metadata names only the last reign, so one object of that must be left.

@@ -1,18 +1,16 @@
 # given-up-twin-is-served-for-a-lost-object
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A tiered partition that loses every disk and an object can serve records that were given up, or hide sound older ones.
-
-**Met:** in rare faults.
-
-**Test:** `given-up-twin-is-served-for-a-lost-object`, `one-lost-object-hides-all-before-it`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
-- `given-up-twin-is-served-for-a-lost-object`: T10, P11. Every disk goes back, and records of the same size and time take the offsets of a forgotten object. Then every copy is lost, and the new object too. In the control the new records are a byte longer. On 0.3.0 it says: "20 records that were given up are served at the offsets of acknowledged ones"
-- `one-lost-object-hides-all-before-it`: T4, T5. Every disk of a tiered partition is lost, and the first object of its second leader. The control loses a later one. On 0.3.0 it says: "offsets 0 to 59 are sound in the store, and cannot be read"
+**How it showed.** In `given-up-twin-is-served-for-a-lost-object` every disk goes back, and records of the same size and time take the offsets of a forgotten object. Then every copy is lost, and the new object too.
+The 20 records that were given up were served in its place. In `one-lost-object-hides-all-before-it`, sound objects before a lost one could not be read.
 
-**Cause, and a fix to try:** `counts_on_from` in `tier/src/name.rs`. Name the predecessor's reign and checksum.
+**The cause.** A log that had lost its history guessed it from the totals in the objects' names.
 
-No fix has been tried.
+**The fix.** From cluster version 11 [each object names the reigns before it](forgotten-history-serves-leftovers.md#an-object-names-its-past). What is left for older objects stands there.
+
+**The tests.** Both cases, and `a_log_without_its_history_finds_the_objects_before_a_lost_one`.
+
+**The cost.** About 15 bytes of each object for each of up to 32 reigns.

@@ -1,19 +1,16 @@
 # greatest-time-scans-the-store
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** If the record with the greatest timestamp was deleted, asking for it scans the store and fails.
-
-**Met:** in rare faults.
-
-**Test:** `greatest-time-scans-the-store`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `greatest-time-scans-the-store`: The first record is dated ten minutes ahead, and is deleted. The other 500 MB are only in a store that takes 30 ms. On 0.3.0 it says: "after 90 s of tries, the offset of the greatest time is still error 78"
+**How it showed.** In `greatest-time-scans-the-store` the record with the greatest timestamp is deleted, and the other 500 MB are only in the store. Asking for the greatest time failed for 90 s.
 
-- **Cause.** `Tier::max_timestamp` never falls. `Question::at_time` in `api/src/data/list_offsets.rs` takes its next floor from local segments only.
-  So it reads every block in turn, and each try begins anew.
-- **Fix.** Take the floor from the objects' names.
+**The cause.** `Tier::max_timestamp` never falls, and the search took its next floor from local segments only. So it read every block.
 
-That fix has not been tried. The case has held since [other changes to searches](greatest-time-names-a-record-with-another-time.md), and still fails on 0.3.0. Nobody has traced why, so this stays open.
+**Why the case came to hold.** After [other changes to searches](greatest-time-names-a-record-with-another-time.md) the first try still failed. But the second found most blocks in the cache, and finished: 513 requests in all, for about 500 blocks.
+The case asked only for some answer within 90 s.
+
+**The fix.** The floor also comes from the objects' names.
+
+**The tests.** The case, which now demands the right offset at the first try, with at most 30 requests.

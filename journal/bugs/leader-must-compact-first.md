@@ -1,12 +1,14 @@
 # leader-must-compact-first
 
-**Status:** open, not reproduced. **Kind:** C.
+**Status:** open, no time. **Kind:** C.
 
 **What is left:** A leader that owes a compaction refuses old reads for as long as it has no controller or no room.
 
 **Met:** in rare faults.
 
-**Found by:** an independent check of 0.3.0. It read the journal and the code, and no test shows this yet.
+**Test:** `a_leader_that_owes_a_compaction_serves_its_readers_meanwhile`.
+
+**Found by:** an independent check of 0.3.0, by reading.
 
 **Cause:** A leader that owes a compaction refuses old reads: for 21 s in one run, and for as long as it has no controller or no room.
 

@@ -1,17 +1,23 @@
 # old-metadata-serves-deleted-records-from-the-store
 
-**Status:** open, no time. **Kind:** B.
+**Status:** partly fixed. **Kind:** B.
 
-**What is left:** After all metadata has gone back, deleted records are served from the object store again.
+**What is left:** If all metadata goes back, and the leader's disk too, deleted records are served from the object store until a follower has told of them. Below cluster version 11 the metadata alone is enough, and they stay.
 
 **Met:** in rare faults.
 
-**Test:** `old-metadata-serves-deleted-records-from-the-store`.
+**Test:** `a_leader_that_has_forgotten_a_deletion_along_with_the_metadata_never_shows_it`.
 
 **Found by:** an independent check of 0.3.0.
 
-- `old-metadata-serves-deleted-records-from-the-store`: P53, N61. DeleteRecords takes five records of a tiered topic. All metadata then goes back, and every log is whole. On 0.3.0 it says: "the deleted records are served again: Healthy. Every partition takes writes, and has all its copies."
+**How it showed.** In `old-metadata-serves-deleted-records-from-the-store` DeleteRecords takes five records of a tiered topic. All metadata then goes back, and they were served again.
 
-**Cause, and a fix to try:** The tier's start goes back with the metadata. Write it to the logs or the store.
+**The cause.** Only the metadata had a tier's start. A log had only its local start.
 
-No fix has been tried.
+**The fix.** From cluster version 11 each replica writes that start to its log. A leader serves nothing before its own, and any replica that finds the metadata behind tells the controller.
+
+A note in the store would outlast the disks too. But it would outlast a cluster that is reverted with its memory as well, and then delete the records that took those offsets.
+
+**The tests.** The case, `deleted_records_do_not_return_with_old_metadata` and `followers_tell_of_a_deletion_that_the_metadata_and_the_leader_have_forgotten`.
+
+**The cost.** One small entry of the write-ahead log each time the start moves.

@@ -1,13 +1,15 @@
 # override-brings-deleted-keys-back
 
-**Status:** open, not reproduced. **Kind:** B.
+**Status:** fixed. **Kind:** B.
 
-**What is left:** A forced leader may serve values or records that had been deleted.
+**Found by:** an independent check of 0.3.0, by reading.
 
-**Met:** in rare faults.
+**How it showed.** A forced leader was not told how far the other replicas had deleted, or had promised to compact. It could serve those records, and values whose tombstones were gone.
 
-**Found by:** an independent check of 0.3.0. It read the journal and the code, and no test shows this yet.
+**The cause.** Only an election compared the reports. An override also ended the promise that was on record.
 
-**Cause:** An override does not remind the winner of what it must compact, so a value whose tombstone is gone is served. Deleted records also return on a disk that has missed over eight elections. A skip is forgotten with the metadata.
+**The fix.** An override raises the same floors and recalls the same promise. One on record stays as far as the winner has committed. [What no report shows](deletion-that-no-replica-reports-is-forgotten.md) is left.
 
-**A fix to try:** Call `recall_promise` in overrides too. Keep skips in the logs.
+**The tests.** `a_forced_leader_is_bound_by_what_the_others_have_deleted_and_promised`.
+
+**The cost.** Such a leader [compacts before it serves](leader-must-compact-first.md) old records.

@@ -1,13 +1,21 @@
 # reverted-cluster-misses-its-objects
 
-**Status:** open, not reproduced. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
 
-**What is left:** If every machine goes back with its memory, objects that the cluster has forgotten can be deleted with no alarm.
+**What is left:** If every machine goes back with its memory, and the leader then changes, forgotten objects that the start passes before any upload are deleted with no alarm.
 
 **Met:** in rare faults.
 
-**Found by:** an independent check of 0.3.0. It read the journal and the code, and no test shows this yet.
+**Test:** `the_next_leader_of_a_reverted_cluster_sets_them_aside_too`.
 
-**Cause:** Every machine goes back with its memory, and the start passes the forgotten objects before the next upload. They are deleted with no alarm. T3, T9.
+**Found by:** an independent check of 0.3.0, by reading.
 
-**A fix to try:** Before a sweep deletes an object that reaches past the recorded uploads, compare it or set it aside.
+**How it showed.** Every machine goes back with its memory, and the start passes the forgotten objects before the next upload. They were deleted with no alarm.
+
+**The cause.** Their names fit the log, and only an upload compared contents.
+
+**The fix.** A leader remembers which offsets it has sent. An object of its own epoch, or a later one, that ends anywhere else is [set aside](../objects-set-aside.md) before a sweep deletes it.
+
+A later leader cannot tell such an object from an upload of its predecessor that was never recorded, and the records to compare it with are gone. To set those aside too would raise false alarms after plain failovers, and keep deleted records.
+
+**The tests.** `a_reverted_cluster_sets_its_forgotten_objects_aside_although_it_uploads_nothing`.

@@ -167,6 +167,36 @@ def one_broker_keeps_the_old_store(cluster):
     return is_wrong and f"the status said {said}, and {read} of 200 acknowledged records are left"
 
 
+def upload_to_the_old_store(cluster):
+    """The store is moved, but brokers 1 and 2 start first, with the old URL. All are then restarted with the new one."""
+    old, new = with_store(cluster, 3), cluster.folder / "new"
+    fill(cluster, 0, 100), await_cold(cluster, 100)
+    cluster.stop(3), cluster.end(1, 2, how=signal.SIGTERM), shutil.copytree(old, new)
+    cluster.environment["SHOAL_OBJECT_STORE"] = str(old if FAULT else new)
+    cluster.start(1), cluster.start(2), fill(cluster, 100, 100)
+    until(30, lambda: local_start(cluster) == 200)
+    cluster.environment["SHOAL_OBJECT_STORE"] = str(new)
+    cluster.end(1, 2, how=signal.SIGTERM), cluster.start(1), cluster.start(2), cluster.start(3), time.sleep(20)
+    return old, new
+
+
+@case
+def stale_copy_of_the_store_is_called_healthy(cluster):
+    """Objects went to the old store after it was copied. The status must say so while they can still be fetched."""
+    old, new = upload_to_the_old_store(cluster)
+    if ("are missing" in (status := cluster.cli("status").stdout)) != bool(FAULT):
+        return f"the status says: {status.splitlines()[0]}"
+    shutil.copytree(old, new, dirs_exist_ok=True, ignore=shutil.ignore_patterns("owner")), shutil.rmtree(old)
+    return not (cluster.healthy() and len(committed_values(cluster, "t")) == 200) and "copying the rest does not help"
+
+
+@case
+def most_brokers_keep_the_old_store(cluster):
+    """The same, but the old store is removed whatever the status says."""
+    shutil.rmtree(upload_to_the_old_store(cluster)[0])
+    return (read := len(committed_values(cluster, "t"))) < 200 and f"{read} of 200 acknowledged records are left"
+
+
 @case
 def tiering_begins_while_the_store_is_away(cluster):
     """A topic that has deleted records is tiered during an outage. All that it keeps is local, so it must stay readable."""
@@ -424,9 +454,11 @@ def greatest_time_scans_the_store(cluster):
     tier(cluster, "remote.storage.enable=true local.retention.ms=1000 segment.bytes=2000000")
     assert put(cluster, "t", batch(b"k", b"v", age_s=-600 * FAULT))
     pour(cluster, "t", 50_000, 10_000), time.sleep(5), cluster.delete_records("t", 1000), await_cold(cluster, 50_001)
-    store.before = lambda piece: time.sleep(0.03)
-    if not until(90, lambda: offset_at(cluster, GREATEST_TIME)[0] == 0):
-        return f"after 90 s of tries, the offset of the greatest time is still error {offset_at(cluster, GREATEST_TIME)[0]}"
+    gets, answers = [], []
+    store.before = lambda piece: (gets.append(piece.startswith(b"GET ")), time.sleep(0.03))
+    until(90, lambda: answers.append(offset_at(cluster, GREATEST_TIME)) or answers[-1][0] == 0)
+    if answers != [(0, 50_000)] or sum(gets) > 30:
+        return f"the greatest time took {sum(gets)} requests to the store, and the errors and offsets were {answers}"
 
 
 @case

@@ -69,7 +69,7 @@ impl Reports {
             absentees::give_up_overdue(draft, &before, self.waited(draft, id));
             let Some((winner, report)) = self.winner(draft, resignations, id, &before) else { continue };
             let unheard = self.unheard(draft.image(), id, &before, &report);
-            let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
+            let reports = self.all_of(draft.image(), id);
             floors::even_out(draft, id, &report, &reports);
             let epoch = self.crown(draft, id, &before, before.clone(), winner);
             if !unheard.is_empty() {
@@ -112,6 +112,10 @@ impl Reports {
     /// The broker's report in the present leaderless epoch.
     pub fn of(&self, image: &Image, id: PartitionId, broker: BrokerId) -> Option<LogReport> {
         self.current(image, id).find(|heard| heard.from.id == broker).map(|heard| heard.report)
+    }
+
+    pub fn all_of(&self, image: &Image, id: PartitionId) -> Vec<LogReport> {
+        self.current(image, id).map(|heard| heard.report).collect()
     }
 
     /// Those that have reported in the present leaderless epoch.

@@ -86,6 +86,13 @@ fn hear(draft: &mut Draft, from: Sender, request: TierRequest) {
         TierRequest::ReportEmptied(uuid) if tiers.deleted_topics.contains(&uuid) => {
             push(draft, TierChange::Emptying(uuid, false));
         }
+        TierRequest::RecallStarts(starts) => {
+            for (id, start) in starts {
+                if draft.image().is_tiered(id.topic) {
+                    _ = delete_records(draft, id, start);
+                }
+            }
+        }
         TierRequest::BranchFrom(lineage)
             if lineage == draft.image().lineage() && draft.image().version >= Version::THIRD =>
         {

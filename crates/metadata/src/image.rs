@@ -314,7 +314,7 @@ impl Image {
             let by_date = LeaderEpoch::at_date(unix_ms).0.cast_unsigned();
             self.next_topic = TopicId(self.next_topic.0.max(by_date).saturating_add(LEAP));
         }
-        self.tiers.branched_ms = self.tiers.store.filter(|_| self.version >= Version::THIRD).map(|_| unix_ms);
+        self.tiers.branched_ms = (self.version >= Version::THIRD).then_some(unix_ms);
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = partition.epoch.leap(LEAP, unix_ms);
             let version = partition.version.wrapping_add(LEAP);

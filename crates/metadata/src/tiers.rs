@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId, Version};
 use uuid::Uuid;
 
-use crate::Image;
+use crate::{Floor, Image};
 
 /// The part of one partition that is in the object store. Its offsets only rise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,8 +133,8 @@ impl StoreId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lineage {
     pub leaps: u32,
-    /// The date of the last, or 0 if that was before cluster version 11, or before there was a store.
-    /// The raise to version 11 replaces a 0 by its own date, negated, if there were leaps and there is a store.
+    /// The date of the last, or 0 if that was before cluster version 11.
+    /// The raise to version 11 replaces a 0 by its own date, negated, if there were leaps.
     pub unix_ms: i64,
 }
 
@@ -142,6 +142,10 @@ impl Lineage {
     /// The name, in the folder `CLUSTER/owner`, of the object by which an operator gives it the store.
     pub fn deed(self) -> String {
         format!("given-to-{}-{}", self.leaps, self.unix_ms.unsigned_abs())
+    }
+
+    pub fn has_branched(self) -> bool {
+        self.leaps > 0 || self.unix_ms != 0
     }
 
     /// Then all that went on from the same backups were alike at first.
@@ -189,6 +193,8 @@ pub enum TierRequest {
     ReportEmptied(Uuid),
     /// From cluster version 11: another cluster of this lineage holds the store.
     BranchFrom(Lineage),
+    /// From cluster version 11: the sender follows these in these epochs, and their starts were once on record.
+    RecallStarts(Vec<(PartitionId, Floor)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

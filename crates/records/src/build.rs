@@ -2,7 +2,7 @@
 
 use shoal_base::{Batch, BatchHeader, NewBatch, Sequence, crc32c};
 
-use crate::{Codec, Compression, Record, RecordError, Records, varint};
+use crate::{Codec, Compression, MAX_INFLATED_BYTES, Record, RecordError, Records, varint};
 
 #[derive(Debug, Default)]
 pub struct BatchBuilder {
@@ -52,19 +52,34 @@ impl BatchBuilder {
 /// The batch with only the records that `keep` wants. It still spans the same offsets and sequences,
 /// even when no record is left, so consumers step over it and its producer stays known.
 pub fn retain(batch: &Batch, mut keep: impl FnMut(&Record<'_>) -> bool) -> Result<Batch, RecordError> {
-    let mut records = Records::of(batch)?;
-    let (mut kept, mut count) = (Vec::new(), 0);
-    while let Some(record) = records.next_record()? {
-        if keep(&record) {
-            varint::put_bytes(&mut kept, Some(record.encoded));
-            count += 1;
+    let mut records = Records::of_stored(batch)?;
+    // Only a mirror's batch can have more than one piece.
+    let mut sift_piece = |count: &mut i32| {
+        let mut kept = Vec::new();
+        while kept.len() <= MAX_INFLATED_BYTES
+            && let Some(record) = records.next_record()?
+        {
+            if keep(&record) {
+                varint::put_bytes(&mut kept, Some(record.encoded));
+                *count += 1;
+            }
         }
-    }
+        Ok::<_, RecordError>(kept)
+    };
+    let (mut count, mut outcome) = (0, Ok(()));
+    let first = sift_piece(&mut count)?;
     if count == batch.header().record_count() {
         return Ok(batch.clone());
     }
     let codec = if count == 0 { Codec::None } else { Codec::of(batch.header())? };
-    Ok(Batch::copy_from(&refill(batch, codec.into(), &kept, count))?)
+    let next = || sift_piece(&mut count).map_err(|it| outcome = Err(it)).ok().filter(|it| !it.is_empty());
+    let packed = pack(batch, codec.into(), [first].into_iter().chain(std::iter::from_fn(next)));
+    outcome?;
+    Ok(if count == batch.header().record_count() {
+        batch.clone()
+    } else {
+        Batch::copy_from(&seal(packed, count))?
+    })
 }
 
 /// The same header and records, in another codec. Equal batches give equal results, so a retry keeps its original's checksum.
@@ -81,11 +96,19 @@ pub fn recompress(batch: &NewBatch, compression: Compression) -> Result<NewBatch
 
 /// A batch with the header of `model` and other records.
 fn refill(model: &[u8], compression: Compression, records: &[u8], count: i32) -> Vec<u8> {
+    seal(pack(model, compression, [records].into_iter()), count)
+}
+
+fn pack(model: &[u8], compression: Compression, pieces: impl Iterator<Item: AsRef<[u8]>>) -> Vec<u8> {
     let mut bytes = model[..BatchHeader::SIZE].to_vec();
-    compression.deflate(records, &mut bytes).expect("compressing into memory cannot fail");
+    bytes[22] = bytes[22] & !Codec::MASK as u8 | compression.codec as u8;
+    compression.deflate(pieces, &mut bytes).expect("compressing into memory cannot fail");
+    bytes
+}
+
+fn seal(mut bytes: Vec<u8>, count: i32) -> Vec<u8> {
     let length = bytes.len() as i32 - 12;
     bytes[8..12].copy_from_slice(&length.to_be_bytes());
-    bytes[22] = bytes[22] & !Codec::MASK as u8 | compression.codec as u8;
     bytes[57..61].copy_from_slice(&count.to_be_bytes());
     let checksum = crc32c(&bytes[21..]);
     bytes[17..21].copy_from_slice(&checksum.to_be_bytes());

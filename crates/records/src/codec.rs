@@ -65,32 +65,48 @@ impl Compression {
         Duration::from_nanos((plain_bytes as u64 + 2048) * nanos_a_byte)
     }
 
-    pub(crate) fn deflate(self, plain: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
+    pub(crate) fn deflate(
+        self,
+        pieces: impl Iterator<Item: AsRef<[u8]>>,
+        out: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        fn pour(mut pieces: impl Iterator<Item: AsRef<[u8]>>, into: &mut impl Write) -> io::Result<()> {
+            pieces.try_for_each(|it| into.write_all(it.as_ref()))
+        }
+        let mut pieces = pieces.peekable();
         match self.codec {
-            Codec::None => out.write_all(plain),
+            Codec::None => pour(pieces, out),
             Codec::Gzip => {
                 let level = self.level.map(|level| flate2::Compression::new(level as u32));
                 let mut encoder = flate2::write::GzEncoder::new(out, level.unwrap_or_default());
-                encoder.write_all(plain)?;
+                pour(pieces, &mut encoder)?;
                 encoder.try_finish()
             }
             Codec::Snappy => {
                 out.extend_from_slice(XERIAL_HEADER);
-                for block in plain.chunks(32 << 10) {
-                    let packed = snap::raw::Encoder::new().compress_vec(block)?;
-                    out.extend_from_slice(&(packed.len() as u32).to_be_bytes());
-                    out.extend_from_slice(&packed);
+                for piece in pieces {
+                    for block in piece.as_ref().chunks(32 << 10) {
+                        let packed = snap::raw::Encoder::new().compress_vec(block)?;
+                        out.extend_from_slice(&(packed.len() as u32).to_be_bytes());
+                        out.extend_from_slice(&packed);
+                    }
                 }
                 Ok(())
             }
             Codec::Lz4 => {
                 let mut encoder = lz4_flex::frame::FrameEncoder::new(out);
-                encoder.write_all(plain)?;
+                pour(pieces, &mut encoder)?;
                 Ok(encoder.try_finish()?)
             }
             Codec::Zstd => {
                 use zstd::zstd_safe::CParameter::{ChainLog, HashLog, WindowLog};
                 let level = self.level.unwrap_or(zstd::DEFAULT_COMPRESSION_LEVEL);
+                let first = pieces.next();
+                if pieces.peek().is_some() {
+                    let mut encoder = zstd::stream::Encoder::new(out, level)?;
+                    return pour(first.into_iter().chain(pieces), &mut encoder)
+                        .and_then(|()| encoder.do_finish());
+                }
                 let mut compressor = zstd::bulk::Compressor::new(level)?;
                 // Higher levels keep the tables of level 19, since their own take 700 MB for a large batch.
                 if level > 19 {
@@ -98,7 +114,7 @@ impl Compression {
                         compressor.set_parameter(limit)?;
                     }
                 }
-                out.write_all(&compressor.compress(plain)?)
+                out.write_all(&compressor.compress(first.as_ref().map_or(&[], AsRef::as_ref))?)
             }
         }
     }

@@ -8,8 +8,10 @@ use shoal_base::{BatchError, BatchHeader, Offset};
 use crate::allowance::Timed;
 use crate::{Allowance, Codec, RecordError, varint};
 
-/// No batch may decompress to more.
+/// No batch of a producer may decompress to more, and no record at all.
 pub const MAX_INFLATED_BYTES: usize = 64 << 20;
+/// A mirror's batches are taken as they are.
+const MAX_STORED_BYTES: usize = 1 << 30;
 
 const READ_AHEAD: usize = 16 << 10;
 /// A window begins with room for this many times its compressed bytes, so that it seldom grows.
@@ -62,7 +64,16 @@ impl<'a> Records<'a> {
         Self::within(batch, Allowance::of(MAX_INFLATED_BYTES))
     }
 
+    /// For a thread that has seconds to spare.
+    pub fn of_stored(batch: &'a [u8]) -> Result<Self, RecordError> {
+        Self::open(batch, Allowance::of(MAX_STORED_BYTES), MAX_STORED_BYTES)
+    }
+
     pub(crate) fn within(batch: &'a [u8], allowance: Allowance<'a>) -> Result<Self, RecordError> {
+        Self::open(batch, allowance, MAX_INFLATED_BYTES)
+    }
+
+    fn open(batch: &'a [u8], allowance: Allowance<'a>, most_bytes: usize) -> Result<Self, RecordError> {
         let header = BatchHeader::read(batch)?;
         let body = batch.get(BatchHeader::SIZE..header.size()).ok_or(BatchError::Length)?;
         let left = u32::try_from(header.record_count()).map_err(|_| BatchError::Offsets)?;
@@ -70,7 +81,7 @@ impl<'a> Records<'a> {
             Codec::None => Source::Plain(body),
             _ if (allowance.is_overdue)() => return Err(RecordError::TooSlow),
             codec => {
-                let limit = allowance.bytes.min(MAX_INFLATED_BYTES);
+                let limit = allowance.bytes.min(most_bytes);
                 let packed = Timed { rest: body, is_overdue: allowance.is_overdue };
                 let stream = codec.inflate(packed).map_err(|_| RecordError::Compression)?;
                 let is_overdue = allowance.is_overdue;

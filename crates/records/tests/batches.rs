@@ -197,3 +197,16 @@ fn gzip_must_be_one_member() {
         assert_eq!(check(&around(Codec::Gzip, 2, &members)).err(), Some(RecordError::Compression));
     }
 }
+
+#[test]
+fn a_batch_that_no_producer_may_send_is_thinned_all_the_same() {
+    for codec in Codec::ALL {
+        let batch = sample(codec, 67, MAX_INFLATED_BYTES / 64).place(0, LeaderEpoch(0));
+        let thinned = retain(&batch, |record| record.offset != 3).unwrap();
+        let (mut records, mut offsets) = (Records::of_stored(&thinned).unwrap(), Vec::new());
+        while let Some(record) = records.next_record().unwrap() {
+            offsets.push(record.offset);
+        }
+        assert_eq!(offsets, Vec::from_iter((0..3).chain(4..67)));
+    }
+}

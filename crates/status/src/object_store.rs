@@ -71,7 +71,7 @@ impl ObjectStore {
                     image.cluster.0,
                     image.lineage().deed()
                 ),
-                StoreTrouble::Unshared => "Give every broker the same --object-store: some have a copy of the others'. Until then no broker uploads or deletes, and the disks keep new records.".to_owned(),
+                StoreTrouble::Unshared => "Give every broker the same --object-store: some have a copy of the others'. Copy to it whatever only the other has. Until then no broker uploads or deletes, and the disks keep new records.".to_owned(),
                 StoreTrouble::Away(_) => {
                     "Writes go on. Old records cannot be read, and the disks keep new ones until it is back."
                         .to_owned()

@@ -52,6 +52,8 @@ pub(crate) enum Change {
     AdoptWith(Box<Transferred>, SharedTransactions),
     /// Since version 10: what the leader knows of the transactions up to the log's end, and how far its log is purged.
     Transactions(SharedTransactions, Offset),
+    /// Since version 11: raises [`Log::tier_start`](crate::Log::tier_start).
+    TierStart(Offset),
 }
 
 impl Change {

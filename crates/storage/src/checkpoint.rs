@@ -39,6 +39,9 @@ pub(crate) struct Checkpoint {
     /// Since version 10, of the logs that have held any.
     #[serde(deserialize_with = "or_default")]
     pub transactions: Vec<(PartitionId, SharedTransactions)>,
+    /// Since version 11, of the tiered logs that have deleted records.
+    #[serde(deserialize_with = "or_default")]
+    pub tier_starts: Vec<(PartitionId, Offset)>,
 }
 
 impl Checkpoint {
@@ -54,6 +57,7 @@ impl Checkpoint {
         provenances: Vec::new(),
         unerased_since_ms: None,
         transactions: Vec::new(),
+        tier_starts: Vec::new(),
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.

@@ -6,17 +6,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_base::{Batches, Offset, mark};
+use shoal_base::{Batches, LeaderEpoch, Offset, mark};
 use shoal_metadata::BadObject;
-use shoal_storage::{Aborted, History};
+use shoal_storage::History;
 
 use crate::leading::Step;
-use crate::listing::{Listed, Listing, PAGE};
+use crate::listing::{Listed, Listing, PAGE, Past};
 use crate::name::{Name, key_after};
-use crate::object::{Block, Index, open, seal};
+use crate::object::{Block, Contents, Index, open, past_in, seal};
 use crate::owner::{Rights, Roll, RollCall};
 use crate::pulse::Beat;
 use crate::reads::Finding;
+use crate::set_aside::Memory;
 use crate::{leading, owner, pulse, reads, upkeep};
 
 /// No more are ever under way at once.
@@ -56,7 +57,7 @@ pub(crate) enum Work {
     RollCall(Box<RollCall>),
     Beat(Beat),
     FeelPulse,
-    Upload(Box<Name>, Vec<Batches>, Vec<Aborted>, History),
+    Upload(Box<Name>, Contents, History),
     /// With a time, it may skip objects that have nothing as late, among those before `before`.
     List {
         history: History,
@@ -70,13 +71,14 @@ pub(crate) enum Work {
     /// Deletes the objects that end by `start`, and lists the next.
     Sweep {
         history: History,
-        /// Without the reigns that only names have shown, which are too rough to say that an object is lacking.
-        remembered: History,
+        memory: Memory,
         start: Offset,
     },
+    /// With the offsets on record, and what tells this attempt from others.
+    Erase(History, Range<Offset>, (LeaderEpoch, u64)),
     /// Looks behind a key for objects that the log lacks.
     Survey {
-        history: History,
+        memory: Memory,
         after: String,
         may_copy: bool,
     },
@@ -93,12 +95,10 @@ pub(crate) enum Work {
 
 impl Work {
     pub fn rights(&self) -> Rights {
+        let replaces = matches!(self, Self::Displace(_) | Self::Erase(..));
         Rights {
-            delete: matches!(self, Self::Sweep { .. } | Self::Empty(_) | Self::Displace(_)),
-            upload: matches!(
-                self,
-                Self::Upload(..) | Self::Survey { may_copy: true, .. } | Self::Displace(_)
-            ),
+            delete: replaces || matches!(self, Self::Sweep { .. } | Self::Empty(_)),
+            upload: replaces || matches!(self, Self::Upload(..) | Self::Survey { may_copy: true, .. }),
         }
     }
 }
@@ -128,6 +128,8 @@ pub(crate) enum Outcome {
     Index(Index),
     /// `None` for each that is corrupt.
     Blocks(Vec<Option<Vec<Batches>>>),
+    /// The object has been erased, and what stays of it has another name.
+    Replaced,
     Bad {
         is_missing: bool,
     },
@@ -190,10 +192,10 @@ impl Place<'_> {
             Work::RollCall(call) => return self.call_roll(&call).map(Outcome::Roll),
             Work::Beat(beat) => self.beat(&beat)?,
             Work::FeelPulse => return self.doubting(|| self.feel_pulse()),
-            Work::Upload(name, pieces, aborted, history) => {
+            Work::Upload(name, contents, history) => {
                 self.find_marker()?;
-                match self.rivals_of(&name, &pieces, &history)? {
-                    rivals if rivals.is_empty() => self.upload(*name, pieces, aborted)?,
+                match self.rivals_of(&name, &contents.pieces, &history)? {
+                    rivals if rivals.is_empty() => self.upload(*name, contents)?,
                     rivals => return Ok(Outcome::Rivals(rivals)),
                 }
             }
@@ -204,8 +206,9 @@ impl Place<'_> {
             Work::Blocks(name, blocks, until) => {
                 return self.doubting(|| self.read_blocks(&name, &blocks, until));
             }
-            Work::Sweep { history, remembered, start } => return self.sweep(&history, &remembered, start),
-            Work::Survey { history, after, may_copy } => return self.survey(&history, &after, may_copy),
+            Work::Sweep { history, memory, start } => return self.sweep(&history, &memory, start),
+            Work::Erase(history, recorded, attempt) => return self.erase(&history, recorded, attempt),
+            Work::Survey { memory, after, may_copy } => return self.survey(&memory, &after, may_copy),
             Work::Scrub(history, step) => return self.doubting(|| self.scrub(&history, &step)),
             Work::Displace(rivals) => self.displace(&rivals)?,
             Work::Count(history, offsets) => return self.count(&history, offsets).map(Outcome::Bytes),
@@ -264,8 +267,8 @@ impl Place<'_> {
 
     /// It checks the object the way that a reader will come to it. The marker is found between two sights of the object, so
     /// the two are in one store even if a folder was unmounted or mounted meanwhile.
-    fn upload(&self, mut name: Name, pieces: Vec<Batches>, aborted: Vec<Aborted>) -> Result<(), Failure> {
-        let object = seal(&mut name, pieces, aborted);
+    pub fn upload(&self, mut name: Name, contents: Contents) -> Result<(), Failure> {
+        let object = seal(&mut name, contents);
         let key = name.key(self.folder);
         self.store.put(&key, object.clone())?;
         let listed = self.store.list(self.folder, &key[..key.len() - 1], 1)?;
@@ -289,19 +292,23 @@ impl Place<'_> {
         self.get_if_there(&name.key(self.folder), Some(range))
     }
 
+    fn bytes_of_index(&self, name: &Name) -> io::Result<Option<Bytes>> {
+        self.read(name, name.bytes..name.bytes.saturating_add(name.index_bytes.into()))
+    }
+
+    fn read_past(&self, name: &Name) -> io::Result<Past> {
+        let index = self.bytes_of_index(name)?.filter(|it| Index::read(name, it).is_some());
+        Ok(index.map_or(Past::Unreadable, |it| past_in(&it).map_or(Past::Untold, Past::Told)))
+    }
+
     fn read_index(&self, name: &Name) -> Result<Outcome, Failure> {
-        let Some(bytes) = self.read(name, name.bytes..name.bytes.saturating_add(name.index_bytes.into()))?
-        else {
-            return Ok(Outcome::Bad { is_missing: true });
-        };
+        let Some(bytes) = self.bytes_of_index(name)? else { return self.fate_of(name) };
         Ok(Index::read(name, &bytes).map_or(Outcome::Bad { is_missing: false }, Outcome::Index))
     }
 
     fn read_blocks(&self, name: &Name, blocks: &[Block], until: Offset) -> Result<Outcome, Failure> {
         let (from, total) = (blocks[0].position, blocks.iter().map(|it| u64::from(it.bytes)).sum::<u64>());
-        let Some(mut bytes) = self.read(name, from..from + total)? else {
-            return Ok(Outcome::Bad { is_missing: true });
-        };
+        let Some(mut bytes) = self.read(name, from..from + total)? else { return self.fate_of(name) };
         let read = |block: &Block| block.read(bytes.split_to(bytes.len().min(block.bytes as usize)), until);
         Ok(Outcome::Blocks(blocks.iter().map(read).collect()))
     }
@@ -356,7 +363,7 @@ impl Place<'_> {
         Ok(found.pop().filter(|_| is_full).map(|(key, _)| key))
     }
 
-    fn list(&self, history: &History, after: Offset, most: usize) -> io::Result<Listing> {
+    pub fn list(&self, history: &History, after: Offset, most: usize) -> io::Result<Listing> {
         let mut page = Listing { after, ..Listing::default() };
         let mut last_key = Some(key_after(self.folder, after));
         while let Some(key) = last_key.filter(|_| !page.is_enough_for(most)) {
@@ -364,7 +371,7 @@ impl Place<'_> {
                 self.list_once(&key, most, |name, has_its_size| _ = page.push(history, name, has_its_size))?;
             page.is_whole = last_key.is_none();
         }
-        Ok(page.trace(history, most))
+        page.trace(history, most, |name| self.read_past(name))
     }
 
     /// The greatest timestamp before an object only rises, so a search by time takes few requests however much is kept.
@@ -410,10 +417,10 @@ impl Place<'_> {
         Ok(bytes_until.into_values().max().unwrap_or(0))
     }
 
-    fn sweep(&self, history: &History, remembered: &History, start: Offset) -> Result<Outcome, Failure> {
+    fn sweep(&self, history: &History, memory: &Memory, start: Offset) -> Result<Outcome, Failure> {
         let mut page = self.list(history, 0, PAGE.get())?;
         let dead = page.objects.drain(..page.objects.partition_point(|it| it.name.end <= start));
-        if let Some(name) = self.first_to_set_aside(remembered, dead.as_slice().iter().map(|it| it.name))? {
+        if let Some(name) = self.first_to_set_aside(memory, dead.as_slice().iter().map(|it| it.name))? {
             return Ok(Outcome::Lacking(name.base));
         }
         let dead = Vec::from_iter(dead.map(|it| it.name.key(self.folder)));

@@ -10,6 +10,7 @@
 //!
 //! [`Tiering`] never touches the store. It hands out [`Job`]s, and hears how they went. No write waits for one.
 
+mod erasure;
 mod job;
 mod lanes;
 mod leading;

@@ -3,15 +3,28 @@
 //! Several may hold it: a deposed leader's upload may have arrived, and one that failed is made again. They differ only if
 //! the one is garbled, and then the right one was begun later, or if it is of records that the partition has since lost.
 //! So an object counts only as far as it is known to be of the log's history. What the log has forgotten of that is traced
-//! back through the names, each of which tells how the object before it ended.
+//! back through the objects, each of which names the reigns before it. One from before version 11 has only its name, which tells
+//! how the object before it ended.
+
+use std::io;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{Offset, Threshold, mark, threshold};
-use shoal_storage::History;
+use shoal_storage::{History, Reign};
 
 use crate::name::Name;
 
 pub const PAGE: Threshold<usize> = threshold!("tier: names in a page", 256, 32);
+
+/// So many of a reign's first objects are tried for one with a sound index.
+const MOST_WITNESSES: usize = 4;
+
+/// What an object says of the reigns before it.
+pub enum Past {
+    Told(History),
+    Untold,
+    Unreadable,
+}
 
 #[derive(Debug, Default)]
 pub struct Listing {
@@ -19,7 +32,7 @@ pub struct Listing {
     pub after: Offset,
     pub objects: Vec<Listed>,
     pub is_whole: bool,
-    /// The log's history, if the names have added to it.
+    /// The log's history, if the objects have added to it.
     pub traced: Option<History>,
 }
 
@@ -62,22 +75,29 @@ impl Listing {
         is_next
     }
 
-    /// Adds to the history what the names prove. If they do, the page is made again, of at most so many that count.
-    pub fn trace(self, history: &History, most: usize) -> Self {
+    /// Adds to the history what the objects prove. If they do, the page is made again, of at most so many that count.
+    pub fn trace(
+        self,
+        history: &History,
+        most: usize,
+        past_of: impl Fn(&Name) -> io::Result<Past>,
+    ) -> io::Result<Self> {
         let (mut history, mut has_grown) = (history.clone(), false);
         for name in self.first_of_each_reign() {
             if history.remembers_before(name.base) || name.agrees_until(&history) <= name.base {
                 continue;
             }
-            let before = self.having(name.base - 1).filter(|it| name.counts_on_from(&it.name));
-            let mut reigns = before.map(|it| it.name.last);
-            // If objects of two histories ended alike, nothing tells which of them it followed.
-            if let Some(reign) = reigns.next().filter(|&first| reigns.all(|it| it == first)).flatten() {
-                has_grown |= history.recall(reign, name.base);
-            }
+            let of_reign =
+                self.objects.iter().filter(|it| it.has_its_size && name.shares_past_with(&it.name));
+            let mut pasts = of_reign.take(MOST_WITNESSES).map(|it| past_of(&it.name));
+            has_grown |= match pasts.find(|it| !matches!(it, Ok(Past::Unreadable))).transpose()? {
+                Some(Past::Told(past)) if past.remembers_before(name.base) => history.recall_all(&past),
+                Some(_) => self.reign_before(&name).is_some_and(|it| history.recall(it, name.base)),
+                None => false,
+            };
         }
         if !has_grown {
-            return self;
+            return Ok(self);
         }
         let (mut page, mut rest) = (Self { after: self.after, ..Self::default() }, self.objects.iter());
         let mut counted = 0;
@@ -86,7 +106,14 @@ impl Listing {
         {
             counted += usize::from(page.push(&history, it.name, it.has_its_size));
         }
-        Self { is_whole: self.is_whole && rest.len() == 0, traced: Some(history), ..page }
+        Ok(Self { is_whole: self.is_whole && rest.len() == 0, traced: Some(history), ..page })
+    }
+
+    /// By the names alone. If objects of two histories ended alike, nothing tells which of them it followed.
+    fn reign_before(&self, name: &Name) -> Option<Reign> {
+        let before = self.having(name.base - 1).filter(|it| name.counts_on_from(&it.name));
+        let mut reigns = before.map(|it| it.name.last);
+        reigns.next().filter(|&first| reigns.all(|it| it == first))?
     }
 
     /// Those that may follow an object of another reign, from the latest to the earliest.
@@ -101,13 +128,18 @@ impl Listing {
 
     pub fn holder_of(&self, offset: Offset) -> Option<Listed> {
         mark!("tier: two objects hold one offset", if self.having(offset).count() > 1);
-        self.having(offset).filter(|it| offset < it.until).max_by_key(|it| it.name.upload).copied()
+        self.having(offset).filter(|it| offset < it.until).max_by_key(|it| it.name.rank()).copied()
     }
 
     /// Of any history.
     pub fn having(&self, offset: Offset) -> impl Iterator<Item = &Listed> {
         let later = &self.objects[self.objects.partition_point(|it| it.name.end <= offset)..];
         later.iter().filter(move |it| it.name.base <= offset)
+    }
+
+    /// Those of the log's history that have records on both sides of this start.
+    pub fn cut_by(&self, start: Offset) -> impl Iterator<Item = Name> {
+        self.having(start).filter(move |it| it.name.base < start && it.until == it.name.end).map(|it| it.name)
     }
 
     /// For an offset without a holder.

@@ -1,12 +1,15 @@
-//! What an object holds: batches as Kafka has them, and then an index.
+//! What an object holds: batches as Kafka has them, and then an index. Since version 11 that ends with the object's *past*,
+//! which is the last reigns of its log.
 //!
 //! The name has the index's checksum, and the index has those of the *blocks*, into which it divides the batches. So nothing
 //! is served that differs from what was uploaded, even in the offset and the epoch, which a batch's own checksum leaves out.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Batch, Batches, Offset, Packer, Threshold, crc32c, decode, encode_onto, threshold};
-use shoal_storage::Aborted;
+use shoal_base::{
+    Batch, Batches, Offset, Packer, Threshold, crc32c, decode, decode_next, encode_onto, threshold,
+};
+use shoal_storage::{Aborted, History};
 
 use crate::name::Name;
 
@@ -14,6 +17,12 @@ use crate::name::Name;
 const BLOCK_BYTES: Threshold<usize> = threshold!("tier: bytes of a block", 256 << 10, 64);
 /// A smaller batch would be copied on its way to a socket anyway.
 const SHARED_FROM: usize = 4 << 10;
+
+pub struct Contents {
+    pub pieces: Vec<Batches>,
+    pub aborted: Vec<Aborted>,
+    pub past: Option<History>,
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Index {
@@ -32,7 +41,7 @@ pub struct Block {
 }
 
 /// Returns the object, and completes its name.
-pub fn seal(name: &mut Name, pieces: Vec<Batches>, aborted: Vec<Aborted>) -> Bytes {
+pub fn seal(name: &mut Name, Contents { pieces, aborted, past }: Contents) -> Bytes {
     let mut object = Vec::with_capacity(name.bytes as usize + (8 << 10));
     let (mut index, mut position, mut max_timestamp) = (Index { blocks: Vec::new(), aborted }, 0, i64::MIN);
     for batch in pieces.into_iter().flat_map(Batches::split) {
@@ -47,6 +56,7 @@ pub fn seal(name: &mut Name, pieces: Vec<Batches>, aborted: Vec<Aborted>) -> Byt
     }
     assert_eq!((position, object.len()), (name.bytes as usize, position), "the name is of these batches");
     encode_onto(&mut object, &index);
+    past.iter().for_each(|it| encode_onto(&mut object, it));
     (name.index_bytes, name.index_checksum) = ((object.len() - position) as u32, crc32c(&object[position..]));
     object.into()
 }
@@ -58,6 +68,11 @@ pub fn open(name: &Name, mut object: Bytes) -> impl Iterator<Item = (Offset, Opt
     let read =
         move |it: Block| (it.end, it.read(object.split_to(object.len().min(it.bytes as usize)), Offset::MAX));
     index.unwrap_or_default().blocks.into_iter().map(read).chain(whole)
+}
+
+/// For the bytes of a sound index.
+pub fn past_in(mut index: &[u8]) -> Option<History> {
+    decode_next::<Index>(&mut index).and_then(|_| decode(index)).ok()
 }
 
 impl Index {

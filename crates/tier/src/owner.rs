@@ -4,8 +4,8 @@
 //! Both are shown by *cards* in the folder `CLUSTER/owner`. A card's name says that its author knows of one run of one broker.
 //!
 //! - **The store is ours** if it has a card of our [`Lineage`], or the *deed* by which an operator gives it to that. A store
-//!   without cards belongs to a cluster that has not branched. Machines and addresses prove nothing: a drill may have the same.
-//!   A clone has even the same lineage, so a run that is to delete must also [hold the store](crate::pulse).
+//!   without cards belongs to a cluster that has not branched, or to any if it has no records. Machines and addresses prove
+//!   nothing: a drill may have the same. A clone has even the same lineage, so a run that is to delete must also [hold the store](crate::pulse).
 //! - **The store is shared** once a few *sponsors* have each put a card of this run in it. No copy of the store has those.
 
 use std::collections::BTreeSet;
@@ -42,8 +42,8 @@ pub struct Card {
 pub struct RollCall {
     me: Sender,
     lineage: Lineage,
-    /// Whether a store without cards is this cluster's.
-    is_first: bool,
+    /// An earlier one has found records without cards.
+    is_unknown: bool,
     /// Each broker's newest run, with its ordinal, and whether to give it a card.
     runs: Vec<(BrokerId, u32, Incarnation, bool)>,
 }
@@ -56,7 +56,7 @@ pub enum Roll {
         has_deed: bool,
     },
     Theirs,
-    /// It has no cards, and this cluster has branched.
+    /// It has records but no cards, and this cluster has branched.
     Unknown,
 }
 
@@ -161,9 +161,8 @@ impl Owner {
         let gets_card =
             |it: &Broker| writes && (it.id() == me.id || it.is_live() && sponsors.contains(&me.id));
         let runs = image.brokers().map(|it| (it.id(), it.ordinal, it.incarnation(), gets_card(it)));
-        let lineage = image.lineage();
-        let is_first = lineage.unix_ms == 0 && (lineage.leaps == 0 || has_cards);
-        let call = RollCall { me, lineage, is_first, runs: runs.collect() };
+        let call =
+            RollCall { me, lineage: image.lineage(), is_unknown: self.is_unknown, runs: runs.collect() };
         let is_awaited = sponsors.contains(&me.id) && is_reported(image, &StoreTrouble::Unshared);
         let pause = waited.map(|it| (it / 4).clamp(LOOK_AGAIN.0, LOOK_AGAIN.1));
         let due = match &self.last {
@@ -240,7 +239,8 @@ impl Place<'_> {
             |to: Lineage| Some(format!("{}/{}", self.folder, to.deed())).filter(|it| keys.contains(it));
         let undated = |leaps| deed(Lineage { leaps, unix_ms: 0 });
         let is_given = deed(lineage).is_some() || lineage.began_undated() && undated(lineage.leaps).is_some();
-        let is_first = cards.is_empty() && call.is_first;
+        let is_first =
+            cards.is_empty() && (!lineage.has_branched() || !call.is_unknown && !self.has_records()?);
         if !is_first && !is_given && cards.iter().all(|it| it.lineage != lineage) {
             return Ok(if cards.is_empty() { Roll::Unknown } else { Roll::Theirs });
         }
@@ -263,6 +263,14 @@ impl Place<'_> {
         }
         let own = cards.iter().filter(|it| (it.broker, it.run) == (me.id, me.incarnation));
         Ok(Roll::Ours { authors: own.map(|it| it.author).collect(), has_deed: is_given })
+    }
+
+    /// The folders of topics sort before this one.
+    fn has_records(&self) -> Result<bool, Failure> {
+        let (cluster, _) = self.folder.split_once('/').expect("it lies in the cluster's folder");
+        self.with_marker(|| {
+            Ok(self.store.list(cluster, "", 1)?.iter().any(|(key, _)| key.as_str() < self.folder))
+        })
     }
 
     fn keys(&self) -> Result<Vec<String>, Failure> {

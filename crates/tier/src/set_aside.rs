@@ -5,9 +5,10 @@
 //! receipt in the topic's folder says so. An operator may therefore remove the copy at any time.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
-use shoal_base::Batches;
+use shoal_base::{Batches, LeaderEpoch, Offset};
 use shoal_storage::{Fingerprint, History};
 
 use crate::job::{Failure, MOST_KEYS, Outcome, Place};
@@ -17,12 +18,28 @@ use crate::object::open;
 
 const RECEIPT_TEXT: &str = "The object of this name has been copied to the folder set-aside.\n";
 
+/// What shows a leader that its log lacks an object.
+pub struct Memory {
+    /// Without the reigns that only objects have shown, which are too rough. Its last reign goes on beyond its end.
+    pub history: History,
+    pub epoch: LeaderEpoch,
+    /// The start has passed these before this leader sent any. So only a past from which it was reverted can have done that.
+    pub unsent: Vec<Range<Offset>>,
+}
+
+impl Memory {
+    fn lacks(&self, name: &Name) -> bool {
+        is_excluded(&self.history, name)
+            || self.epoch <= name.upload.0 && self.unsent.iter().any(|it| it.contains(&(name.end - 1)))
+    }
+}
+
 impl Place<'_> {
     /// Looks at the page of keys behind `after`, and copies one object at most.
-    pub fn survey(&self, history: &History, after: &str, may_copy: bool) -> Result<Outcome, Failure> {
+    pub fn survey(&self, memory: &Memory, after: &str, may_copy: bool) -> Result<Outcome, Failure> {
         let mut found = self.store.list(self.folder, after, PAGE.get())?;
         let names = found.iter().filter_map(|(key, _)| Name::parse(self.folder, key));
-        Ok(match self.first_to_set_aside(history, names)? {
+        Ok(match self.first_to_set_aside(memory, names)? {
             Some(name) if may_copy => {
                 self.set_aside(&name)?;
                 Outcome::Surveyed(name.key(self.folder))
@@ -33,16 +50,14 @@ impl Place<'_> {
         })
     }
 
-    /// The history is a leader's, so its last reign goes on beyond its end.
     pub fn first_to_set_aside(
         &self,
-        history: &History,
+        memory: &Memory,
         names: impl Iterator<Item = Name>,
     ) -> io::Result<Option<Name>> {
-        for name in names.filter(|name| is_excluded(history, name)) {
-            match self.store.get(&self.receipt_of(&name), None) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Some(name)),
-                found => _ = found?,
+        for name in names.filter(|name| memory.lacks(name)) {
+            if self.get_if_there(&self.receipt_of(&name), None)?.is_none() {
+                return Ok(Some(name));
             }
         }
         Ok(None)

@@ -1,12 +1,13 @@
 //! All the tiered partitions of one broker: inputs only take note, and `poll` acts on them.
 
+use std::collections::BTreeMap;
 use std::mem::{self, discriminant};
 use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, ClusterTime, Moment, Now, Offset, PartitionId, Sender, Version, earliest};
-use shoal_metadata::{Image, StoreId, StoreTrouble, Tier, TierRequest};
+use shoal_metadata::{Floor, Image, StoreId, StoreTrouble, Tier, TierRequest};
 use shoal_storage::{Lsn, Pick, Query, Reader, Store};
 
 use crate::job::{Done, Job, Outcome};
@@ -53,6 +54,8 @@ pub struct Tiering {
     owner: Owner,
     /// Followers keep time too, so that a change of leader loses none.
     clocks: FxHashMap<PartitionId, Clock>,
+    /// The starts that followers remember and the metadata has forgotten.
+    forgotten_starts: BTreeMap<PartitionId, Floor>,
     trouble: Option<StoreTrouble>,
     /// Something has happened that the marker, deleted topics or the controller may have to know of.
     is_stirred: bool,
@@ -78,6 +81,7 @@ impl Tiering {
             upkeep,
             owner: Owner::default(),
             clocks,
+            forgotten_starts: BTreeMap::new(),
             trouble,
             is_stirred,
             stir_at,
@@ -124,6 +128,29 @@ impl Tiering {
         }
     }
 
+    /// After [`Self::handle_partition`]. A log that is known to be of the leader's history tells metadata that has gone back how
+    /// far the partition had deleted.
+    pub fn recall_start(
+        &mut self,
+        now: Now,
+        image: &Image,
+        store: &Store,
+        id: PartitionId,
+        is_of_history: bool,
+    ) {
+        let Some((log, partition)) = store.log(id).zip(image.partition(id)) else { return };
+        let offset = log.tier_start();
+        if !is_of_history || log.remote().is_none_or(|it| offset <= it.start) {
+            self.forgotten_starts.remove(&id);
+        } else if let Some(led) = self.leading.led.get_mut(&id) {
+            led.wanted = led.wanted.starting_at(offset);
+            self.leading.note_change(id, store.timekeeper().time(now));
+        } else {
+            self.forgotten_starts.insert(id, Floor { offset, epoch: partition.epoch });
+            self.is_stirred = true;
+        }
+    }
+
     pub fn stop_leading(&mut self, id: PartitionId) {
         if self.leading.stop(id) {
             self.reads.forget(id);
@@ -133,6 +160,7 @@ impl Tiering {
     /// The broker has no replica of it any more.
     pub fn forget(&mut self, id: PartitionId) {
         self.clocks.remove(&id);
+        self.forgotten_starts.remove(&id);
     }
 
     /// For records before the local start of a partition that this broker leads.
@@ -148,6 +176,20 @@ impl Tiering {
                 self.reads.look_up(&Place { now, id: query.id, led, log }, query)
             }
             _ => Remote::Unavailable,
+        }
+    }
+
+    /// Like [`Log::max_timestamp_before`](shoal_storage::Log::max_timestamp_before), of the objects. An error says why it is not known yet.
+    pub fn max_timestamp_before(
+        &mut self,
+        now: Moment,
+        store: &Store,
+        id: PartitionId,
+        time: i64,
+    ) -> Result<Option<i64>, Remote> {
+        match self.leading.led.get(&id).zip(store.log(id)).filter(|_| self.has_store) {
+            Some((led, log)) => self.reads.max_timestamp_before(&Place { now, id, led, log }, time),
+            None => Ok(None),
         }
     }
 
@@ -303,7 +345,9 @@ impl Tiering {
     fn requests(&self, image: &Image) -> impl Iterator<Item = TierRequest> {
         let is_news = image.tiers.troubles.get(&self.me.id) != self.trouble.as_ref();
         let trouble = is_news.then(|| TierRequest::ReportTrouble(self.trouble.clone()));
-        self.upkeep.requests(image).chain(self.owner.request(image)).chain(trouble)
+        let starts = Vec::from_iter(self.forgotten_starts.iter().map(|(&id, &start)| (id, start)));
+        let starts = (!starts.is_empty()).then_some(TierRequest::RecallStarts(starts));
+        self.upkeep.requests(image).chain(self.owner.request(image)).chain(trouble).chain(starts)
     }
 
     pub fn counts(&self) -> Counts {

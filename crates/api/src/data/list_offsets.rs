@@ -416,8 +416,11 @@ impl Question {
             if search.time == i64::MIN {
                 return Ok(Some(NOTHING));
             }
-            // It is deleted, compacted away or not yet stable. The greatest that is left is no earlier than another segment's.
-            let earlier = leading_in(replicas, id, self.epoch)?.log.max_timestamp_before(search.time);
+            // It is deleted, compacted away or not yet stable. The greatest that is left is no earlier than another segment's or object's.
+            let Poll::Ready(earlier) = replicas.max_timestamp_before(id, search.time).map_err(code_of)?
+            else {
+                return Ok(None);
+            };
             (search.time, search.scan_from) = (earlier.unwrap_or(i64::MIN), Some(start));
             search.greatest = Some(NOTHING);
         }

@@ -9,7 +9,7 @@ use super::{Answer, check_assignment, find_partition, refuse};
 use crate::draft::Draft;
 use crate::recovery::{self, Reports};
 use crate::repair::Room;
-use crate::{disks, floors, reassignment};
+use crate::{disks, election_histories, floors, reassignment};
 
 pub fn raise_floor(draft: &mut Draft, id: PartitionId, floor: Floor) -> Answer {
     find_partition(draft.image(), id)?;
@@ -141,9 +141,12 @@ pub fn elect_unvouched(draft: &mut Draft, reports: &Reports, id: PartitionId, up
     // Where a recovery that the winner has missed has parted them, the other logs may have committed other records.
     let parted_from = report.and_then(|it| image.election_history(id)?.parted_from(it.stamp?, before.epoch));
     let committed = report.map_or(0, |it| it.committed).min(parted_from.unwrap_or(Offset::MAX));
+    let others = reports.all_of(image, id);
+    report.iter().for_each(|winner| floors::even_out(draft, id, winner, &others));
     before.in_sync().for_each(|broker| disks::end_doubt(draft, broker));
     let epoch = reports.crown(draft, id, &before, after, best.broker);
     draft.edit_election_history(id, |election_history| election_history.add_override(epoch, committed));
+    report.iter().for_each(|winner| election_histories::recall_promise(draft, id, winner, &others));
     Ok(())
 }
 

@@ -39,7 +39,6 @@ pub fn raise(draft: &mut Draft, to: Version) -> Answer {
         draft.push(Record::VersionRaised(to));
         if active < Version::THIRD
             && to >= Version::THIRD
-            && draft.image().tiers.store.is_some()
             && let Some(change) = draft.image().lineage().dating(draft.unix_ms())
         {
             draft.push(Record::Tiering(Box::new(change)));

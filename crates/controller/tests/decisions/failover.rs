@@ -537,3 +537,34 @@ fn a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm() {
     }
     assert_eq!((world.image.losses().raised, world.image.lost_offsets(P).count()), (1, 0));
 }
+
+/// `journal/bugs/override-brings-deleted-keys-back.md`
+#[test]
+fn a_forced_leader_is_bound_by_what_the_others_have_deleted_and_promised() {
+    let mut world = world();
+    world.restart([1, 2, 3]);
+    world.fence([3]);
+    for known_to_2 in [(3, 7), (0, 0)] {
+        world.restart([1, 2]);
+        for (broker, (start, promised), end) in [(1, (0, 0), 10), (2, known_to_2, 9)] {
+            let report = LogReport {
+                partition: P,
+                epoch: world.p().epoch,
+                stamp: Some(LeaderEpoch(0)),
+                start,
+                promised,
+                committed: 9,
+                end,
+                committed_within: None,
+                last_epoch: None,
+                was_trusted: false,
+            };
+            world.send(broker, Request::ReportLogs(vec![report]));
+        }
+        world.admin(Admin::ElectUnvouched(P, Vec::new())).unwrap();
+        assert_eq!(world.p().leader, Some(BrokerId(1)));
+        assert_eq!(world.image.election_history(P).unwrap().forgotten_promise, 7);
+        let floors = world.image.topic(P.topic).unwrap().floors_of(P.index);
+        assert_eq!(Vec::from_iter(floors.iter().map(|it| it.offset)), [3]);
+    }
+}

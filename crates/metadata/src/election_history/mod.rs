@@ -36,7 +36,7 @@ pub struct ElectionHistory {
     /// Oldest first. None covers another.
     skips: Vec<Skip>,
     /// The promise to compact that the winner of an election had forgotten, or zero. Every leader since has those
-    /// records, and makes it again. After an override or a take-over, its offsets may be of another history.
+    /// records, and makes it again. An override or a take-over leaves only as much of it as is sure to be of the same history.
     pub forgotten_promise: Offset,
 }
 
@@ -98,7 +98,7 @@ impl ElectionHistory {
 
     fn add(&mut self, epoch: LeaderEpoch, recovery: Recovery) {
         if recovery.may_change_history() {
-            self.forgotten_promise = 0;
+            self.forgotten_promise = self.forgotten_promise.min(recovery.parts_from());
         }
         self.recoveries.push((epoch, recovery));
         if self.recoveries.len() > RECOVERIES_KEPT {

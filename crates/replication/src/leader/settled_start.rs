@@ -4,10 +4,12 @@
 //! been elected in the middle of a deletion. If that follower does not catch up, the start goes into the metadata log.
 //! Our own disk counts like a follower's, or the start might be on one disk alone.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId};
 use shoal_metadata::{Floor, Task};
+use shoal_storage::Log;
 
 use super::progress::Progress;
 use crate::asks::Asks;
@@ -32,7 +34,7 @@ impl SettledStart {
     pub fn is_settled(&self, cx: &Context, id: PartitionId, followers: &[Progress]) -> bool {
         let start = cx.log(id).start();
         // A tier's start is in the metadata, unless that has yet to hear of what was deleted before the topic was tiered.
-        if let Some(remote) = cx.log(id).remote() {
+        if let Some(remote) = tier_to_go_by(cx.log(id)) {
             return !remote.is_empty() || start <= remote.end.max(self.offset);
         }
         let floors = || cx.image.topic(id.topic).map_or(&[][..], |topic| topic.floors_of(id.index));
@@ -51,7 +53,7 @@ impl SettledStart {
         asks: &mut Asks,
     ) -> bool {
         let (offset, now) = (cx.log(id).start(), cx.now.at);
-        if cx.log(id).remote().is_some() {
+        if tier_to_go_by(cx.log(id)).is_some() {
             return false;
         }
         if self.is_settled(cx, id, followers) {
@@ -71,6 +73,11 @@ impl SettledStart {
         }
         true
     }
+}
+
+/// A topic that has just been tiered keeps its start as it did before, until the store has been heard.
+fn tier_to_go_by(log: &Log) -> Option<Range<Offset>> {
+    log.remote().filter(|it| !(it.is_empty() && it.end < log.start() && log.starts_as_untiered()))
 }
 
 /// The start that a session began with is on the follower's disk only once it has reported a sync.

@@ -1,6 +1,6 @@
 //! Gives each partition the role that a new image has for this broker.
 
-use shoal_base::{Now, Offset, PartitionId};
+use shoal_base::{Now, Offset, PartitionId, Version};
 use shoal_metadata::{Delta, ElectionHistory, Floor, Image, LogDisk, Partition};
 use shoal_storage::{Label, Log};
 
@@ -138,7 +138,12 @@ impl Replicas {
             for &floor in topic.floors_of(id.index) {
                 delete(cx, reach_of(floor, cx.log(id), image.election_history(id)));
             }
-            image.tiers.get(id).into_iter().for_each(|tier| delete(cx, tier.start));
+            if let Some(tier) = image.tiers.get(id) {
+                delete(cx, tier.start);
+                if image.version >= Version::THIRD {
+                    cx.store.raise_tier_start(id, tier.start);
+                }
+            }
         }
         if cx.log(id).is_damaged() {
             self.repairs.note_damage(id);
@@ -155,6 +160,7 @@ impl Replicas {
         }
         let leads = matches!(self.roles.get(&id), Some(Role::Leader(_)));
         cx.tiering.handle_partition(cx.now, image, &cx.store, id, leads);
+        cx.tiering.recall_start(cx.now, image, &cx.store, id, leads || has_begun);
     }
 
     /// Fellow followers are linked too, so that a failover finds its connections ready.

@@ -104,6 +104,20 @@ impl Replicas {
         Ok(Poll::Ready(span))
     }
 
+    /// The greatest timestamp of a segment or an object that we lead, among those that have nothing as late as this.
+    pub fn max_timestamp_before(
+        &mut self,
+        id: PartitionId,
+        unix_ms: i64,
+    ) -> Result<Poll<Option<i64>>, Refusal> {
+        let (local, cx) = (self.leading(id)?.log.max_timestamp_before(unix_ms), &mut self.cx);
+        match cx.tiering.max_timestamp_before(cx.now.at, &cx.store, id, unix_ms) {
+            Ok(remote) => Ok(Poll::Ready(local.max(remote))),
+            Err(Remote::Loading) => Ok(Poll::Pending),
+            Err(_) => Err(Refusal::StoreTrouble),
+        }
+    }
+
     /// Begins a read that is about to be asked for, if the disk has time. Returns whether it is under way or done.
     pub fn read_ahead(&mut self, read: Read) -> bool {
         let (Ok(query), cx) = (self.query_for(read), &mut self.cx) else { return false };

@@ -304,7 +304,7 @@ impl Pass {
             seen.empty_bytes += batch.len() as u64;
         }
         let (mut inflated, mut unread) = (0, header.record_count());
-        if let Ok(mut records) = Records::of(batch) {
+        if let Ok(mut records) = Records::of_stored(batch) {
             while let Ok(Some(record)) = records.next_record() {
                 let place = self.place.take();
                 unread -= 1;

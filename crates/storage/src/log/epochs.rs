@@ -166,9 +166,15 @@ impl History {
         true
     }
 
-    /// [Recalls](Self::recall) the older reigns of another history of the same log.
-    pub fn recall_all(&mut self, other: &Self) {
-        other.beginnings.windows(2).rev().for_each(|pair| _ = self.recall(pair[0].reign, pair[1].from));
+    /// [Recalls](Self::recall) the older reigns of another history of the same log. Returns whether there were any.
+    pub fn recall_all(&mut self, other: &Self) -> bool {
+        other.beginnings.windows(2).rfold(false, |any, pair| self.recall(pair[0].reign, pair[1].from) | any)
+    }
+
+    /// Its last reigns up to `end`, and at most so many.
+    pub fn leading_up_to(&self, end: Offset, most: usize) -> Self {
+        let reached = before(&self.beginnings, end);
+        Self { beginnings: reached[reached.len().saturating_sub(most)..].to_vec(), end }
     }
 
     /// Whether its log is known to lack some of the records that end at `end` with one of the reign `last`, however it grows.

@@ -57,6 +57,8 @@ pub struct Log {
     pub retention: Option<Retention>,
     /// Likewise unknown until then.
     pub(crate) remote: Option<std::ops::Range<Offset>>,
+    /// Its start when it was tiered, if this run has known it before that.
+    pub(crate) untiered_start: Option<Offset>,
     /// The high watermark that recovery would find.
     pub(crate) logged_commit: Offset,
     /// The number of the first checkpoint that has the segments of its last flush.
@@ -105,6 +107,8 @@ struct State {
     provenance: Provenance,
     /// Likewise.
     transactions: SharedTransactions,
+    /// Likewise. It is never beyond `start`.
+    tier_start: Offset,
     epochs: Epochs,
     producers: Producers,
     /// In order, each ending after `start`. The tail's unflushed batches follow the last.
@@ -126,7 +130,7 @@ shoal_base::stored_form! {
         producers: Producers,
         segments: Vec<Segment>,
     }
-    without provenance, transactions
+    without provenance, transactions, tier_start
 }
 
 /// A log as a checkpoint holds it.
@@ -335,6 +339,7 @@ impl Log {
             | Change::Expect(_)
             | Change::Provenance(_)
             | Change::Transactions(..)
+            | Change::TierStart(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -408,6 +413,10 @@ impl Log {
                 self.add_segments(transferred);
                 Vec::new()
             }
+            Change::TierStart(start) => {
+                self.state.tier_start = self.start().min(*start);
+                Vec::new()
+            }
             Change::Uptime(_) => Vec::new(),
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
@@ -440,6 +449,7 @@ impl Log {
         let state = &mut self.state;
         state.epochs.truncate(to);
         (state.start, state.committed, state.end) = (state.start.min(to), state.committed.min(to), to);
+        state.tier_start = state.tier_start.min(to);
         state.arrivals.truncate(to);
         state.cleaning.truncate(to);
         (self.asked_clean, self.copied_clean) = (self.asked_clean.min(to), self.copied_clean.min(to));

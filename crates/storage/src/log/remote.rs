@@ -13,9 +13,19 @@ impl Log {
         self.remote.clone()
     }
 
+    /// Whether its start has counted as the partition's own, since the topic was not tiered.
+    pub fn starts_as_untiered(&self) -> bool {
+        self.remote.is_none() || Some(self.start()) == self.untiered_start
+    }
+
     /// The log start offset that clients know. Records before [`Self::start`] are only in the object store.
     pub fn kept_from(&self) -> Offset {
-        self.remote().filter(|it| !it.is_empty()).map_or(self.start(), |it| it.start)
+        self.remote().filter(|it| !it.is_empty()).map_or(self.start(), |it| it.start.max(self.tier_start()))
+    }
+
+    /// The furthest that it has seen the start of [`Self::remote`], which goes back if the metadata does.
+    pub fn tier_start(&self) -> Offset {
+        self.state.tier_start
     }
 
     /// How far these limits would let the log go, whether or not it is committed or uploaded, and how long it is until

@@ -179,6 +179,12 @@ impl Store {
             transactions: (self.logs.iter().map(|(&id, log)| (id, log.shared_transactions())))
                 .filter(|it| !it.1.is_none())
                 .collect(),
+            tier_starts: self
+                .logs
+                .iter()
+                .map(|(&id, log)| (id, log.tier_start()))
+                .filter(|it| it.1 > 0)
+                .collect(),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo, erases);
         if erases {

@@ -44,6 +44,9 @@ impl Store {
     pub fn set_remote(&mut self, id: PartitionId, remote: Option<std::ops::Range<Offset>>) -> bool {
         let log = self.logs.get_mut(&id).expect("the log is open");
         let has_changed = log.remote != remote;
+        if log.remote.is_none() && (remote.is_none() || log.untiered_start.is_some()) {
+            log.untiered_start = Some(log.start());
+        }
         log.remote = remote;
         self.sweep.touched |= has_changed;
         has_changed
@@ -112,6 +115,13 @@ impl Store {
         if let Some(log) = self.logs.get(&id).filter(|log| floor.min(log.end()) > log.start()) {
             self.record(id, Change::RaiseStart(floor.min(log.end())));
             self.logs.get_mut(&id).into_iter().for_each(|log| log.forget_old_reigns());
+        }
+    }
+
+    /// Only as far as the log has itself let go of its records.
+    pub fn raise_tier_start(&mut self, id: PartitionId, start: Offset) {
+        if self.logs.get(&id).is_some_and(|log| log.tier_start() < start.min(log.start())) {
+            self.record(id, Change::TierStart(start));
         }
     }
 

@@ -468,6 +468,7 @@ impl Store {
             | Change::Expect(_)
             | Change::Provenance(_)
             | Change::Transactions(..)
+            | Change::TierStart(_)
             | Change::Uptime(_) => {
                 return Vec::new();
             }

@@ -92,6 +92,7 @@ impl Store {
             provenances,
             unerased_since_ms,
             transactions,
+            tier_starts,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -133,8 +134,10 @@ impl Store {
         store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
         store.recount_producers();
         store.producers.most_saved = store.producers.used.total();
-        for (id, provenance) in provenances {
-            let change = Change::Provenance(provenance.into());
+        let provenances = provenances.into_iter().map(|(id, it)| (id, Change::Provenance(it.into())));
+        for (id, change) in
+            provenances.chain(tier_starts.into_iter().map(|(id, it)| (id, Change::TierStart(it))))
+        {
             store.logs.get_mut(&id).into_iter().for_each(|log| _ = log.apply(&change));
         }
         for (id, transactions) in transactions {

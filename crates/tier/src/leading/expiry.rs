@@ -31,6 +31,8 @@ pub struct Expiry {
     /// When a sweep last followed the start. An upload that was given up, or a deposed leader's, may land after it.
     passed: Option<(Offset, Option<ClusterTime>)>,
     oldest: Option<Listed>,
+    /// Since when the start is known to lie within an object, and whether that is now to be erased.
+    pub cut: Option<(ClusterTime, bool)>,
     /// The tier's end, and when this leader first saw it there. Every object is older.
     newest: Option<(Offset, ClusterTime)>,
     /// An offset, and the most of the tier's bytes that can lie before it.
@@ -62,6 +64,18 @@ impl Expiry {
             self.sweep_again();
         }
         Some(time_left)
+    }
+
+    /// Returns how long it is until the cut object is erased.
+    pub fn review_erasure(&mut self, time: ClusterTime, delay: Option<Duration>) -> Option<Duration> {
+        let (since, is_due) = self.cut.as_mut()?;
+        let time_left = delay?.saturating_sub(time.since(*since));
+        *is_due = time_left.is_zero();
+        (!*is_due).then_some(time_left)
+    }
+
+    pub fn needs_erasure(&self) -> bool {
+        matches!(self.cut, Some((_, true)))
     }
 
     pub fn is_found(&self) -> bool {
@@ -140,6 +154,8 @@ impl Led {
         if self.expiry.passed.map_or(0, |it| it.0) < recorded.start {
             self.expiry.passed = Some((recorded.start, Some(time)));
         }
+        self.expiry.cut =
+            listing.cut_by(recorded.start).next().map(|_| self.expiry.cut.unwrap_or((time, false)));
         let (mut offset, mut expired, mut count) =
             (self.wanted.start, self.wanted.start, self.expiry.counted);
         while offset < recorded.end.min(listing.reach()) {

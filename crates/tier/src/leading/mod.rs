@@ -10,7 +10,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, earliest};
+use shoal_base::{
+    ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Threshold, Version, earliest,
+    threshold,
+};
 use shoal_metadata::{BadObject, Image, Tier, TierProposal, Topic};
 use shoal_storage::{History, Log, Store};
 
@@ -32,6 +35,9 @@ pub const MOST_JOBS: usize = uploads::MOST + MOST_SWEEPS + MOST_SCRUBS;
 /// Between two looks at every partition, while anything is written, and at most.
 const REVIEW: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(600);
+/// A start that moves often has its object written again only once in this time, or in a third of the erasure deadline.
+const LONGEST_ERASURE_DELAY_MS: Threshold<u64> =
+    threshold!("tier: milliseconds until a cut object is erased", 3_600_000, 1);
 
 pub struct Led {
     pub epoch: LeaderEpoch,
@@ -51,7 +57,7 @@ pub struct Led {
     is_listing: bool,
     /// It is queued for a step of the scrub, or that is under way.
     is_scrubbing: bool,
-    /// What names have shown of the reigns that the log has forgotten.
+    /// What objects have shown of the reigns that the log has forgotten.
     traced: Option<Box<History>>,
 }
 
@@ -73,6 +79,8 @@ pub struct Leading {
     to_list: BTreeSet<PartitionId>,
     last_listed: Option<PartitionId>,
     scrub_period: Duration,
+    /// `None` while it may erase nothing.
+    erasure_delay: Option<Duration>,
     to_scrub: VecDeque<(PartitionId, u64)>,
     scrubs: BTreeMap<u64, (PartitionId, u64)>,
     listings: BTreeMap<u64, (PartitionId, u64, Purpose)>,
@@ -91,6 +99,7 @@ enum Purpose {
     /// With the local start.
     Gap(Offset),
     Survey,
+    Erasure,
     /// With the offset from which it counts, and the tier's bytes where it stops.
     Count(Offset, u64),
 }
@@ -110,31 +119,35 @@ impl Led {
         self.has_gap(log)
             || self.survey.has_work()
             || self.needs_sweep()
+            || self.expiry.needs_erasure()
             || self.offset_to_count_from(log).is_some()
     }
 
-    fn next_listing(&mut self, log: &Log, may_delete: bool) -> Option<(Purpose, Work)> {
+    fn next_listing(&mut self, log: &Log, lanes: &Lanes) -> Option<(Purpose, Work)> {
         let history = self.history(log);
         if self.has_gap(log) && !self.survey.holds_up_uploads() {
             let work = Work::List { history, after: self.wanted.end, before: 0, time: None };
             Some((Purpose::Gap(log.start()), work))
         } else if !matches!(self.survey, Survey::Over) {
-            Some((Purpose::Survey, self.survey.work(log.history_for(None))?))
+            Some((Purpose::Survey, self.survey.work(self.memory(log))?))
         } else if let Some(from) = self.offset_to_count_from(log).filter(|_| !self.needs_sweep()) {
             Some((Purpose::Count(from, self.wanted.bytes), Work::Count(history, from..self.wanted.end)))
-        } else if !may_delete {
+        } else if self.expiry.needs_erasure() && !self.needs_sweep() {
+            let attempt = (self.epoch, lanes.next_number());
+            Some((Purpose::Erasure, Work::Erase(history, self.recorded.offsets(), attempt)))
+        } else if !lanes.rights.delete {
             self.expiry.owes_sweep = true;
             let work = Work::List { history, after: self.recorded.start, before: 0, time: None };
             Some((Purpose::Sweep(self.recorded), work))
         } else {
-            let work = Work::Sweep { history, remembered: log.history_for(None), start: self.recorded.start };
+            let work = Work::Sweep { history, memory: self.memory(log), start: self.recorded.start };
             Some((Purpose::Sweep(self.recorded), work))
         }
     }
 
     pub fn history(&self, log: &Log) -> History {
         let mut history = log.history_for(None);
-        self.traced.iter().for_each(|it| history.recall_all(it));
+        self.traced.iter().for_each(|it| _ = history.recall_all(it));
         history
     }
 
@@ -159,7 +172,7 @@ impl Led {
                 }
             }
             Finding::Traced(mut history) => {
-                self.traced.iter().for_each(|it| history.recall_all(it));
+                self.traced.iter().for_each(|it| _ = history.recall_all(it));
                 self.traced = Some(history.into());
             }
             Finding::Sound(offsets, object_end) => {
@@ -202,14 +215,19 @@ impl Leading {
                 bad_objects: reported.iter().filter(|it| it.set_aside_from().is_none()).cloned().collect(),
                 clock,
                 retention,
-                uploads: Progress::default(),
+                uploads: Progress::after(recorded.end),
                 expiry: Expiry::default(),
-                scrub: Scrub::default(),
+                scrub: Scrub::beginning_with(
+                    recorded.offsets().next_back().filter(|_| clock.first_bytes == recorded.bytes),
+                ),
                 is_listing: false,
                 is_scrubbing: false,
                 traced: None,
             }
         });
+        if led.wanted.bytes < recorded.bytes {
+            led.uploads.sent_until = led.uploads.sent_until.max(recorded.end);
+        }
         if led.retention != retention {
             led.expiry.call_off();
         }
@@ -246,6 +264,13 @@ impl Leading {
         if std::mem::replace(&mut self.scrub_period, image.settings().scrub_period) != self.scrub_period {
             self.review_soon(now.at);
         }
+        let may_erase = lanes.as_ref().is_some_and(|it| it.rights.delete && it.rights.upload);
+        let erasure_delay = (may_erase && image.version >= Version::THIRD).then(|| {
+            Duration::from_millis(LONGEST_ERASURE_DELAY_MS.get()).min(image.settings().erasure_deadline / 3)
+        });
+        if std::mem::replace(&mut self.erasure_delay, erasure_delay) != erasure_delay {
+            self.review_soon(now.at);
+        }
         if self.review_at.take_if(|at| *at <= now.at).is_some() {
             if lanes.as_ref().is_some_and(|it| it.rights.delete) {
                 self.led.values_mut().filter(|it| !it.is_listing).for_each(|it| it.expiry.make_up_sweep());
@@ -264,7 +289,7 @@ impl Leading {
             else {
                 continue;
             };
-            let Some((purpose, work)) = led.next_listing(log, lanes.rights.delete) else { continue };
+            let Some((purpose, work)) = led.next_listing(log, lanes) else { continue };
             if !lanes.rights.cover(work.rights()) {
                 continue;
             }
@@ -293,6 +318,7 @@ impl Leading {
             let log = store.log(id).expect("a leader's log is open");
             led.survey.handle_recorded(&led.folder, image, id);
             rest = led.expiry.review_sweep(time).map_or(rest, |it| it.min(rest));
+            rest = led.expiry.review_erasure(time, self.erasure_delay).map_or(rest, |it| it.min(rest));
             if !led.is_listing && led.needs_listing(log) {
                 self.to_list.insert(id);
             }
@@ -362,6 +388,11 @@ impl Leading {
                 led.close_gap(log, local_start, &listing);
                 led.expiry.counted = None;
                 self.note_change(id, time);
+            }
+            (Purpose::Erasure, Some(Outcome::Finished)) => {
+                // The sweep finds what had to wait.
+                led.expiry.cut = None;
+                led.expiry.sweep_again();
             }
             (Purpose::Survey, Some(outcome)) | (_, Some(outcome @ Outcome::Lacking(_))) => {
                 let before = led.to_report();

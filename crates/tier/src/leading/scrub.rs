@@ -20,6 +20,8 @@ const OVERLAP_MS: u64 = 15_000;
 pub struct Scrub {
     period_ms: u64,
     lap: Option<Lap>,
+    /// The last offset on record, until this run has looked for its object. A store that was copied too early lacks that.
+    unseen: Option<Offset>,
     /// What is yet to be found sound, of the offsets that are to leave the disks early.
     unproven: Range<Offset>,
 }
@@ -42,6 +44,10 @@ pub struct Step {
 }
 
 impl Scrub {
+    pub fn beginning_with(unseen: Option<Offset>) -> Self {
+        Self { unseen, ..Self::default() }
+    }
+
     pub fn configure(&mut self, period: Duration) {
         let period_ms = (period.as_millis() as u64).max(1);
         if std::mem::replace(&mut self.period_ms, period_ms) != period_ms {
@@ -50,6 +56,10 @@ impl Scrub {
     }
 
     pub fn handle_read(&mut self, read: Range<Offset>, is_sound: bool) {
+        // That step may only have listed.
+        if self.unseen.take().is_some() {
+            return;
+        }
         if let Some(lap) = self.lap.as_mut().filter(|it| read.contains(&it.next)) {
             (lap.next, lap.is_inherited) = (read.end, false);
         }
@@ -79,12 +89,20 @@ impl Led {
         lap.next = lap.next.max(start);
         let due = u128::from(lap.number) * period + (lap.next - start) as u128 * period / length;
         let time_left = Duration::from_millis(due.saturating_sub(clock) as u64);
-        Some(if self.step_of_proof().is_some() { Duration::ZERO } else { time_left })
+        self.scrub.unseen.take_if(|it| *it < start);
+        Some(if self.scrub.unseen.is_some() || self.step_of_proof().is_some() {
+            Duration::ZERO
+        } else {
+            time_left
+        })
     }
 
     /// If one is due.
     pub(super) fn step_of_scrub(&mut self, time: ClusterTime) -> Option<Step> {
         self.review_scrub(time).filter(Duration::is_zero)?;
+        if let Some(offset) = self.scrub.unseen {
+            return Some(Step { offsets: offset..offset + 1, is_inherited: true });
+        }
         let &Lap { next, is_inherited, .. } = self.scrub.lap.as_ref()?;
         Some(self.step_of_proof().unwrap_or(Step { offsets: next..self.recorded.end, is_inherited }))
     }

@@ -11,11 +11,11 @@
 
 use shoal_base::{Offset, PartitionId};
 use shoal_metadata::{BadObject, Image};
-use shoal_storage::History;
 
 use super::Led;
 use crate::job::{Outcome, Work};
 use crate::name::{Name, key_after};
+use crate::set_aside::Memory;
 
 pub enum Survey {
     /// Behind this key.
@@ -47,10 +47,10 @@ impl Survey {
         !matches!(self, Self::Found(..) | Self::Over)
     }
 
-    pub fn work(&self, history: History) -> Option<Work> {
+    pub fn work(&self, memory: Memory) -> Option<Work> {
         match self {
-            Self::Looking(after) => Some(Work::Survey { history, after: after.clone(), may_copy: false }),
-            Self::Copying(_, after) => Some(Work::Survey { history, after: after.clone(), may_copy: true }),
+            Self::Looking(after) => Some(Work::Survey { memory, after: after.clone(), may_copy: false }),
+            Self::Copying(_, after) => Some(Work::Survey { memory, after: after.clone(), may_copy: true }),
             Self::Displacing(_, rivals) => Some(Work::Displace(rivals.clone())),
             Self::Found(..) | Self::Over => None,
         }

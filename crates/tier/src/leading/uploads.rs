@@ -5,10 +5,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use shoal_base::{Batches, ClusterTime, Moment, Now, Offset, PartitionId, Skip, Threshold, mark, threshold};
+use shoal_base::{
+    Batches, ClusterTime, Moment, Now, Offset, PartitionId, Skip, Threshold, Version, mark, threshold,
+};
 use shoal_metadata::{Image, Tier, TopicConfig};
 use shoal_storage::{Log, Lookup, Pick, Query, Reader, Store, Vintage};
 
@@ -16,6 +19,8 @@ use super::Led;
 use crate::job::Work;
 use crate::lanes::{Lane, Lanes};
 use crate::name::Name;
+use crate::object::Contents;
+use crate::set_aside::Memory;
 
 /// Stores charge for each request. With these, 40,000 slow partitions make about a dozen uploads a second.
 const OBJECT_BYTES: Threshold<u64> = threshold!("tier: bytes of an object", 32 << 20, 256);
@@ -24,6 +29,9 @@ const LONGEST_WAIT: Duration = Duration::from_hours(1);
 pub const MOST: usize = 16;
 /// Of all uploads together. Each is in memory twice while it is checked.
 const MOST_BYTES: u64 = 128 << 20;
+/// So many reigns an object names. It so proves the objects before it even if all of the other reigns' are lost.
+const REIGNS_TOLD: usize = 32;
+const MOST_UNSENT: usize = 16;
 const MOST_GATHERING: usize = 2;
 const BYTES_A_TURN: usize = 512 << 10;
 /// At the disk, uploads take turns with the clients.
@@ -40,6 +48,9 @@ pub struct Progress {
     waiting_since: Option<Moment>,
     /// It is queued, or being gathered.
     is_due: bool,
+    /// How far any object reaches that is on record or that this leader has sent, and what it has left out before that.
+    pub sent_until: Offset,
+    unsent: VecDeque<Range<Offset>>,
 }
 
 #[derive(Default)]
@@ -75,6 +86,16 @@ enum Gathered {
 }
 
 impl Progress {
+    pub fn after(recorded_end: Offset) -> Self {
+        Self { sent_until: recorded_end, ..Self::default() }
+    }
+
+    fn note_sent(&mut self, offsets: Range<Offset>) {
+        self.unsent.extend(Some(self.sent_until..offsets.start).filter(|it| !it.is_empty()));
+        self.unsent.drain(..self.unsent.len().saturating_sub(MOST_UNSENT));
+        self.sent_until = self.sent_until.max(offsets.end);
+    }
+
     pub fn configure(&mut self, config: &TopicConfig) {
         let local = config.local_retention();
         let wait =
@@ -85,6 +106,12 @@ impl Progress {
 }
 
 impl Led {
+    pub(super) fn memory(&self, log: &Log) -> Memory {
+        let unsent =
+            self.uploads.unsent.iter().cloned().chain(Some(self.uploads.sent_until..self.recorded.start));
+        Memory { history: log.history_for(None), epoch: self.epoch, unsent: unsent.collect() }
+    }
+
     /// The tier as it will be once all that has been sent is checked.
     fn after_uploads(&self) -> Tier {
         self.uploads.sent.back().map_or(self.wanted, |(_, name, _)| self.wanted.merged(tier_up_to(name)))
@@ -175,7 +202,7 @@ impl Uploads {
             }
             match (gathered, led.get_mut(&id).filter(|it| it.tenure == gathering.tenure)) {
                 (Gathered::More | Gathered::Loading, _) => self.gathering.push(gathering),
-                (Gathered::Enough, Some(led)) => self.send(now, gathering, led, store, lanes),
+                (Gathered::Enough, Some(led)) => self.send(now, gathering, led, image, store, lanes),
                 (_, led) => led.into_iter().for_each(|led| led.uploads.is_due = false),
             }
         }
@@ -188,7 +215,15 @@ impl Uploads {
             && self.under_way.values().map(|it| it.1).sum::<u64>() + coming < MOST_BYTES
     }
 
-    fn send(&mut self, now: Now, gathered: Gathering, led: &mut Led, store: &Store, lanes: &mut Lanes) {
+    fn send(
+        &mut self,
+        now: Now,
+        gathered: Gathering,
+        led: &mut Led,
+        image: &Image,
+        store: &Store,
+        lanes: &mut Lanes,
+    ) {
         let (id, base, end, bytes) = (gathered.id, gathered.base, gathered.end(), gathered.bytes);
         let (log, time, before) =
             (store.log(id).expect("it was just read"), store.timekeeper().time(now), led.after_uploads());
@@ -208,14 +243,15 @@ impl Uploads {
             },
             bytes_before: before.bytes,
             max_timestamp_before: before.max_timestamp,
+            rewrite: None,
         };
         let aborted = log.aborted_within(base..end).copied().collect();
-        let number = lanes.begin(
-            now.at,
-            Lane::Uploads,
-            &led.folder,
-            Work::Upload(name.into(), gathered.pieces, aborted, log.history_for(None)),
-        );
+        let history = log.history_for(None);
+        let past = (image.version >= Version::THIRD).then(|| history.leading_up_to(end, REIGNS_TOLD));
+        let contents = Contents { pieces: gathered.pieces, aborted, past };
+        led.uploads.note_sent(base..end);
+        let number =
+            lanes.begin(now.at, Lane::Uploads, &led.folder, Work::Upload(name.into(), contents, history));
         self.under_way.insert(number, (id, bytes));
         mark!("tier: an upload is sent behind another", if !led.uploads.sent.is_empty());
         led.uploads.sent.push_back((number, name, false));

@@ -171,6 +171,7 @@ impl Loads {
                     cache.insert(now, id, offsets, Cached::Block(pieces.into(), Arc::clone(&object.aborted)));
                 }
             }
+            (_, Outcome::Replaced) => cache.forget_names(id),
             (what, Outcome::Bad { is_missing }) => {
                 let end = if let What::Blocks(object, _) = what { object.name.end } else { offsets.end };
                 self.note_bad(now, id, BadObject { offsets: offsets.start..end, is_missing }, cache);

@@ -57,6 +57,8 @@ pub struct Reads {
     streams: BTreeMap<(PartitionId, Reader), Stream>,
     /// By its time and its first offset, how far each search has come, and whether it has bisected.
     searches: Recent<(PartitionId, u64, i64, Offset), (Offset, bool), 1024>,
+    /// Likewise, how far the names have been gone through for the greatest timestamp before a time, and the best so far.
+    floors: Recent<(PartitionId, u64, i64, Offset), (Offset, Option<i64>), 1024>,
     /// Counts the partitions that were forgotten, and with them every search.
     forgotten: u64,
 }
@@ -121,16 +123,39 @@ impl Reads {
                     if let What::Listing(_, bisects_for, _) = &mut load.what {
                         (*bisects_for, has_bisected) = (time.filter(|_| !has_bisected), true);
                     }
-                    break if self.loads.ask(place.now, load) {
-                        self.waiting(place, place.now)
-                    } else {
-                        Remote::Unavailable
-                    };
+                    break self.ask(place, load);
                 }
             }
         };
         search.into_iter().for_each(|it| self.searches.insert(it, (from, has_bisected)));
         answer
+    }
+
+    /// The greatest timestamp of an object, among those that have nothing as late as this. It takes only their names.
+    pub fn max_timestamp_before(&mut self, place: &Place<'_>, time: i64) -> Result<Option<i64>, Remote> {
+        let key = (place.id, self.forgotten, time, place.log.kept_from());
+        let (mut from, mut best) = self.floors.get(&key).copied().unwrap_or((key.3, None));
+        while from < place.log.start()
+            && let Some((offsets, Cached::Listing(page))) =
+                self.cache.get(place.now, place.id, Kind::Listing, from)
+        {
+            let times = page.chain().filter(|it| from < it.until).map(|it| it.name.vintage.timestamp);
+            (from, best) = (offsets.end, times.filter(|&it| it < time).max().max(best));
+        }
+        self.floors.insert(key, (from, best));
+        if from >= place.log.start() {
+            return Ok(best);
+        }
+        let has_failed = matches!(self.progress(place.id, Kind::Block, from), Some(Step::Failed));
+        Err(match self.step_to_listing(place, from) {
+            Step::Coming { since, .. } => self.waiting(place, since),
+            Step::Needs(load, _) if !has_failed => self.ask(place, load),
+            _ => Remote::Unavailable,
+        })
+    }
+
+    fn ask(&mut self, place: &Place<'_>, load: Load) -> Remote {
+        if self.loads.ask(place.now, load) { self.waiting(place, place.now) } else { Remote::Unavailable }
     }
 
     fn waiting(&self, place: &Place<'_>, since: Moment) -> Remote {
@@ -191,7 +216,11 @@ impl Reads {
         if let Some(until) = time.and_then(|time| self.bisected_until(place, offset, time)) {
             return Step::Skip(until);
         }
-        match self.progress(id, Kind::Listing, offset) {
+        self.step_to_listing(place, offset)
+    }
+
+    fn step_to_listing(&mut self, place: &Place<'_>, offset: Offset) -> Step {
+        match self.progress(place.id, Kind::Listing, offset) {
             Some(Step::Coming { since, .. }) => Step::Coming { since, until: None, bytes: 0 },
             _ => Step::Needs(
                 place.load(

@@ -18,6 +18,7 @@ const TIME_FOR_THE_STORE: Duration = secs(45);
 pub struct Key {
     pub topic: Uuid,
     pub index: i32,
+    pub base: Offset,
     pub end: Offset,
 }
 
@@ -25,8 +26,13 @@ impl Key {
     /// `None` for a marker, a copy that was set aside, or its receipt.
     pub fn parse(key: &str) -> Option<Self> {
         let [_, topic, index, name] = Vec::from_iter(key.split('/'))[..] else { return None };
-        let (end, _) = name.split_once('.')?.0.split_once('-')?;
-        Some(Self { topic: topic.parse().ok()?, index: index.parse().ok()?, end: end.parse().ok()? })
+        let (end, base) = name.split_once('.')?.0.split_once('-')?;
+        Some(Self {
+            topic: topic.parse().ok()?,
+            index: index.parse().ok()?,
+            base: base.parse().ok()?,
+            end: end.parse().ok()?,
+        })
     }
 }
 
@@ -82,11 +88,16 @@ impl World {
         {
             return;
         }
+        let folder = &key[..key.rfind('/').expect("every key has a folder") + 1];
         let key = Key::parse(key).expect("no marker is deleted, and nothing that was set aside");
         if let Some(topic) = self.checks.order.newest.topic_with_uuid(key.topic) {
             let partition = TopicPartition { topic: topic.name.as_str().into(), index: key.index };
             self.checks.ledger.clocks.unix_ms = self.unix_ms();
-            self.checks.ledger.check_start(&partition, key.end);
+            // What another object holds may go early.
+            let others =
+                self.bucket.objects.range(folder.to_owned()..).take_while(|it| it.0.starts_with(folder));
+            let held = others.filter_map(|it| Key::parse(it.0)).filter(|it| key.end <= it.end);
+            self.checks.ledger.check_start(&partition, held.map(|it| it.base).fold(key.end, Offset::min));
         }
     }
 }

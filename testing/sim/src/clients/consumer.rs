@@ -171,9 +171,13 @@ impl Sim {
 
     /// What the leader serves from before its local start. It is not held against the ledger.
     pub async fn fetch_remote_batches(&self, partition: &TopicPartition) -> Vec<Batch> {
+        self.fetch_remote_batches_from(partition, 0).await
+    }
+
+    pub async fn fetch_remote_batches_from(&self, partition: &TopicPartition, start: Offset) -> Vec<Batch> {
         let mut batches = Vec::<Batch>::new();
         loop {
-            let from = batches.last().map_or(0, |last| last.header().end_offset());
+            let from = batches.last().map_or(start, |last| last.header().end_offset());
             let Some(leader) = self.leader_of(partition) else { return batches };
             if self.log_of(leader, partition).is_some_and(|log| log.start <= from) {
                 return batches;

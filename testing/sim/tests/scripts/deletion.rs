@@ -409,7 +409,7 @@ fn nor_when_two_leaders_fail_within_one_deletion() {
 }
 
 /// B misses a purge, and leads before it has compacted.
-fn read_from_a_leader_that_missed_a_purge(pass_takes: Duration) {
+fn read_from_a_leader_that_missed_a_purge(pass_takes: Duration, read_within: Option<Duration>) {
     apart(async move |sim| {
         let partition = sim.create_partition_with("t", &[A, B, C], PURGES_SOON).await;
         let mut producer = sim.producer(&partition).await;
@@ -434,21 +434,29 @@ fn read_from_a_leader_that_missed_a_purge(pass_takes: Duration) {
         sim.sleep(ms(5)).await;
 
         let served = || sim.tally_of("clients: records read");
-        let (mut consumer, before) = (sim.consumer(&partition), served());
+        let (mut consumer, before, began) = (sim.consumer(&partition), served(), sim.now());
         consumer.max_bytes = 1;
         consumer.read_to(20).await;
         assert!(served() == before, "a value was served whose tombstone is gone from the other replicas");
+        assert!(read_within.is_none_or(|it| sim.now() - began < it), "its readers wait for the pass");
     });
 }
 
 #[test]
 fn a_new_leader_serves_no_value_whose_tombstone_another_has_purged() {
-    read_from_a_leader_that_missed_a_purge(ms(100));
+    read_from_a_leader_that_missed_a_purge(ms(100), None);
 }
 
 #[test]
 fn nor_does_one_that_takes_long_to_compact() {
-    read_from_a_leader_that_missed_a_purge(secs(7));
+    read_from_a_leader_that_missed_a_purge(secs(7), None);
+}
+
+/// `journal/bugs/leader-must-compact-first.md`
+#[test]
+#[should_panic(expected = "its readers wait for the pass")]
+fn a_leader_that_owes_a_compaction_serves_its_readers_meanwhile() {
+    read_from_a_leader_that_missed_a_purge(secs(7), Some(secs(5)));
 }
 
 #[test]

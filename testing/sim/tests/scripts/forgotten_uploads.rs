@@ -121,8 +121,7 @@ fn metadata_that_forgets_the_tiering_of_a_topic_raises_an_alarm_and_all_is_serve
 }
 
 /// Two runs of one seed are alike up to the snapshot, and the second then finds the store as the first has left it.
-#[test]
-fn a_cluster_that_is_reverted_with_all_its_memory_serves_what_it_has_written_since() {
+fn revert_with_all_memory(go_on: impl AsyncFnOnce(&Sim, TopicPartition) + 'static) {
     async fn up_to_the_snapshot(sim: &Sim) -> (TopicPartition, Producer) {
         let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
         write_and_trim(sim, &partition, &mut producer, 5).await;
@@ -141,13 +140,42 @@ fn a_cluster_that_is_reverted_with_all_its_memory_serves_what_it_has_written_sin
         let (partition, _) = up_to_the_snapshot(sim).await;
         sim.add_to_store(found.take());
         sim.waive("t");
+        go_on(sim, partition).await;
+        expect_them_set_aside(sim).await;
+        assert_eq!(sim.image().losses().raised, 1);
+    });
+}
+
+#[test]
+fn a_cluster_that_is_reverted_with_all_its_memory_serves_what_it_has_written_since() {
+    revert_with_all_memory(async |sim, partition| {
         for (records, end) in [(3, 8), (4, 12)] {
             sim.scribble(&partition, records).await;
             await_trimming(sim, &partition, end).await;
         }
         let served = sim.within(secs(5), "a replay", sim.fetch_remote_batches(&partition)).await;
         assert_eq!(Vec::from_iter(served[5..].iter().map(|it| it.header().end_offset())), [8, 12]);
-        expect_them_set_aside(sim).await;
-        assert_eq!(sim.image().losses().raised, 1);
     });
+}
+
+async fn delete_unsent(sim: &Sim, partition: &TopicPartition, changes_leader: bool) {
+    sim.configure_topic("t", &[("remote.log.copy.disable", "true".to_owned())]).await;
+    sim.scribble(partition, 20).await;
+    if changes_leader {
+        sim.crash(A);
+        sim.sleep(FAILOVER).await;
+    }
+    sim.delete_records(sim.leader_of(partition).unwrap(), partition, 25).await.unwrap();
+    sim.expect(secs(30), "the objects go", || sim.objects().is_empty()).await;
+}
+
+#[test]
+fn a_reverted_cluster_sets_its_forgotten_objects_aside_although_it_uploads_nothing() {
+    revert_with_all_memory(async |sim, partition| delete_unsent(sim, &partition, false).await);
+}
+
+#[test]
+#[should_panic(expected = "an alarm is raised")]
+fn the_next_leader_of_a_reverted_cluster_sets_them_aside_too() {
+    revert_with_all_memory(async |sim, partition| delete_unsent(sim, &partition, true).await);
 }

@@ -47,6 +47,7 @@ mod stalls;
 mod starvation;
 mod store_owner;
 mod tiers;
+mod tiers_deletion;
 mod tiers_leftovers;
 mod transactions;
 mod transfers;

@@ -579,19 +579,50 @@ fn an_upload_that_lands_behind_its_deletion_goes_although_the_partition_is_idle(
     }
 }
 
+async fn tier_while_the_store_is_away(sim: &Sim) -> TopicPartition {
+    let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+    while producer.write().await < 19 {}
+    sim.delete_records(A, &partition, 10).await.unwrap();
+    sim.sleep(secs(5)).await;
+    sim.set_store_weather(StoreWeather { failing: 1.0, ..StoreWeather::default() });
+    sim.configure_topic("t", &TIERED.map(|(key, value)| (key, value.to_owned()))).await;
+    sim.sleep(secs(5)).await;
+    partition
+}
+
 /// `journal/bugs/tiering-begins-while-the-store-is-away.md`
 #[test]
 fn a_topic_that_is_tiered_while_the_store_is_away_keeps_its_start_and_its_retention() {
     apart_on(with_store(8), async |sim| {
-        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
-        while producer.write().await < 19 {}
-        sim.delete_records(A, &partition, 10).await.unwrap();
-        sim.sleep(secs(5)).await;
-        sim.set_store_weather(StoreWeather { failing: 1.0, ..StoreWeather::default() });
-        sim.configure_topic("t", &TIERED.map(|(key, value)| (key, value.to_owned()))).await;
-        sim.sleep(secs(5)).await;
+        let partition = tier_while_the_store_is_away(sim).await;
         assert_eq!(sim.earliest_offset(A, &partition).await.unwrap(), 10);
         sim.configure_topic("t", &[("retention.ms", "1000".to_owned())]).await;
         await_trimming(sim, &partition, 20).await;
     });
+}
+
+fn expect_start_of_newly_tiered_topic_at(leader: BrokerId) {
+    apart_on(with_store(8), async move |sim| {
+        let partition = tier_while_the_store_is_away(sim).await;
+        sim.cut_power(A);
+        if leader == A {
+            sim.start(A);
+        }
+        sim.sleep(secs(90)).await;
+        assert_eq!(sim.leader_of(&partition), Some(leader));
+        let start = sim.earliest_offset(leader, &partition).await;
+        assert_eq!(start.ok(), Some(10), "the start waits for the store");
+        sim.heal_store();
+    });
+}
+
+#[test]
+fn the_next_leader_of_a_newly_tiered_topic_needs_no_store() {
+    expect_start_of_newly_tiered_topic_at(B);
+}
+
+#[test]
+#[should_panic(expected = "the start waits for the store")]
+fn a_restarted_leader_of_a_newly_tiered_topic_needs_no_store() {
+    expect_start_of_newly_tiered_topic_at(A);
 }

@@ -137,3 +137,32 @@ fn objects_of_a_deposed_leader_do_not_expire_early_in_the_place_of_many_missing_
         });
     }
 }
+
+/// Three leaders upload one object each.
+fn lose_every_log_and_object(lost: Offset) {
+    apart_on(with_small_objects(), async move |sim| {
+        let (partition, _) = tiered(sim, &[A, B, C]).await;
+        sim.waive("t");
+        let mut keys = Vec::new();
+        for end in [10, 20, 30] {
+            keys.push(upload_until(sim, &partition, end).await);
+            change_leader(sim, &partition).await;
+        }
+        lose_every_log(sim, &partition).await;
+        sim.harm_object(&keys[lost as usize], |_| None);
+        assert_eq!(replay(sim, &partition).await, None);
+        let missing = sim.image().tiers.bad_objects.get_min().unwrap().1[0].offsets.clone();
+        assert_eq!(missing, 10 * lost..10 * lost + 10, "sound objects are called missing");
+    });
+}
+
+#[test]
+fn a_log_without_its_history_finds_the_objects_before_a_lost_one() {
+    lose_every_log_and_object(1);
+}
+
+#[test]
+#[should_panic(expected = "sound objects are called missing")]
+fn a_log_without_its_history_finds_the_objects_before_a_lost_last_one() {
+    lose_every_log_and_object(2);
+}

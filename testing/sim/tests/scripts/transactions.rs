@@ -148,6 +148,24 @@ fn on_full_disks_retention_waits_until_the_transaction_is_aborted_but_not_for_it
     }
 }
 
+/// `journal/bugs/full-cluster-cannot-end-a-transaction.md`
+#[test]
+#[should_panic(expected = "it goes although the coordinator is full")]
+fn retention_passes_a_transaction_that_has_timed_out_although_every_disk_is_full() {
+    shoal_sim::script(Setup::of(3), async |sim| {
+        let brokers = sim.brokers();
+        let partitions = [sim.create_partition_with("t", &brokers, &[("retention.ms", "500")]).await];
+        sim.dedicate_to_transactions(&partitions[0], Cleanup::Delete);
+        let mut producer = producer(sim, Flow::Implicit, secs(40)).await;
+        write(&mut producer, &partitions).await;
+        brokers.iter().for_each(|&it| sim.fill_disk(it, Drive::Logs, 0));
+        let is_full = |&it: &BrokerId| sim.image().broker_state(it) == Some(BrokerState::Full);
+        sim.expect(secs(30), "all are full", || brokers.iter().all(is_full)).await;
+        let start = || sim.log_of(brokers[0], &partitions[0]).unwrap().start;
+        sim.expect(secs(120), "it goes although the coordinator is full", || start() > 0).await;
+    });
+}
+
 #[test]
 fn a_replica_that_is_built_after_a_marker_was_given_up_gives_its_transaction_the_same_outcome() {
     for (lost_marker, lowered) in [(1, vec![]), (3, vec![]), (1, vec![("replication: bytes of a range", 1)])]

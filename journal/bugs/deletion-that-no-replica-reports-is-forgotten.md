@@ -1,0 +1,13 @@
+# deletion-that-no-replica-reports-is-forgotten
+
+**Status:** open, not reproduced. **Kind:** B.
+
+**What is left:** A forced leader may serve deleted values or records if no replica that knows better is up. Records that were given up return if the metadata goes back.
+
+**Met:** in rare faults.
+
+**Found by:** an independent check of 0.3.0, by reading.
+
+It is what [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md) left. A promise to compact is only in the logs, a floor reaches back over eight unvouched elections, and a skip is only in the metadata.
+
+**A fix to try:** Keep skips in the logs, as a tier's start is.

@@ -1,0 +1,93 @@
+//! What is deleted of a tiered topic stays deleted, and leaves its objects.
+
+use shoal_base::{Batch, Offset};
+use shoal_sim::{Drive, Sim, StoreWeather, secs};
+
+use crate::cast::*;
+use crate::restores::back_up;
+use crate::tiers::{tier_of, tiered, with_store, write_and_trim};
+
+/// Of each object, as far as it is sound.
+fn record_counts(sim: &Sim) -> Vec<Offset> {
+    let mut store = sim.copy_store();
+    let count = |key: String| {
+        let object = store.get_mut(&key).unwrap();
+        std::iter::from_fn(|| Batch::split_from(object).ok())
+            .map(|it| Offset::from(it.header().record_count()))
+            .sum()
+    };
+    sim.objects().into_iter().map(count).collect()
+}
+
+#[test]
+fn deleted_records_leave_their_object_and_their_batch_although_the_store_garbles_at_first() {
+    for garbling in [0.0, 1.0] {
+        apart_on(with_store(8), async move |sim| {
+            let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+            sim.configure_at(A, None, &[("erasure.deadline.ms", Some("60000".to_owned()))]).await.unwrap();
+            sim.waive("t");
+            sim.scribble(&partition, 10).await;
+            write_and_trim(sim, &partition, &mut producer, 15).await;
+            assert_eq!(record_counts(sim), [15]);
+            sim.set_store_weather(StoreWeather { garbling, ..StoreWeather::default() });
+            for start in [3, 4] {
+                sim.delete_records(A, &partition, start).await.unwrap();
+                sim.sleep(secs(30)).await;
+                assert_eq!(
+                    sim.within(secs(2), "a replay", sim.fetch_remote_batches_from(&partition, start))
+                        .await
+                        .len(),
+                    6
+                );
+            }
+            sim.heal_store();
+            for start in [5, 12] {
+                sim.delete_records(A, &partition, start).await.unwrap();
+                sim.expect(secs(60), "they are erased", || record_counts(sim) == [15 - start]).await;
+            }
+            assert_eq!(
+                sim.within(secs(2), "a replay", sim.fetch_remote_batches_from(&partition, 12)).await.len(),
+                3
+            );
+        });
+    }
+}
+
+fn forget_a_deletion(has_old_disk: bool, excuses_a_moment: bool) {
+    apart_on(with_store(8), async move |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        write_and_trim(sim, &partition, &mut producer, 20).await;
+        let (backups, old_disk) = (back_up(sim), sim.copy_disks(A));
+        sim.delete_records(A, &partition, 5).await.unwrap();
+        sim.sleep(secs(2)).await;
+        blackout(sim);
+        sim.allow_alarms();
+        if excuses_a_moment {
+            sim.waive("t");
+        }
+        sim.restore_all_metadata(&backups);
+        if has_old_disk {
+            sim.restore(&old_disk, &[Drive::Logs]);
+        }
+        sim.heal();
+        sim.expect(secs(30), "the start is on record again", || tier_of(sim).start == 5).await;
+        sim.sleep(secs(10)).await;
+        assert_eq!(sim.earliest_offset(A, &partition).await.unwrap(), 5);
+    });
+}
+
+#[test]
+fn deleted_records_do_not_return_with_old_metadata() {
+    forget_a_deletion(false, false);
+}
+
+#[test]
+fn followers_tell_of_a_deletion_that_the_metadata_and_the_leader_have_forgotten() {
+    forget_a_deletion(true, true);
+}
+
+#[test]
+#[should_panic(expected = "was deleted up to 5, but starts at 0")]
+fn a_leader_that_has_forgotten_a_deletion_along_with_the_metadata_never_shows_it() {
+    forget_a_deletion(true, false);
+}
