@@ -1,6 +1,7 @@
 """What the guards of writes have got wrong."""
 
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -148,22 +149,25 @@ def kafkajs_is_refused_for_good_over_a_header(cluster):
 
 
 SENDER = """const { Kafka, Partitioners, logLevel } = require('kafkajs')
-const [brokers, name, kind, calls] = process.argv.slice(1)
+const [brokers, name, traits, calls] = process.argv.slice(1)
+const is = (trait) => traits.split(' ').includes(trait)
 const kafka = new Kafka({ brokers: brokers.split(','), logLevel: logLevel.NOTHING })
-const producer = kafka.producer({ createPartitioner: Partitioners.DefaultPartitioner, ...(kind == 'once' && { retry: { retries: 0 } }) })
+const producer = kafka.producer({
+  createPartitioner: Partitioners.DefaultPartitioner, idempotent: is('idempotent'), ...(is('once') && { retry: { retries: 0 } })
+})
 let isOver = false, call = 0
 process.stdin.on('end', () => (isOver = true)).resume()
 async function sends() {
   while (!isOver && call < +calls) {
     const id = call++, began = Date.now()
-    const values = [...Array({ keyed: 6, keyless: 4 }[kind] || 1).keys()].map((n) => `${name}.${id}.${n}`)
-    const messages = values.map((value) => (kind == 'keyless' ? { value } : { key: value, value }))
+    const values = [...Array(is('keyed') ? 6 : is('keyless') ? 4 : 1).keys()].map((n) => `${name}.${id}.${n}`)
+    const messages = values.map((value) => (is('keyless') ? { value } : { key: value, value }))
     const outcome = await producer.send({ topic: 't', messages }).then(() => 'ok', (e) => e.type || e.name)
     console.log(outcome, Date.now() - began, ...values)
-    await new Promise((wake) => setTimeout(wake, kind == 'parallel' ? 100 * Math.random() : 10))
+    await new Promise((wake) => setTimeout(wake, is('parallel') ? 100 * Math.random() : 10))
   }
 }
-producer.connect().then(() => Promise.all([...Array(kind == 'parallel' ? 20 : 1)].map(sends))).then(() => process.exit())"""
+producer.connect().then(() => Promise.all([...Array(is('parallel') ? 20 : 1)].map(sends))).then(() => process.exit())"""
 
 
 class Sender:
@@ -225,6 +229,35 @@ def new_kafkajs_loses_records_after_a_move(cluster):
     return unless_clean(tally(cluster, [it for n in range(10) for it in Sender(cluster, f"p{n}", "keyless", 1).wait()]))
 
 
+def split_sends_through(cluster, stop):
+    cluster.grow(3), cluster.create("t", "--partitions 12")
+    kinds = ["single", "keyed", "keyless", "keyed parallel", "keyless parallel", "keyed idempotent", "keyless idempotent"]
+    senders = {kind: Sender(cluster, kind.replace(" ", "-"), kind) for kind in kinds}
+    for broker in (1, 2, 3):
+        time.sleep(6)
+        if FAULT:
+            stop(broker), cluster.start(broker)
+            assert cluster.healthy()
+    time.sleep(10)
+    sends = {kind: sender.end() for kind, sender in senders.items()}
+    counts = {kind: tally(cluster, it) | {"goes on": it[-1][0] == "ok"} for kind, it in sends.items()}
+    wrong = {kind: it for kind, it in counts.items() if it["lost"] or not it["goes on"] or kind == "single" and it["failed sends"]}
+    return wrong and f"confirmed records are lost, or sends fail for no reason: {wrong}"
+
+
+@case
+def split_sends_lose_records_in_a_rolling_restart(cluster):
+    """P2. Seven producers of KafkaJS write with and without keys, idempotence and parallel sends, while each broker is restarted.
+    Each must go on, and one that sends a record at a time must see no error."""
+    return split_sends_through(cluster, cluster.stop)
+
+
+@case
+def split_sends_lose_records_in_crashes(cluster):
+    """The same, but the brokers are killed."""
+    return split_sends_through(cluster, lambda broker: (cluster.end(broker), time.sleep(3)))
+
+
 @case
 def dismissed_producer_never_hears_of_the_new_leader(cluster):
     """librdkafka writes to two topics with acks=0, at 1.3 times its quota. One topic's leader moves. The control has no quota."""
@@ -269,3 +302,19 @@ def slow_crowd_stalls_a_quick_producer(cluster):
     with ThreadPoolExecutor(5) as pool:
         waits = list(pool.map(longest_wait, (0.1, 0.2, 0.3, 0.5, 0.7)))
     return max(waits) > 5 and f"the quick producers waited up to {waits} s for one write"
+
+
+@case
+def abort_after_a_lost_request_ends_librdkafka(cluster):
+    """X1. The coordinator dies before it has read a transaction's first request. The producer aborts, and does the work again."""
+    biller, _ = librdkafka_apart_from_its_leader(cluster)
+    broker = coordinator(cluster, "biller", 1)
+    FAULT and cluster.running[broker].send_signal(signal.SIGSTOP)
+    biller.begin_transaction(), biller.produce("t", b"aborted"), biller.flush(0.3)
+    with ThreadPoolExecutor() as pool:
+        abort = pool.submit(biller.abort_transaction, 30)
+        FAULT and (time.sleep(0.2), cluster.end(broker))
+        if error := abort.exception():
+            return f"the abort fails with {error}"
+    biller.begin_transaction(), biller.produce("t", b"redone"), biller.commit_transaction(30)
+    return not until(10, lambda: cluster.read("t")[1:] == ["redone"]) and f"the topic reads {cluster.read('t')}"

@@ -48,9 +48,11 @@ use shoal_status::{Load, Meter, Modes};
 use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed, RepeatedDeletions};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
-use crate::data::{Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing};
+use crate::data::{
+    Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends,
+};
 use crate::fence::{Point, Probe};
-use crate::groups::{Arrivals, Groups};
+use crate::groups::{Arrivals, Groups, PastEnds};
 use crate::handler::{Call, Handler};
 use crate::lists::Lists;
 use crate::security::Logins;
@@ -125,6 +127,7 @@ pub struct Api {
     connections: Connections,
     logins: Logins,
     produces: Produces,
+    split_sends: SplitSends,
     participant: Participant,
     pace: Pace,
     fetches: Fetches,
@@ -142,6 +145,7 @@ pub struct Api {
     lists: Lists,
     groups: Groups,
     arrivals: Arrivals,
+    past_ends: PastEnds,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -159,6 +163,7 @@ impl Api {
             connections: Connections::default(),
             logins: Logins::new(policy),
             produces: Produces::default(),
+            split_sends: SplitSends::default(),
             participant: Participant::new(seed),
             pace: Pace::default(),
             fetches: Fetches::new(seed),
@@ -174,6 +179,7 @@ impl Api {
             lists: Lists::default(),
             groups: Groups::new(seed),
             arrivals: Arrivals::default(),
+            past_ends: PastEnds::new(seed),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }
@@ -193,7 +199,9 @@ impl Api {
     pub fn handle_gone(&mut self, connection: ConnectionId) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.forget(connection);
+        self.split_sends.forget(connection);
         self.arrivals.forget(connection);
+        self.past_ends.forget(connection);
         self.transactions.hang_ups.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
@@ -208,6 +216,7 @@ impl Api {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.give_up(connection);
         self.arrivals.forget(connection);
+        self.past_ends.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
@@ -352,6 +361,7 @@ impl Api {
         self.connections.throttles.handle_quotas(replicas.image().quotas());
         (self.registered, self.index) = (true, replicas.image().index);
         self.metadata.invalidate(delta);
+        self.split_sends.handle_image(now.at, replicas.image(), delta);
         self.arrivals.handle_image(replicas.image());
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
@@ -384,7 +394,7 @@ impl Api {
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
-            slow_peers: replicas.slow_peers(now),
+            slow_peers: replicas.slow_peers_if_near(now),
             refuses_overdue_writes: replicas.refuses_overdue_writes(),
             has_long_write_stall: replicas.has_long_write_stall(now),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
@@ -416,6 +426,7 @@ impl Api {
         }
         self.poll_participant(now, replicas);
         self.poll_arrivals(now, replicas);
+        self.poll_past_ends(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -433,12 +444,14 @@ impl Api {
         self.forwarded_requests.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.repeated_deletions.poll(now.at, self.quorum.controller);
+        self.split_sends.poll(now.at, &mut self.connections);
         self.connections.poll(now.at);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
                 self.logins.forget(connection);
                 self.fetches.handle_gone(connection);
                 self.gate.forget(connection);
+                self.split_sends.forget(connection);
                 self.transactions.hang_ups.forget(connection);
                 self.probed.remove(&connection);
                 self.groups.coordinator.handle_given_up(connection.0);
@@ -456,12 +469,14 @@ impl Api {
         earliest([
             self.connections.deadline(),
             self.fetches.deadline(),
+            self.split_sends.deadline(),
             self.participant.deadline(),
             self.lookups.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.groups.deadline(),
             self.arrivals.deadline(),
+            self.past_ends.deadline(),
             self.transactions.deadline(),
             self.offset_permits.deadline(),
         ])

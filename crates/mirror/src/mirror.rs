@@ -13,14 +13,15 @@ use shoal_metadata::CommitCopy;
 use shoal_metadata::words::{count, number};
 use tokio::time::{Instant, sleep};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Outline};
 use crate::cluster::Cluster;
-use crate::commits::{self, Commit, without_ends};
+use crate::commits::{self, Commit, Groups, end_in, ends_of, without_ends};
 use crate::ends::Key;
-use crate::flow::{Flow, Progress};
+use crate::flow::Progress;
+use crate::horizon::Horizon;
 use crate::plan::{Options, Plan, Planner, Preview};
 use crate::trailing::{Followed, Trailing};
-use crate::verify::audit;
+use crate::whole::WholeFlow;
 
 const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
 const BETWEEN_PLANS: Duration = Duration::from_secs(2);
@@ -51,7 +52,9 @@ pub struct Mirror {
 
 impl Mirror {
     pub fn new(source: Arc<Cluster>, target: Arc<Cluster>, options: Options) -> Self {
-        Self { source, planner: Planner::new(target.clone(), options), target, source_id: None }
+        let mut planner = Planner::new(target.clone(), options);
+        planner.copied_rules = source.copied_rules.clone();
+        Self { source, planner, target, source_id: None }
     }
 
     pub(crate) async fn look(&mut self) -> Result<(Catalog, Plan)> {
@@ -97,50 +100,50 @@ impl Mirror {
         let (catalog, plan) = self.first_look().await?;
         report(News::Preview(plan.preview.clone()));
         let mut doubted = BTreeSet::from_iter(plan.compacted());
-        let keys = self.planner.carry_out_whole(&catalog, plan).await?.mirrored();
+        let plan = self.planner.carry_out_whole(&catalog, plan).await?;
+        let keys = plan.mirrored();
         let are_safe = groups.is_empty() || self.await_open_transactions(&keys).await?;
-        doubted.extend(self.catch_up(&keys, |progress| report(News::Progress(progress))).await?.1);
+        let (_, flow) = self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
 
         let present = target.groups().await?;
-        let wanted =
-            commits::select(&commits::wanted(&groups, &present, &without_ends(&keys)), |_, _, _, it| {
-                Some(Commit {
-                    how: Some(CommitCopy::Newest { safe: are_safe.then_some(it.offset), start: 0 }),
-                    ..it.clone()
-                })
-            });
-        let wanted = source.with_starts(wanted, &keys).await;
+        let starts = ends_of(&keys, flow.flow.standings().values().map(|it| it.start));
+        let spared = if plan.remembers { &Groups::new() } else { &present };
+        let wanted = commits::select(
+            &commits::wanted(&groups, spared, &without_ends(&keys)),
+            |_, topic, index, it| {
+                let (safe, start) = (are_safe.then_some(it.offset), end_in(&starts, topic, index)?);
+                Some(Commit { how: Some(CommitCopy::Newest { safe, start }), ..it.clone() })
+            },
+        );
         let mut left =
             Vec::from_iter(target.commit(&wanted, true).await?.iter().map(|it| has_members_here(it)));
         target.commit(&source.deleted_commits(&groups, &present, &keys).await, true).await?;
-        left.extend(audit(&source, &target, &Vec::from_iter(doubted)).await?.into_values());
+        left.extend(flow.audit(&mut doubted).await?);
         ensure!(left.is_empty(), "the copy is not whole: {}", left.join("; "));
         Ok(())
     }
 
-    /// Whether those that are open at the source have ended.
+    /// Whether the source has the markers of all transactions that have committed so far.
     async fn await_open_transactions(&self, keys: &[Key]) -> Result<bool> {
-        let (ends, give_up) = (self.source.ends(keys).await?, Instant::now() + TRANSACTIONS_END);
-        while self.source.last_stable_offsets(keys).await?.iter().zip(&ends).any(|(stable, end)| stable < end)
-        {
-            if give_up <= Instant::now() {
-                return Ok(false);
+        let mut horizon = Horizon::at(keys.iter().cloned().zip(self.source.ends(keys).await?).collect());
+        loop {
+            horizon.review(&self.source, &self.source, |_| true).await;
+            if horizon.awaited().is_none() || horizon.since.elapsed() > TRANSACTIONS_END {
+                return Ok(horizon.awaited().is_none());
             }
             sleep(BETWEEN_REPORTS).await;
         }
-        Ok(true)
     }
 
-    /// Gives the ends that the source had when it began, and its [doubts](Flow::take_doubts).
+    /// Gives the ends that the source had when it began, and the flow, which has stopped.
     pub(crate) async fn catch_up(
         &self,
         keys: &[Key],
         report: impl FnMut(Progress),
-    ) -> Result<(Vec<Offset>, Vec<Key>)> {
+    ) -> Result<(Vec<Offset>, WholeFlow)> {
         let ends = self.source.ends(keys).await?;
-        let flow = Flow::start(self.source.clone(), self.target.clone());
-        flow.copy(keys.iter().cloned().zip(ends.iter().copied().map(Some)));
-        flow.finish(report).await.map(|()| (ends, flow.take_doubts()))
+        let flow = WholeFlow::start(self.source.clone(), self.target.clone());
+        flow.catch_up(keys, &ends, report).await.map(|()| (ends, flow))
     }
 
     /// Ends once every topic has been promoted. From its first copy on, no failure ends it.
@@ -159,7 +162,8 @@ impl Mirror {
         let warnings_of = |plan: &Plan| [&plan.preview.obstacles[..], &plan.preview.differences].concat();
         let mut told = BTreeSet::from_iter(warnings_of(&plan));
         let (source, target) = (self.source.clone(), self.target.clone());
-        let (flow, followed) = (Flow::start(source.clone(), target.clone()), RefCell::<Followed>::default());
+        let (flow, followed) =
+            (WholeFlow::start(source.clone(), target.clone()), RefCell::<Followed>::default());
         // An earlier run may have ended with doubts.
         let (mut doubted, selection) =
             (BTreeSet::from_iter(plan.compacted()), self.planner.options.selection.clone());
@@ -191,10 +195,12 @@ impl Mirror {
                         let keys = plan.mirrored();
                         followed.replace(Followed {
                             keys: keys.clone(),
-                            outline: plan.outline.clone(),
+                            outline: Outline(
+                                plan.copies.values().map(|(it, _)| (it.id, it.partitions)).collect(),
+                            ),
                             keeps_both: plan.remembers,
                         });
-                        flow.copy(keys.into_iter().map(|key| (key, None)));
+                        flow.follow(&keys, &selection, &plan.outline);
                         warn(&mut told, warnings_of(plan));
                     }
                     Err(error) => {
@@ -212,7 +218,7 @@ impl Mirror {
         };
         let committing = async {
             let (mut told, mut pace) = (BTreeSet::new(), Pace::new(BETWEEN_COMMITS));
-            let mut trailing = Trailing::new(&source, &target, &selection);
+            let mut trailing = Trailing::new(&source, &target, &selection, &flow.flow);
             loop {
                 let followed = followed.borrow().clone();
                 warn(
@@ -226,15 +232,8 @@ impl Mirror {
             let (mut told, mut pace) = (BTreeSet::new(), Pace::new(BETWEEN_PLANS));
             loop {
                 pace.rest().await;
-                doubted.extend(flow.take_doubts());
-                doubted.retain(|key| followed.borrow().keys.binary_search(key).is_ok());
-                match audit(&source, &target, &Vec::from_iter(doubted.iter().cloned())).await {
-                    Ok(flaws) => {
-                        doubted.clear();
-                        warn(&mut told, flaws.into_values().collect());
-                    }
-                    Err(error) => warn(&mut told, vec![format!("{error:#}")]),
-                }
+                let flaws = flow.audit(&mut doubted).await;
+                warn(&mut told, flaws.unwrap_or_else(|error| vec![format!("{error:#}")]));
             }
         };
         let reporting = async {
@@ -247,6 +246,7 @@ impl Mirror {
             biased;
             () = planning => Ok(()),
             () = watching => Ok(()),
+            never = flow.run() => match never {},
             never = committing => never,
             never = auditing => never,
             never = reporting => never,

@@ -2,21 +2,21 @@
 //!
 //! Nothing here can stop the source's producers, so they are only seen to have stopped, before and after.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use shoal_base::{LeaderEpoch, Offset};
-use shoal_metadata::{CommitCopy, MirrorChange};
+use shoal_metadata::{CommitCopy, CopyNote, MirrorChange};
 use shoal_status::MirroredTopic;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Selection;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, DOUBTS, ENDS};
 use crate::commits::{self, Commit, Ends, Groups, end_in, ends_of, without_ends};
 use crate::ends::{Key, Source};
 use crate::mirror::{Mirror, first_and_count, has_members_here};
 use crate::plan::Plan;
-use crate::verify::audit;
 
 /// For so long the source must take no write.
 const QUIET: Duration = Duration::from_secs(2);
@@ -31,15 +31,12 @@ impl Mirror {
         );
         let mut plan = self.planner.carry_out_whole(&catalog, plan).await?;
         let (source, target) = (self.source.clone(), self.target.clone());
-        let mut doubted = plan.compacted();
-        doubted.extend(self.catch_up(&plan.mirrored(), drop).await?.1);
-        self.refuse_flaws(doubted).await?;
+        self.copy_flawless(&plan.mirrored(), plan.compacted()).await?;
 
         let give_up = Instant::now() + patience;
         let (keys, ends) = loop {
             let (began, keys, groups) = (Instant::now(), plan.mirrored(), source.groups().await?);
-            let (ends, doubted) = self.catch_up(&keys, drop).await?;
-            self.refuse_flaws(doubted).await?;
+            let ends = self.copy_flawless(&keys, Vec::new()).await?;
             sleep(QUIET.saturating_sub(began.elapsed())).await;
             match self.objection(&plan, &ends, &groups).await? {
                 None => break (keys, ends),
@@ -52,10 +49,14 @@ impl Mirror {
         target.promote(copies.map(|(topic, copy)| (copy, topic.epoch)), &keys).await?;
 
         // A mirror that was running may have put an older commit over ours, until the promotion stopped it. And a
-        // promotion that was interrupted here is finished by the next.
-        let all = plan.keys(|_, _| true);
+        // promotion that was interrupted here is finished by the next, but the groups of a forced one have gone back on purpose.
+        let (notes, earlier) = (target.notes().await?, plan.keys(|_, copy| copy.mirror.is_promoted));
+        let has_all = self.left_behind(&earlier).await?.is_empty();
+        let all = plan.keys(|_, copy| {
+            !copy.mirror.is_promoted || has_all && !notes.has(Some(copy.id), CopyNote::SEALED)
+        });
         let (reached, present) =
-            (ends_of(&all, target.ends_at_promotion(&all).await?), target.groups().await?);
+            (ends_of(&all, target.ends_at_promotion(&all).await?), target.safe_groups().await?);
         let occupied =
             target.commit(&commits::lacking(&source.groups().await?, &present, &reached), false).await?;
         if let Some(key) = moved(&keys, &ends, &source.ends(&keys).await?) {
@@ -74,12 +75,12 @@ impl Mirror {
         Ok(plan.copies.into_keys().collect())
     }
 
-    async fn refuse_flaws(&self, mut doubted: Vec<Key>) -> Result<()> {
-        doubted.sort();
-        doubted.dedup();
-        let flaws = Vec::from_iter(audit(&self.source, &self.target, &doubted).await?.into_values());
+    /// Gives the ends that it has reached.
+    async fn copy_flawless(&self, keys: &[Key], doubted: Vec<Key>) -> Result<Vec<Offset>> {
+        let (ends, flow) = self.catch_up(keys, drop).await?;
+        let flaws = flow.audit(&mut BTreeSet::from_iter(doubted)).await?;
         ensure!(flaws.is_empty(), "nothing was promoted: {}", flaws.join("; "));
-        Ok(())
+        Ok(ends)
     }
 
     /// Copies the commits, unless there is a reason not to promote. The copies have these ends, and the source had the
@@ -105,7 +106,9 @@ impl Mirror {
             Some(format!("group {group:?} is still committing at the source; stop it, or let it finish"))
         } else {
             // All are written, since each is safe now, and begins to age.
-            let wanted = commits::wanted(&groups, &self.target.groups().await?, &by_name);
+            let present = self.target.groups().await?;
+            self.target.commit(&self.source.deleted_commits(&groups, &present, keys).await, true).await?;
+            let wanted = commits::wanted(&groups, &present, &by_name);
             let occupied = self.target.commit(&wanted, true).await?;
             occupied.first().map(|group| has_members_here(group) + "; stop those here for a moment")
         })
@@ -162,7 +165,7 @@ pub async fn promote_by_force(
     let running = Vec::from_iter(back.keys().filter(|&name| present[name].has_members && goes_back(name)));
     ensure!(
         running.is_empty(),
-        "nothing was promoted: the groups {running:?} run here beyond the copy's end, and would pass over what is written next; \
+        "nothing was promoted: the groups {running:?} run here beyond the copy's end, or beyond their copied output, and would skip work; \
          stop them for a moment"
     );
     target.commit(&back, true).await?;
@@ -178,15 +181,22 @@ pub async fn promote_by_force(
             }
         }
     }
+    let mirrored = Vec::from_iter(mirrors.values().filter(|it| !it.mirror.is_promoted));
+    if target.notes().await?.are_kept {
+        let keys =
+            Vec::from_iter(keys.iter().filter(|it| !mirrors[&it.topic.text].mirror.is_promoted).cloned());
+        target.seal(&mirrored, &keys).await?;
+        target.complete_transactions(&keys).await?;
+    }
     target.promote(mirrors.values().map(|copy| (copy, 0)), &keys).await?;
     // A mirror may have been at work until then.
     let copied = ends_of(&keys, target.ends_at_promotion(&keys).await?);
     target.commit(&target.groups_taken_back(&keys, &copied).await?.1, true).await?;
 
     let notes = target.notes().await?;
-    let flaws = Vec::from_iter(
-        mirrors.values().filter(|it| !it.mirror.is_promoted).flat_map(|it| notes.flaws(it.id)),
-    );
+    let doubts = mirrored.iter().flat_map(|it| notes.under(Some(it.id), DOUBTS)).map(|(_, text)| text);
+    let flaws =
+        Vec::from_iter(mirrored.iter().flat_map(|it| notes.flaws(it.id)).chain(BTreeSet::from_iter(doubts)));
     ensure!(flaws.is_empty(), "the topics are promoted, but the mirror had found that {}", flaws.join("; "));
     Ok(mirrors.into_keys().collect())
 }
@@ -197,9 +207,13 @@ impl Cluster {
         let (groups, located) = (self.groups().await?, self.locate_all(keys).await?);
         let starts = ends_of(keys, located.iter().map(|it| it.bounds.start));
         let ends = ends_of(keys, located.iter().map(|it| it.bounds.end));
-        let back = commits::select(&groups, |_, topic, index, commit| {
+        let safe = self.safe_groups().await?;
+        let back = commits::select(&groups, |name, topic, index, commit| {
             let [start, end, copied] = [&starts, &ends, copied].map(|it| end_in(it, topic, index));
             let offset = commit.offset.min(if commit.is_copied { end.min(copied)? } else { end? });
+            // The brokers see to the safe commits of the groups that have not moved.
+            let moved = commits::find(&safe, name, topic, index).filter(|it| !it.is_copied);
+            let offset = offset.min(moved.map_or(offset, |it| it.offset).max(start?));
             let how = Some(CommitCopy::TakeBack { from: commit.offset, start: start? });
             (commit.is_copied || offset < commit.offset).then(|| Commit { offset, how, ..commit.clone() })
         });
@@ -217,6 +231,13 @@ impl Cluster {
             self.needed(&format!("promote {}", copy.name), self.change_mirror(change).await)
         };
         crate::at_once(topics, promote).await.into_iter().collect::<Result<()>>()?;
+        self.await_first_epochs(keys).await?;
+        self.note_ends(ENDS, keys, &self.ends_at_promotion(keys).await?).await?;
+        self.forget_ties().await
+    }
+
+    /// Until the leaders of these partitions are in the first epochs that their topics have now.
+    pub(crate) async fn await_first_epochs(&self, keys: &[Key]) -> Result<()> {
         let mirrors = &self.mirrors().await?;
         let ask = |keys: Vec<Key>| async move {
             let located = self.locate(&keys).await.into_iter().zip(keys);
@@ -228,7 +249,6 @@ impl Cluster {
             });
             checked.collect()
         };
-        self.insist(keys, ask).await?;
-        self.note_ends_at_promotion(keys).await
+        self.insist(keys, ask).await.map(drop)
     }
 }

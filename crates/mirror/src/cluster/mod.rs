@@ -1,11 +1,13 @@
 //! A cluster as either end of a copy. This file finds the partitions' leaders, and asks them all at once.
 
 mod access;
+pub(crate) mod compaction;
 mod groups;
 mod notes;
 mod ranges;
 mod reading;
 mod topics;
+mod transactions;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -23,7 +25,7 @@ use uuid::Uuid;
 
 use crate::ends::{Key, Outcome};
 
-pub(crate) use self::notes::Notes;
+pub(crate) use self::notes::{DOUBTS, ENDS, Notes};
 
 pub struct Cluster {
     pub(crate) client: Client,
@@ -32,6 +34,8 @@ pub struct Cluster {
     routes: RwLock<HashMap<String, Routes>>,
     /// The least that asking any leaders has taken.
     round_trip_us: AtomicU64,
+    /// Of a mirror's source.
+    pub(crate) copied_rules: Arc<compaction::CopiedRules>,
 }
 
 struct Routes {
@@ -77,7 +81,8 @@ impl Cluster {
     fn new(config: Config, role: &'static str) -> Arc<Self> {
         // It may be far away.
         let client = Client::new(Config { connect_timeout: Duration::from_secs(5), ..config });
-        Arc::new(Self { client, role, routes: RwLock::default(), round_trip_us: u64::MAX.into() })
+        let (routes, copied_rules) = Default::default();
+        Arc::new(Self { client, role, routes, round_trip_us: u64::MAX.into(), copied_rules })
     }
 
     pub(crate) fn role(&self) -> &str {
@@ -114,6 +119,12 @@ impl Cluster {
         let names = Vec::from_iter(BTreeSet::from_iter(keys.into_iter().map(|key| key.topic.text.clone())));
         self.learn(&self.client.metadata(Some(&names)).await.map_err(|error| self.in_words(&error))?);
         Ok(())
+    }
+
+    /// As of the last look at its topic.
+    pub(crate) fn epoch_of(&self, key: &Key) -> Option<i32> {
+        let routes = self.routes.read().expect("nobody panics with the lock");
+        Some(routes.get(&key.topic.text)?.leaders.get(&key.index)?.1)
     }
 
     fn route<'a, I>(

@@ -41,6 +41,10 @@ impl Source for Cluster {
             false => self.fetch(cursors, limits).await,
         }
     }
+
+    async fn confirm(&self, keys: &[Key]) -> Vec<Outcome<()>> {
+        self.confirm_rules(keys).await
+    }
 }
 
 impl Cluster {
@@ -154,6 +158,12 @@ impl Cluster {
     pub(crate) async fn ends_now(&self, keys: &[Key], only_committed: bool) -> Vec<Outcome<Offset>> {
         _ = self.refresh(keys).await;
         self.offsets(keys, Edge::End, only_committed).await.into_iter().map(|it| Ok(it?.0)).collect()
+    }
+
+    /// Their high watermarks, if one attempt gives all.
+    pub(crate) async fn all_ends_now(&self, keys: &[Key]) -> Option<Vec<(Key, Offset)>> {
+        let ends = keys.iter().zip(self.ends_now(keys, false).await);
+        ends.map(|(key, end)| Some((key.clone(), end.ok()?))).collect()
     }
 
     /// No record of that leader epoch, or of an earlier one, lies at or after each of these. It is -1 for an unknown epoch.

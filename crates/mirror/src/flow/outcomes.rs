@@ -14,12 +14,12 @@ use super::probe::{Probe, has_data, twice};
 use crate::ends::{Batches, Open, Outcome, Piece, Sink, Source};
 
 const OVERTAKEN: &str = "compaction has removed records of a transaction while they were being copied";
-const NO_ROOM: &str = "compaction has removed transactions that are open in the copy: delete the copy, and mirror the topic again";
+pub(super) const NO_ROOM: &str = "compaction has removed transactions that are open in the copy: delete the copy, and mirror the topic again";
 
 /// So far a piece may grow in search of room for aborts.
 const MOST_BYTES: usize = 64 << 20;
 
-pub(super) fn stand_in(producer: ProducerEpoch, commits: bool, offset: Offset, epoch: LeaderEpoch) -> Batch {
+pub(crate) fn stand_in(producer: ProducerEpoch, commits: bool, offset: Offset, epoch: LeaderEpoch) -> Batch {
     marker_batch(Marker { producer, number: 0, commits, coordinator_epoch: -1 }, 0).place(offset, epoch)
 }
 

@@ -100,7 +100,7 @@ impl Mirror {
     }
 
     /// Tells of the records that the source has beyond the promotion of these partitions.
-    async fn left_behind(&self, keys: &[Key]) -> Result<Vec<String>> {
+    pub(crate) async fn left_behind(&self, keys: &[Key]) -> Result<Vec<String>> {
         let ends = self.target.ends_at_promotion(keys).await?.into_iter().zip(self.source.ends(keys).await?);
         let longer = keys.iter().zip(ends).filter(|(_, (ours, theirs))| ours < theirs);
         Ok(longer
@@ -133,11 +133,25 @@ impl Mirror {
                 {
                     let [ours, last] =
                         [&ours, &after].map(|groups| groups.get(name).and_then(|it| it.get(topic, index)));
-                    let Some(last) = last.filter(|_| ours.is_none_or(|ours| ours.is_copied)) else {
+                    let Some(last) = last else { continue };
+                    if let Some(own) = ours.filter(|ours| !ours.is_copied) {
+                        let is_behind = own.offset < last.offset && !plan.copies[topic].1.mirror.is_promoted;
+                        differences.extend(is_behind.then(|| {
+                            format!(
+                                "in {topic}-{index}, group {name:?} has committed {} at the source, and itself {} here, \
+                                 which no mirror replaces: delete the group on the side that is not to count",
+                                last.offset, own.offset
+                            )
+                        }));
                         continue;
-                    };
+                    }
                     let between = first.offset.min(last.offset)..=first.offset.max(last.offset);
                     let is_right = ours.is_some_and(|ours| between.contains(&ours.offset));
+                    if is_right && first == last && ours.is_some_and(|ours| ours.note != last.note) {
+                        differences.push(format!(
+                            "in {topic}-{index}, the commit of group {name:?} has other metadata here"
+                        ));
+                    }
                     count += 1;
                     differences.extend((!is_right).then(|| {
                         let ours = ours.map_or("nothing".to_owned(), |it| it.offset.to_string());

@@ -11,9 +11,9 @@
 //! | Perhaps used, by an evicted producer | | | `Unknowable`, or new as a [`Shown::Replacement`], [`Shown::NewEpoch`] or [`Shown::Redone`] |
 //! | Used | Has no batch here yet | | `Reused`, or new as a [`Shown::Redone`] |
 //! | Used, but not by one batch since the last marker | Open | | `Reused` |
-//! | Used, but not by one remembered batch | None | | `OutOfOrder` |
+//! | Used, but not by one remembered batch | None | | `OutOfOrder`, or new as a [`Shown::WindsBack`] if the last began with it |
 //! | Used | | The same, or with headers repeated | A retry |
-//! | Used, and its checksum is lost | | The same date, and the same as far as any is left | A retry |
+//! | Used, and its checksum is lost, before version 11 | | The same date, and the same as far as any is left | A retry |
 //! | Used | | Other headers, or too little left to compare | `Unknowable`, or new as a [`Shown::Replacement`] |
 //! | Used | Open | Other keys or values | `Reused`: either batch may be a late one of an aborted transaction |
 //! | Used by the last batch | None | Other keys or values | New |
@@ -23,19 +23,22 @@
 //! checksums differ, the original is read and the records are compared. A write that is no retry pays for none of this.
 
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
-use shoal_base::{Batch, NewBatch};
+use shoal_base::{Batch, BrokerId, NewBatch, Offset, Version};
 use shoal_records::{Likeness, has_same_bytes, likeness};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
 use super::Leader;
 use super::writes::Doubted;
 use crate::context::Context;
+use crate::message::{FromLeader, Message, Session};
 use crate::notice::{Notice, Refusal, Shown, Waiter};
 
 /// What all comparisons of a broker may go through in a second, since writers wait meanwhile.
 const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
+const CHECKSUMS_A_MESSAGE: usize = 4096;
 
 enum Verdict {
     Retry(Original),
@@ -82,12 +85,14 @@ impl Leader {
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
         let is_used = header.is_transactional() && log.has_used(sequence);
+        let is_wound_back = shown == Shown::WindsBack && log.begins_as_last(sequence);
         let settled = match (check, shown) {
             (_, Shown::Redone) if is_used && began.is_none() => Some(Next),
             (Duplicate { .. }, _) if began.is_some() || !header.is_transactional() => None,
             (Duplicate { .. }, _) => Some(Reused),
             _ if is_used => Some(Reused),
             (OutOfOrder, Shown::First) | (Unknowable, Shown::Redone) => Some(Next),
+            (OutOfOrder, _) if is_wound_back => Some(Next),
             (Unknowable, Shown::NewEpoch) if sequence.first == 0 => Some(Next),
             _ => Some(check),
         };
@@ -102,7 +107,7 @@ impl Leader {
             Verdict::Retry(original) => original.into(),
             Verdict::Unknowable if shown != Shown::Replacement => Unknowable,
             Verdict::OtherRecords if header.is_transactional() => Reused,
-            _ if is_last => Next,
+            _ if is_last || is_wound_back => Next,
             _ => OutOfOrder,
         }))
     }
@@ -132,7 +137,10 @@ impl Leader {
             let stored = found.first().filter(|it| it.header().sequence() == batch.header().sequence());
             match stored.map(|stored| compare(cx, batch, stored)).transpose()?.flatten() {
                 Some(Likeness::Same | Likeness::HeadersRepeated) => return Ok(Verdict::Retry(original)),
-                None if original.checksum.is_none() && has_date_of(batch, &original, stored) => {
+                None if cx.image.version < Version::THIRD
+                    && original.checksum.is_none()
+                    && has_date_of(batch, &original, stored) =>
+                {
                     return Ok(Verdict::Retry(original));
                 }
                 Some(Likeness::OtherHeaders) | None => verdict = Verdict::Unknowable,
@@ -140,6 +148,17 @@ impl Leader {
             }
         }
         Ok(verdict)
+    }
+}
+
+/// The follower has got these offsets, perhaps after compaction had thinned their batches.
+pub(super) fn tell_checksums(cx: &mut Context, to: BrokerId, session: Session, got: Range<Offset>) {
+    let log = cx.log(session.partition);
+    let compacted = got.start..got.end.min(log.provenance().whole_from());
+    if cx.image.version >= Version::THIRD && !compacted.is_empty() {
+        for some in log.checksums_within(compacted).chunks(CHECKSUMS_A_MESSAGE) {
+            cx.links.send(to, &Message::ToFollower(session, FromLeader::Checksums(some.to_vec())));
+        }
     }
 }
 

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::{BrokerState, LogDisk, Partition, Replica, ReplicaState};
+use shoal_metadata::{BrokerState, Image, LogDisk, Partition, Replica, ReplicaState};
 use shoal_node::quorum::Situation;
 use shoal_storage::Identity;
 
 use super::cuts::Cuts;
+use super::excuses::name_of;
 use super::order::describe;
 use crate::promise::broken;
 use crate::world::{Drive, JobKind, World};
@@ -121,9 +122,13 @@ impl World {
             let ongoing = spells.get(&broker).filter(|it| now - it.1 <= TIME_TO_READ_AGAIN).map(|it| it.0);
             if let Some(since) = ongoing.or(fails.then_some(now)).filter(|_| fails || is_slow) {
                 spells.insert(broker, (since, now));
-                self.checks
-                    .long_unreadable
-                    .extend((now - since + TIME_TO_READ_AGAIN >= UNREADABLE_FOR).then_some(broker));
+                if now - since + TIME_TO_READ_AGAIN >= UNREADABLE_FOR {
+                    let logs = self.process(broker).into_iter().flat_map(|it| it.data.replicas().logs());
+                    let damaged = logs.filter(|(_, log)| log.is_damaged());
+                    let damaged =
+                        Vec::from_iter(damaged.filter_map(|(id, _)| name_of(&self.checks.order.newest, id)));
+                    self.checks.excuses.long_unreadable.extend(damaged.into_iter().map(|it| (broker, it)));
+                }
             }
         }
     }
@@ -232,6 +237,7 @@ impl World {
             }
             if self.now - outage.0 > NEW_LEADER_WITHIN
                 && self.has_successor(id, partition)
+                && !self.may_have_moved(&image, id, partition)
                 && self.has_steady_majority()
             {
                 broken!(
@@ -242,6 +248,15 @@ impl World {
                 );
             }
         }
+    }
+
+    /// Decisions are known to be lost, and a broker that has no replica on record is down, or has the log.
+    fn may_have_moved(&self, image: &Image, id: PartitionId, partition: &Partition) -> bool {
+        let may_hold =
+            |broker| self.process(broker).is_none_or(|it| it.data.replicas().store().log(id).is_some());
+        image.losses().are_settings_in_doubt()
+            && !self.checks.has_taken_over
+            && self.brokers().any(|broker| partition.replica(broker).is_none() && may_hold(broker))
     }
 
     /// A broker whose disk hangs, or that its peers or its clients cannot reach, is not live.

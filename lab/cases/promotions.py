@@ -1,0 +1,138 @@
+"""Promotions amid transactions, slow clients and groups that have moved."""
+
+import random
+import threading
+import time
+from collections import Counter
+
+from confluent_kafka import Producer
+from confluent_kafka.admin import AdminClient, NewTopic
+from copies import second_cluster
+from copying import member, put, said, take
+from doors import do
+from mirrors import KAFKA, addresses, commit, committed, everything, mirror, start_kafka
+from operators_tools import output_lags
+from rig import FAULT, ask, case
+from shoal_rig.codec import pack
+from shoal_rig.shell import sh, until
+from tiers import with_store
+from transactions import begin, committed_values, producer, servers
+
+
+def transact(settings, name, topic, stop):
+    """Each record tells its transaction, and how many records that has."""
+    writer = Producer({**settings, "transactional.id": name, "linger.ms": 0, "retry.backoff.ms": 1})
+    writer.init_transactions(60), writer.list_topics(topic, 20)
+    for number in range(10**9):
+        partitions, commits = random.sample(range(6), random.randint(1, 5)), number % 7 > 0
+        writer.begin_transaction()
+        [writer.produce(topic, f"{name} {number} {len(partitions) * commits}", partition=it) for it in partitions]
+        writer.flush(30)
+        writer.commit_transaction(30) if commits else writer.abort_transaction(30)
+        if stop.is_set():
+            return
+
+
+def unless_promoted_whole(source, standby, turn):
+    """In every other turn, one broker of the standby stands still while the mirror's last writes come."""
+    admin, topic, stop = AdminClient(source), f"t{turn}", threading.Event()
+    admin.create_topics([NewTopic(topic, 6)])[topic].result(), time.sleep(1)
+    running = mirror(source["bootstrap.servers"], standby, f"--topics {topic}")
+    writers = [threading.Thread(target=transact, args=(source, f"{it}{turn}", topic, stop)) for it in "abcd"]
+    [it.start() for it in writers]
+    try:
+        assert until(90, lambda: len(standby.cli(f"consume {topic}").stdout.splitlines()) > 100), "nothing is copied"
+        time.sleep(random.random())
+        if turn % 2:
+            standby.end(victim := min(standby.running)), time.sleep(0.15)
+        if FAULT:
+            running.kill()
+    finally:
+        stop.set(), [it.join() for it in writers]
+    if turn % 2:
+        standby.start(victim), standby.healthy()
+    FAULT or time.sleep(5)
+    do(standby, f"mirror promote --force --yes --topics {topic}"), running.kill(), time.sleep(6)
+    read = Counter(it[2].decode() for it in everything(servers(standby), topic).values())
+    if torn := {name: count for name, count in read.items() if count != int(name.split()[2])}:
+        return f"of {len(read)} transactions, a committed reader gets a part of these: {torn}"
+
+
+@case
+def busy_standby_has_whole_transactions(cluster):
+    """X1, M6. The mirror is killed amid transactions of four producers, and the standby is promoted by force. In the control it has caught up."""
+    cluster.grow(3)
+    source, second = {**servers(cluster), "bootstrap.servers": addresses(cluster)}, second_cluster(cluster)
+    return next(filter(None, (unless_promoted_whole(source, second, turn) for turn in range(4))), None)
+
+
+@case
+def busy_standby_of_kafka_has_whole_transactions(cluster):
+    """X1, M6. Likewise from Kafka, whose markers have no numbers."""
+    start_kafka(cluster), cluster.grow(3)
+    return next(filter(None, (unless_promoted_whole(KAFKA, cluster, turn) for turn in range(4))), None)
+
+
+@case
+def moved_group_outruns_its_output(cluster):
+    """M6. A group moves, and works on at the standby, while its last invoices are being copied. The site is then lost. In the control they arrive."""
+    running, second = output_lags(cluster)
+    put(cluster, "t", [100])
+    assert take(moved := member(servers(second)), 1) == [100]
+    moved.commit(asynchronous=False)
+    FAULT or (sh("nft flush ruleset"), until(60, lambda: second.read("out")), time.sleep(5))
+    running.kill(), cluster.end(1, 2, 3, 4)
+    if (early := second.cli("mirror promote --force --yes")).returncode != int(FAULT):
+        return f"the group still runs, and the promotion says: {said(early)}"
+    moved.close(), do(second, "mirror promote --force --yes")
+    if (found := committed(servers(second))[0]) != (0 if FAULT else 101):
+        return f"the standby has {len(second.read('out'))} of 100 invoices, and the group goes on at {found}"
+
+
+@case
+def group_that_moves_without_a_mirror_loses_its_place(cluster):
+    """M2. A group makes its first commit while the mirror is away, and moves before that is back. The control waits for it."""
+    cluster.grow(3), cluster.create("t"), put(cluster, "t", range(100))
+    do(second := second_cluster(cluster), copy := f"mirror --once --from {addresses(cluster)}")
+    commit(servers(cluster), 40), FAULT or do(second, copy)
+    read = take(member(servers(second), **{"auto.offset.reset": "latest"}), 60)
+    return read != list(range(40, 100)) and f"the group had 60 records left, and gets {len(read)}"
+
+
+@case
+def killed_backup_leaves_a_part_of_an_object(cluster):
+    """A put to a folder writes KEY#1 and renames it. A killed backup has left two such files, and one that is under way has a third."""
+    cluster.grow(1), cluster.create("t"), put(cluster, "t", range(10))
+    store = cluster.folder / "backups"
+    files = [store / it for it in ("records/1-0badcafe/0#1", "backups/1-0badcafe.json#1", "records/2-00c0ffee/0#1")]
+    for file in files if FAULT else files[2:]:
+        file.parent.mkdir(parents=True), file.write_text("a part")
+    [do(cluster, f"backup --to {store} --keep 1") for _ in range(2)]
+    return (left := [it.exists() for it in files]) != [False, False, True] and f"of those files, these are left: {left}"
+
+
+@case
+def mirrored_producer_ids_collide(cluster):
+    """Two runs can give out one id only if all but the last 32 bits of their ids agree."""
+    cluster.grow(3), second_cluster(cluster)
+    ids = [[ask(broker, 22, 0, pack("hi", -1, 0)).take("ihq")[2] for broker in it] for it in ((1, 2, 3), (7, 8, 9))]
+    assert min(ids[0] + ids[1]) >= 0, ids
+    return {it >> 32 for it in ids[0]} & {it >> 32 for it in ids[1]} and f"both clusters draw from the same ids: {ids}"
+
+
+@case
+def copy_of_a_forced_tier_guesses_outcomes(cluster):
+    """M4. An aborted record is in the store, and its marker is lost with every disk. Its producer commits again. The control loses none."""
+    with_store(cluster, 6, replicas=(4, 5, 6))
+    first, other = producer(cluster, "a"), producer(cluster, "b")
+    begin(first, "never", "t"), begin(other, "open", "t"), first.abort_transaction(20)
+    assert until(40, lambda: any(cluster.folder.glob("store/*/*/0/*"))), "nothing is uploaded"
+    time.sleep(3)
+    if FAULT:
+        cluster.end(4, 5, 6), cluster.reboot(4, 5, 6), [(cluster.wipe(it), cluster.start(it)) for it in (4, 5, 6)]
+        assert until(60, lambda: cluster.cli("force-leader --yes") and cluster.leader("t") > 0)
+    producer(cluster, "b"), begin(first := producer(cluster, "a"), "kept", "t"), first.commit_transaction(20)
+    assert until(30, lambda: committed_values(cluster, "t") == ["kept"])
+    do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
+    do(cluster, f"restore --from {cluster.folder}/backups --topics t")
+    return (read := committed_values(cluster, "t")) != ["kept"] and f"the restored topic has committed {read}"
