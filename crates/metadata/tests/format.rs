@@ -255,3 +255,15 @@ fn a_value_that_makes_no_sense_is_not_taken_for_the_default() {
 fn a_partition_without_replicas_is_refused() {
     assert!(decode::<Partition>(&encode(&Partition::new([]))).is_err());
 }
+
+/// `journal/bugs/drill-of-backups-without-a-store-passes-for-the-owner.md`
+#[test]
+fn an_adoption_is_dated_although_there_is_no_store_yet() {
+    let [recovery, drill] = [1000, 2000].map(|unix_ms| {
+        let mut image = Image::new(shoal_base::ClusterId(Uuid::nil()));
+        image.apply(Record::VersionRaised(Version::THIRD), &mut Delta::default());
+        image.leap_past_lost_decisions(unix_ms);
+        image.lineage()
+    });
+    assert_ne!(recovery, drill);
+}

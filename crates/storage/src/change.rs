@@ -54,6 +54,8 @@ pub(crate) enum Change {
     Transactions(SharedTransactions, Offset),
     /// Since version 11.
     Checksums(Vec<FirstChecksum>),
+    /// Since version 11: raises [`Log::tier_start`](crate::Log::tier_start).
+    TierStart(Offset),
 }
 
 impl Change {
