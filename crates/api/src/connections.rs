@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{Frame, Moment, ProducerOwner, Version, earliest, prefetch_value};
+use shoal_groups::Tick;
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_kafka_codec::{Encodable, Header, Writer};
 use shoal_metadata::{Issued, QuotaKey};
@@ -73,6 +74,9 @@ impl Responder {
     }
 }
 
+/// Its software's name, and its client id unless that is set.
+const SARAMA: &str = "sarama";
+
 /// All that is known of a client because of its connection.
 struct Connection {
     origin: Origin,
@@ -83,6 +87,10 @@ struct Connection {
     has_shown_purpose: bool,
     has_asked_for_versions: bool,
     has_named_software: bool,
+    /// See [`Connections::may_overlook_errors`].
+    may_overlook_errors: bool,
+    /// When it was first told to send a transaction's offsets again, since the last event that put those in doubt.
+    told_to_repeat: Option<Box<Point>>,
     answers_in_doubt: u8,
     logged_in_as: Option<String>,
     /// `None` while the cluster has no quotas.
@@ -137,6 +145,8 @@ impl Connections {
             has_shown_purpose: false,
             has_asked_for_versions: false,
             has_named_software: false,
+            may_overlook_errors: false,
+            told_to_repeat: None,
             answers_in_doubt: 0,
             logged_in_as: None,
             limits: None,
@@ -190,6 +200,11 @@ impl Connections {
         connection.has_shown_purpose |= !is_for_strangers(header.key) && header.key != ApiKey::Metadata;
         connection.has_asked_for_versions |= header.key == ApiKey::ApiVersions;
         connection.has_named_software |= header.key == ApiKey::ApiVersions && header.version >= 3;
+        if connection.asked == 0 {
+            let is_nameless = header.key == ApiKey::ApiVersions && !connection.has_named_software;
+            connection.may_overlook_errors =
+                *request.client_id == *SARAMA.as_bytes() || is_nameless && *request.client_id != *b"shoal";
+        }
         let turn = connection.asked;
         connection.asked += 1;
         let present_at = read_index.map_or(0, |_| connection.fence.present_at());
@@ -268,6 +283,33 @@ impl Connections {
 
     pub fn has_named_software(&self, id: ConnectionId) -> bool {
         self.open.get(&id).is_some_and(|connection| connection.has_named_software)
+    }
+
+    pub fn note_software(&mut self, id: ConnectionId, name: &str) {
+        if let Some(connection) = self.open.get_mut(&id).filter(|_| !name.is_empty()) {
+            connection.may_overlook_errors = name == SARAMA;
+        }
+    }
+
+    /// Sarama and kafka-go take some lists and descriptions that have an error for empty ones. The second names no software.
+    /// Both report a closed connection.
+    pub fn may_overlook_errors(&self, id: ConnectionId) -> bool {
+        self.open.get(&id).is_some_and(|connection| connection.may_overlook_errors)
+    }
+
+    /// `code` is the response's own.
+    pub fn respond_with_list(&mut self, to: Responder, code: i16, response: &impl Encodable) {
+        match code != 0 && self.may_overlook_errors(to.connection) {
+            true => self.close(to, "its client would take a refusal for an empty list"),
+            false => self.respond(to, response),
+        }
+    }
+
+    /// When the connection was first told to repeat offsets after `changed`. That is `now` if it has not been yet.
+    pub fn told_to_repeat(&mut self, id: ConnectionId, changed: Tick, now: Point) -> Point {
+        let Some(connection) = self.open.get_mut(&id) else { return now };
+        connection.told_to_repeat.take_if(|told| told.tick < changed);
+        **connection.told_to_repeat.get_or_insert_with(|| Box::new(now))
     }
 
     pub fn is_idle(&self, id: ConnectionId) -> bool {

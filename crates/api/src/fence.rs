@@ -53,7 +53,7 @@ pub(crate) struct Fence {
     pub opened: Point,
     pub present: Point,
     /// When the last request went in, and the one before it.
-    last: Point,
+    pub last: Point,
     previous: Point,
     /// Since when the last request has been here, or may have been, behind others. The first is sent as soon as a connection opens.
     waits_since: Point,

@@ -22,6 +22,11 @@ pub(crate) trait Handler: Guarded + Send {
         None
     }
 
+    /// In place of [`Self::handle`], for a step that counts only if its client sends it again.
+    fn ask_to_repeat(self: Box<Self>, api: &mut Api, to: Responder) {
+        api.connections.close(to, "its producer may have given the request up");
+    }
+
     /// In place of [`Self::handle`], at a broker that has no metadata yet. What is meant for a partition's leader is
     /// refused. Any other broker can answer the rest, and only a closed connection makes clients ask one.
     fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {

@@ -264,7 +264,7 @@ impl Api {
         // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
         if request.read_index_need == ReadIndexNeed::Description
             && read_index.is_none()
-            && self.quorum.controller.is_some()
+            && (self.quorum.controller.is_some() || self.connections.may_overlook_errors(connection))
         {
             return self.connections.close(to, "the controller has not confirmed this broker's metadata");
         }
@@ -305,6 +305,7 @@ impl Api {
             None => match self.passage(replicas.image(), &to, handler.step(to.header.version)) {
                 Passage::Free => handler.handle(self, Call { now, replicas, to }),
                 Passage::After(probe) => self.run_after(probe, handler, to),
+                Passage::Repeated => handler.ask_to_repeat(self, to),
                 Passage::Closed => self.connections.close(to, "its producer may have left it"),
             },
         }

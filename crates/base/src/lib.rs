@@ -48,7 +48,7 @@ pub use thresholds::Threshold;
 pub use time::{Moment, Now, earliest};
 pub use token_bucket::TokenBucket;
 pub use transaction_message::{
-    About, Marker, ProducerEpoch, Ruling, TRANSACTION_PARTITIONS, TransactionMessage,
+    About, Marker, ProducerEpoch, Query, Ruling, TRANSACTION_PARTITIONS, TransactionMessage,
 };
 pub use verdict::Verdict;
 pub use version::{Version, Versions};

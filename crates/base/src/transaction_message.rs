@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::PartitionId;
+use crate::{LeaderEpoch, PartitionId};
 
 /// The partitions of the coordinators' topic. A transactional producer's id modulo this is its coordinator's partition.
 pub const TRANSACTION_PARTITIONS: u32 = 50;
@@ -60,6 +60,22 @@ pub enum TransactionMessage {
         partition: PartitionId,
         marker: Marker,
     },
+    /// Since version 11: from a new coordinator to the partition's leader.
+    Query(Query),
+    /// A broker that cannot be sure says nothing.
+    Reply {
+        query: Query,
+        is_open: bool,
+    },
+}
+
+/// Whether an earlier coordinator has let a transaction into a partition without writing that down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    pub partition: PartitionId,
+    pub producer: ProducerEpoch,
+    pub number: u64,
+    pub coordinator_epoch: LeaderEpoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

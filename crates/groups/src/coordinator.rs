@@ -130,6 +130,18 @@ impl Coordinator {
         }
     }
 
+    /// Whether the transaction has pending offsets in a partition of our topic, if we serve that.
+    pub fn has_offsets_of(
+        &mut self,
+        replicas: &Replicas,
+        index: u32,
+        producer: i64,
+        number: u64,
+    ) -> Option<bool> {
+        let (readiness, hosted) = self.runtime.shard_mut(replicas, index)?;
+        (readiness == Readiness::Serving).then(|| hosted.shard.has_offsets_of((producer, number)))
+    }
+
     /// The transaction of this producer and number is known to nobody, so its offsets will never count.
     pub fn handle_unknown_transaction(
         &mut self,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{
-    About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Ruling,
+    About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Query, Ruling,
     TransactionMessage,
 };
 use shoal_coordinator::{Doubt, Readiness, Runtime, Sender, Tick, Ticket};
@@ -139,6 +139,12 @@ impl Coordinator {
     pub fn handle_marked(&mut self, now: Now, replicas: &Replicas, partition: PartitionId, marker: Marker) {
         if let Some((Readiness::Serving, shard)) = self.runtime.shard_mut(replicas, marker.producer.home()) {
             shard.handle_marked(&mut World { now, replicas, shared: &mut self.shared }, partition, marker);
+        }
+    }
+
+    pub fn handle_reply(&mut self, now: Now, replicas: &Replicas, query: Query, is_open: bool) {
+        if let Some((Readiness::Serving, shard)) = self.runtime.shard_mut(replicas, query.producer.home()) {
+            shard.handle_reply(&mut World { now, replicas, shared: &mut self.shared }, query, is_open);
         }
     }
 

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, ProducerEpoch, Threshold, TransactionMessage, earliest, mark, threshold};
-use shoal_coordinator::{Tick, Ticket};
+use shoal_base::{
+    Moment, Now, PartitionId, ProducerEpoch, Query, Threshold, TransactionMessage, earliest, mark, threshold,
+};
+use shoal_coordinator::{Term, Tick, Ticket};
+use shoal_metadata::Image;
 use shoal_replication::Replicas;
 
 use crate::coordinator::Shared;
@@ -52,6 +55,7 @@ pub struct Entry {
     /// When the usual partitions are next thinned out.
     pub thin_at: Option<Moment>,
     resend_at: Option<Moment>,
+    query_at: Moment,
     /// As the shard has them in its books.
     pub alarm: Option<Moment>,
 }
@@ -73,6 +77,7 @@ impl Entry {
             save_at: None,
             thin_at: None,
             resend_at: None,
+            query_at: Moment::START,
             alarm: None,
         }
     }
@@ -87,6 +92,7 @@ impl Entry {
             self.save_at,
             self.thin_at,
             self.resend_at,
+            self.state.unheard().first().map(|_| self.query_at),
             self.waits.first().map(|&(until, _)| until),
         ])
     }
@@ -127,17 +133,47 @@ impl Entry {
         }
     }
 
-    pub fn handle_marked(&mut self, partition: shoal_base::PartitionId, number: u64) {
+    pub fn handle_marked(&mut self, partition: PartitionId, number: u64) {
         self.state.confirm(partition, number);
         self.resend_at.take_if(|_| !self.state.awaits(None, self.decided));
     }
 
-    /// A topic that this broker has yet to hear of is not a deleted one.
+    /// Asks the leaders that have yet to say what they have of the current transaction, if that is due.
+    pub fn send_queries(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, term: Term) {
+        if now.at < self.query_at {
+            return;
+        }
+        let is_repeat =
+            std::mem::replace(&mut self.query_at, now.at + MARKERS_AGAIN_AFTER.get()) != Moment::START;
+        for partition in self.state.unheard().clone() {
+            if is_deleted(replicas.image(), partition) {
+                self.state.rule_out(partition);
+            } else if let Some((leader, _)) = replicas.leader_of(partition) {
+                let message = (leader, TransactionMessage::Query(self.query(partition, term)));
+                shared.detours.extend(is_repeat.then(|| message.clone()));
+                shared.messages.push(message);
+            }
+        }
+    }
+
+    pub fn handle_reply(&mut self, unix_ms: i64, term: Term, query: Query, is_open: bool) {
+        if query == self.query(query.partition, term) && self.state.unheard().contains(&query.partition) {
+            match is_open {
+                true => self.state.take_up(unix_ms, query.partition),
+                false => self.state.rule_out(query.partition),
+            }
+        }
+    }
+
+    fn query(&self, partition: PartitionId, term: Term) -> Query {
+        let (producer, number) = (self.state.producer(), self.state.number() + 1);
+        Query { partition, producer, number, coordinator_epoch: term.epoch }
+    }
+
     fn send_markers(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, partitions: Partitions) {
-        let image = replicas.image();
         for partition in partitions {
             self.resend_at.get_or_insert(now.at + MARKERS_AGAIN_AFTER.get());
-            if partition.topic < image.next_topic_id() && image.topic(partition.topic).is_none() {
+            if is_deleted(replicas.image(), partition) {
                 self.handle_marked(partition, self.decided);
             } else if let Some((leader, _)) = replicas.leader_of(partition) {
                 let markers =
@@ -148,4 +184,9 @@ impl Entry {
             }
         }
     }
+}
+
+/// A topic that this broker has yet to hear of is not a deleted one.
+fn is_deleted(image: &Image, partition: PartitionId) -> bool {
+    partition.topic < image.next_topic_id() && image.topic(partition.topic).is_none()
 }

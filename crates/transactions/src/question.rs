@@ -97,6 +97,8 @@ pub enum Phase {
 pub struct Summary {
     pub producer: ProducerEpoch,
     pub phase: Phase,
+    /// A later transaction may be open, of which a new coordinator has yet to hear.
+    pub may_hide_open: bool,
     /// Some commit lacks a marker, whatever the phase of the last transaction is.
     pub is_committing: bool,
     /// Of the last transaction, if there has been one.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_base::{
-    About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling, Threshold,
+    About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Query, Ruling, Threshold,
     TransactionMessage, decode, earliest, encode, mark, threshold,
 };
 use shoal_coordinator::{Doubt, Sender, Term, Tick, Ticket, Turn, read_key};
@@ -162,7 +162,8 @@ impl Shard {
             }
             Question::Describe => {
                 let entry = self.entries.get(name).ok_or(Refusal::UnknownId)?;
-                return Ok(Output::Answer(ticket, Ok(Answer::Described(entry.state.describe()))));
+                let description = entry.state.describe(|&id| world.replicas.leader_of(id).is_some());
+                return Ok(Output::Answer(ticket, description.map(Answer::Described)));
             }
         };
         let (name, Entry { state, .. }) = self.entries.get_key_value(name).expect("it has just been changed");
@@ -248,6 +249,15 @@ impl Shard {
     pub fn handle_marked(&mut self, world: &mut World, partition: PartitionId, marker: Marker) {
         if let Some(name) = self.by_producer.get(&marker.producer.id).cloned() {
             self.visit(world, &name, |entry, _| entry.handle_marked(partition, marker.number));
+        }
+    }
+
+    pub fn handle_reply(&mut self, world: &mut World, query: Query, is_open: bool) {
+        if let (Some(name), term) = (self.by_producer.get(&query.producer.id).cloned(), self.term) {
+            _ = self.change(world, &name, |entry, cx| {
+                entry.handle_reply(cx.unix_ms, term, query, is_open);
+                Ok(())
+            });
         }
     }
 
@@ -356,9 +366,11 @@ impl Shard {
                 return self.expire(world, name);
             }
         }
+        let term = self.term;
         let is_thinned = self.visit(world, name, |entry, world| {
             entry.alarm = None;
             entry.resend_markers(world.shared, now, world.replicas);
+            entry.send_queries(world.shared, now, world.replicas, term);
             entry.thin_at.take_if(|at| *at <= now.at).is_some() && entry.state.thin_usual()
         });
         if is_thinned == Some(true) {
@@ -483,7 +495,7 @@ impl shoal_coordinator::Shard for Shard {
         let (unix_ms, expiry) = (world.unix_ms(), world.expiry());
         for (name, mut entry) in std::mem::take(&mut self.entries) {
             entry.started = self.elected;
-            entry.state.resume();
+            entry.state.resume(replicas.image().version);
             if entry.state.is_open() {
                 (entry.inherited, entry.lapses) = (self.elected, now.at + entry.state.time_left(unix_ms));
                 let awaited_until = entry.lapses.max(now.at + ExpectedOffsets::CONNECTS_WITHIN);

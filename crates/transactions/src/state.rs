@@ -28,7 +28,7 @@ pub struct State {
     /// A transaction may take these without a write. They grow only when one ends.
     usual: Partitions,
     /// The next transaction may even begin without a write. In the explicit flow a new coordinator could not tell the end of
-    /// such a transaction from a retry of the last one's.
+    /// such a transaction from a retry of the last one's. Before cluster version 11 it could not ask whether one is open.
     may_begin_unsynced: bool,
     /// Of the last transaction that ended.
     number: u64,
@@ -43,6 +43,8 @@ pub struct State {
     used_lately: Partitions,
     /// An earlier coordinator may have let the current transaction write to any of the usual partitions.
     is_unsure: bool,
+    /// Those of them whose leaders have yet to say whether it did. Only descriptions go by what they say.
+    unheard: Partitions,
 }
 
 shoal_base::stored_form! {
@@ -63,7 +65,7 @@ shoal_base::stored_form! {
         #[serde(deserialize_with = "or_default")]
         former_commits: Vec<End>,
     }
-    without used_lately, is_unsure
+    without used_lately, is_unsure, unheard
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -131,12 +133,36 @@ impl State {
             former_commits: Vec::new(),
             used_lately: Partitions::new(),
             is_unsure: false,
+            unheard: Partitions::new(),
         })
     }
 
     /// Once it has been read from the log.
-    pub fn resume(&mut self) {
+    pub fn resume(&mut self, version: Version) {
         self.is_unsure = self.is_open() || self.may_begin_unsynced;
+        if self.is_unsure && version >= Version::THIRD {
+            self.unheard = &self.usual - &self.open;
+        }
+    }
+
+    pub fn unheard(&self) -> &Partitions {
+        &self.unheard
+    }
+
+    /// The partition has nothing of the current transaction.
+    pub fn rule_out(&mut self, partition: PartitionId) {
+        self.unheard.remove(&partition);
+    }
+
+    /// The partition has some of it. That may be the first that we hear of a transaction which began without a write, and
+    /// its time-out then runs from now.
+    pub fn take_up(&mut self, unix_ms: i64, partition: PartitionId) {
+        assert!(self.may_have(partition));
+        if !self.is_open() {
+            self.began_unix_ms = Some(unix_ms);
+        }
+        self.open.insert(partition);
+        self.unheard.remove(&partition);
     }
 
     pub fn producer(&self) -> ProducerEpoch {
@@ -262,6 +288,7 @@ impl State {
             cx.must_sync |= !self.may_begin_unsynced || flow == Flow::Explicit;
         }
         cx.must_sync |= unusual > 0;
+        self.unheard.retain(|partition| !partitions.contains(partition));
         self.open.extend(new);
         Ok(())
     }
@@ -271,16 +298,14 @@ impl State {
         if self.is_open() && self.may_have(partition) { Ok(()) } else { Err(Refusal::NotOpen) }
     }
 
-    /// Whether a marker will come for what the producer has open in the partition. That may be the first that we hear of a
-    /// transaction which began without a write, and its time-out then runs from now.
+    /// Whether a marker will come for what the producer has open in the partition.
     pub fn take_up_overdue(&mut self, cx: &mut Context, producer: i64, partition: PartitionId) -> bool {
         if self.markers_for(partition).any(|marker| marker.producer.id == producer) {
             return true;
         }
         let is_ours = producer == self.producer.id && self.may_have(partition);
         if is_ours && !self.is_open() {
-            self.began_unix_ms = Some(cx.unix_ms);
-            self.open.insert(partition);
+            self.take_up(cx.unix_ms, partition);
         }
         is_ours
     }
@@ -301,7 +326,7 @@ impl State {
         }
         let successor = if flow == Flow::Implicit { self.successor(cx)? } else { producer };
         self.decide(cx, cause, successor);
-        self.may_begin_unsynced = flow == Flow::Implicit;
+        self.may_begin_unsynced = flow == Flow::Implicit && cx.version >= Version::THIRD;
         Ok(successor)
     }
 
@@ -339,8 +364,14 @@ impl State {
             self.usual.clear();
             self.used_lately.clear();
         }
-        self.used_lately.extend(&written);
-        self.usual.extend(written);
+        // A write that was given up may still come, and a new coordinator would permit it in any usual partition.
+        if cause == Cause::Aborted && successor == producer {
+            (self.usual, self.used_lately) = (&self.usual - &partitions, &self.used_lately - &partitions);
+        } else {
+            self.used_lately.extend(&written);
+            self.usual.extend(written);
+        }
+        self.unheard.clear();
         self.number += 1;
         if !partitions.is_empty() {
             let fence =
@@ -425,14 +456,20 @@ impl State {
         Summary {
             producer: self.producer,
             phase,
+            may_hide_open: !self.is_open() && !self.unheard.is_empty(),
             is_committing: self.is_committing(),
             began_unix_ms: self.began_unix_ms,
         }
     }
 
-    pub fn describe(&self) -> Description {
+    /// What is known to be open is described in spite of a partition without a leader, so that an operator can abort it.
+    pub fn describe(&self, has_leader: impl Fn(&PartitionId) -> bool) -> Result<Description, Refusal> {
+        let summary = self.summary();
+        if summary.may_hide_open || self.unheard.iter().any(has_leader) {
+            return Err(Refusal::Loading);
+        }
         let partitions = if self.is_open() { self.open.clone() } else { self.unconfirmed(..) };
-        Description { summary: self.summary(), timeout: self.timeout, partitions }
+        Ok(Description { summary, timeout: self.timeout, partitions })
     }
 }
 

@@ -23,7 +23,11 @@ impl Handler for ListPartitionReassignmentsRequest {
         // Whoever hears that nothing moves goes on to retire the old brokers.
         if let outcome @ Err(_) = call.to.confirmed() {
             let response = ListPartitionReassignmentsResponse::default().with_error_code(outcome.code());
-            return api.connections.respond(call.to, &response.with_error_message(outcome.message()));
+            return api.connections.respond_with_list(
+                call.to,
+                outcome.code(),
+                &response.with_error_message(outcome.message()),
+            );
         }
         let image = call.replicas.image();
         let asked: Option<BTreeSet<PartitionId>> = self.topics.map(|asked| {

@@ -14,9 +14,11 @@ use crate::handler::{Call, Handler};
 impl Handler for ListGroupsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         if let Err(error) = api.lists.check(&call, shoal_groups::TOPIC, &self.unknown_tagged_fields) {
-            return api
-                .connections
-                .respond(call.to, &ListGroupsResponse::default().with_error_code(error.code()));
+            return api.connections.respond_with_list(
+                call.to,
+                error.code(),
+                &ListGroupsResponse::default().with_error_code(error.code()),
+            );
         }
         let rights = call.to.rights.clone();
         api.groups.list(call, move |image, answers| {

@@ -2,6 +2,7 @@
 
 use shoal_base::{Moment, Now, earliest};
 use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Sender};
+use shoal_kafka_codec::messages::ListGroupsResponse;
 use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::{Image, Operation};
 use shoal_replication::Replicas;
@@ -82,10 +83,10 @@ impl Groups {
     }
 
     /// Responds with an answer from each shard.
-    pub(super) fn list<R: Encodable>(
+    pub(super) fn list(
         &mut self,
         call: Call<'_>,
-        response: impl FnOnce(&Image, Vec<Answered>) -> R + Send + 'static,
+        response: impl FnOnce(&Image, Vec<Answered>) -> ListGroupsResponse + Send + 'static,
     ) {
         let put = |parts: &mut Parts<Answer>| {
             if parts.is_busy() {
@@ -95,7 +96,8 @@ impl Groups {
             parts.charge(bytes);
         };
         self.inquiries.begin(call.to, put, |image, answers, to, connections| {
-            connections.respond(to, &response(image, answers))
+            let response = response(image, answers);
+            connections.respond_with_list(to, response.error_code, &response)
         });
     }
 

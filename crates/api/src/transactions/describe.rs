@@ -103,9 +103,11 @@ impl Handler for ListTransactionsRequest {
             return super::pause::pause(tag, api, call);
         }
         if let Err(error) = api.lists.check(&call, shoal_transactions::TOPIC, &self.unknown_tagged_fields) {
-            return api
-                .connections
-                .respond(call.to, &ListTransactionsResponse::default().with_error_code(error.code()));
+            return api.connections.respond_with_list(
+                call.to,
+                error.code(),
+                &ListTransactionsResponse::default().with_error_code(error.code()),
+            );
         }
         let Call { now, replicas, to } = call;
         let unix_ms = replicas.timekeeper().time(now).unix_ms;
@@ -121,7 +123,7 @@ impl Handler for ListTransactionsRequest {
             },
             move |image, answers, to, connections| {
                 let response = list(image, &to.rights, &self, unix_ms, answers);
-                connections.respond(to, &response);
+                connections.respond_with_list(to, response.error_code, &response);
             },
         );
     }
@@ -139,22 +141,29 @@ fn list(
     // A mirror needs no names, but must know of every commit that is under way.
     let is_mirror = request.unknown_tagged_fields.contains_key(&MIRROR_TAG);
     let sees_all = is_mirror && rights.on_cluster(image, Operation::Describe).is_ok();
-    let is_wanted = |(id, summary): &(String, Summary)| {
-        (states.is_empty() || states.contains(name_of(summary.phase)))
-            && (producers.is_empty() || producers.contains(&summary.producer.id))
-            && (request.duration_filter < 0
-                || unix_ms - summary.began_unix_ms.unwrap_or(-1) > request.duration_filter)
+    let is_asked_for = |(id, summary): &(String, Summary)| {
+        (producers.is_empty() || producers.contains(&summary.producer.id))
             && (sees_all || rights.may(image, Operation::Describe, ResourceKind::TransactionalId, id))
     };
+    let is_known = |(_, summary): &(String, Summary)| is_mirror || !summary.may_hide_open;
+    let is_wanted = |(_, summary): &(String, Summary)| {
+        (states.is_empty() || states.contains(name_of(summary.phase)))
+            && (request.duration_filter < 0
+                || unix_ms - summary.began_unix_ms.unwrap_or(-1) > request.duration_filter)
+    };
     let (mut all, mut unlisted) = (Vec::new(), (1_u64 << shoal_coordinator::PARTITIONS) - 1);
+    // Part of a list would pass for the whole. This is the error on which tools ask again.
+    let loading =
+        ListTransactionsResponse::default().with_error_code(ErrorCode::CoordinatorLoadInProgress.code());
     for answer in answers {
-        // Part of a list would pass for the whole. This is the error on which tools ask again.
-        let Ok(Answer::Listed(index, listed)) = answer else {
-            return ListTransactionsResponse::default()
-                .with_error_code(ErrorCode::CoordinatorLoadInProgress.code());
-        };
-        unlisted &= !(1 << index);
-        all.extend(listed.into_iter().filter(is_wanted).map(|(id, summary)| {
+        let Ok(Answer::Listed(index, mut listed)) = answer else { return loading };
+        listed.retain(is_asked_for);
+        if listed.iter().all(is_known) {
+            unlisted &= !(1 << index);
+        } else if !request.unknown_tagged_fields.contains_key(&UNLISTED_TAG) {
+            return loading;
+        }
+        all.extend(listed.into_iter().filter(is_known).filter(is_wanted).map(|(id, summary)| {
             let phase = if is_mirror && summary.is_committing { Phase::PrepareCommit } else { summary.phase };
             let id = if is_mirror { String::new() } else { id };
             listed::TransactionState::default()

@@ -25,6 +25,8 @@ pub(super) fn addressee(
         TransactionMessage::Marked { partition, marker } => {
             (leader(partition)?, coordinator(marker.producer)?)
         }
+        TransactionMessage::Query(query) => (coordinator(query.producer)?, leader(&query.partition)?),
+        TransactionMessage::Reply { query, .. } => (leader(&query.partition)?, coordinator(query.producer)?),
     };
     (author == from && from != me && ![me, from].contains(&addressee)).then_some(addressee)
 }

@@ -6,8 +6,8 @@ use shoal_groups::Doubt;
 use shoal_metadata::Image;
 
 use crate::Api;
-use crate::connections::Responder;
-use crate::fence::Probe;
+use crate::connections::{Connections, Responder};
+use crate::fence::{CHANGE_AWAITS_CLOSE, Probe};
 
 /// KafkaJS has this version of all these requests, and gives a transaction up if its connection closes.
 const VERSION_OF_KAFKAJS: i16 = 1;
@@ -34,13 +34,20 @@ pub(crate) enum Passage {
     After(Probe),
     /// A client that is there asks again over a new connection. Unlike a probe, this holds at a proxy too.
     Closed,
+    /// Likewise, but over this connection, after an error.
+    Repeated,
+}
+
+impl Connections {
+    pub(super) fn may_be_kafkajs(&self, to: &Responder) -> bool {
+        to.header.version == VERSION_OF_KAFKAJS && !self.has_named_software(to.connection)
+    }
 }
 
 impl Api {
     pub(crate) fn passage(&mut self, image: &Image, to: &Responder, step: Option<Step<'_>>) -> Passage {
         let Some(step) = step else { return Passage::Free };
-        let repeats =
-            to.header.version != VERSION_OF_KAFKAJS || self.connections.has_named_software(to.connection);
+        let repeats = !self.connections.may_be_kafkajs(to);
         let Some(fence) = self.connections.fence(to.connection) else { return Passage::Closed };
         let (sender, transactions) = (fence.sender(to.connection), &self.transactions.coordinator);
         let (doubt, may_mean_another) = match step {
@@ -63,7 +70,16 @@ impl Api {
             Some(doubt) => {
                 mark!("api: a producer's request waits for its client");
                 let looks_late = doubt.looks_late && sender.quiet_since < doubt.changed;
-                Passage::After(fence.probe_for_offsets(Doubt { looks_late, ..doubt }))
+                let (probe, now) = (fence.probe_for_offsets(Doubt { looks_late, ..doubt }), fence.last);
+                // KafkaJS keeps its socket open when a request times out, and its abort may go to another broker.
+                if !repeats && matches!(step, Step::Offsets { .. }) {
+                    let told = self.connections.told_to_repeat(to.connection, doubt.changed, now);
+                    // More that were given up may have been stuck behind the first.
+                    if sender.queued <= told.tick || now.at < told.at + CHANGE_AWAITS_CLOSE {
+                        return Passage::Repeated;
+                    }
+                }
+                Passage::After(probe)
             }
         }
     }

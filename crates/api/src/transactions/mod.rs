@@ -7,6 +7,7 @@ mod late;
 mod offsets;
 mod pause;
 mod producing;
+mod queries;
 
 use shoal_base::{
     About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest, mark,
@@ -103,8 +104,12 @@ impl Api {
             TransactionMessage::Marked { partition, marker } => {
                 self.transactions.coordinator.handle_marked(now, replicas, partition, marker);
             }
+            TransactionMessage::Query(query) => self.handle_query(now, from, query, replicas),
+            TransactionMessage::Reply { query, is_open } => {
+                self.transactions.coordinator.handle_reply(now, replicas, query, is_open);
+            }
             TransactionMessage::Answer { serial, partition, ruling } if is_of_groups(partition) => {
-                self.handle_ruling_for_groups(now, replicas, serial, partition, &ruling);
+                self.handle_ruling_for_groups(now, replicas, from, serial, partition, &ruling);
             }
             TransactionMessage::Mark { partition, markers } if is_of_groups(partition) => {
                 self.handle_markers_for_groups(now, replicas, from, partition, &markers);

@@ -22,7 +22,7 @@ use shoal_replication::Replicas;
 
 use super::{Step, producer};
 use crate::Api;
-use crate::connections::Responder;
+use crate::connections::{Connections, Responder};
 use crate::failure::Outcome;
 use crate::groups::{caller, partition_code, position};
 use crate::handler::{Call, Handler};
@@ -34,8 +34,6 @@ const KNOWS_ABORTABLE_SINCE: i16 = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// For so long after that, questions also go by way of a third broker.
 const DETOURS_FOR: Duration = Duration::from_secs(30);
-/// Every client sends the request again on this, to the same broker.
-const ASK_AGAIN: ErrorCode = ErrorCode::CoordinatorLoadInProgress;
 
 /// The questions that await a transaction's coordinator.
 pub(crate) struct OffsetPermits {
@@ -47,6 +45,7 @@ pub(crate) struct OffsetPermits {
 
 struct Asked {
     until: Moment,
+    coordinator: Option<BrokerId>,
     producer: ProducerEpoch,
     purpose: Purpose,
 }
@@ -79,6 +78,14 @@ impl Named {
     }
 }
 
+/// The client sends the request again on this, to the same broker. KafkaJS means to do so on the usual one too, but has its name wrong.
+fn ask_again(connections: &Connections, to: &Responder) -> ErrorCode {
+    match connections.may_be_kafkajs(to) {
+        true => ErrorCode::UnknownTopicOrPartition,
+        false => ErrorCode::CoordinatorLoadInProgress,
+    }
+}
+
 /// With a code for each partition.
 pub(crate) fn offsets_committed(
     named: &[TxnOffsetCommitRequestTopic],
@@ -101,6 +108,11 @@ impl Handler for TxnOffsetCommitRequest {
     fn step(&self, version: i16) -> Option<Step<'_>> {
         let has_own_epoch = version >= ADDS_SINCE;
         Some(Step::Offsets { group: &self.group_id, producer: self.producer_id.0, has_own_epoch })
+    }
+
+    fn ask_to_repeat(self: Box<Self>, api: &mut Api, to: Responder) {
+        let codes = std::iter::repeat(ask_again(&api.connections, &to).code());
+        api.connections.respond(to, &offsets_committed(&self.topics, codes));
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -152,6 +164,16 @@ impl OffsetPermits {
         self.asked.values().next().map(|asked| asked.until)
     }
 
+    pub(super) fn is_awaited(&self, producer: ProducerEpoch) -> bool {
+        self.asked.values().any(|asked| asked.producer == producer)
+    }
+
+    /// A third broker that does not pass a question on says that it cannot answer, and is quicker than the coordinator.
+    fn take(&mut self, from: BrokerId, serial: u64, ruling: &Ruling) -> Option<Asked> {
+        let counts = *ruling != Ruling::Unavailable || self.asked.get(&serial)?.coordinator == Some(from);
+        counts.then(|| self.asked.remove(&serial))?
+    }
+
     fn ask(
         &mut self,
         now: Now,
@@ -162,10 +184,12 @@ impl OffsetPermits {
         purpose: Purpose,
     ) {
         self.serial += 1;
-        self.asked.insert(self.serial, Asked { until: now.at + LONGEST_WAIT, producer, purpose });
         let topic = replicas.image().topic_named(shoal_transactions::TOPIC);
         let home = topic.map(|topic| PartitionId { topic: topic.id, index: producer.home() });
-        if let Some((coordinator, _)) = home.and_then(|home| replicas.leader_of(home)) {
+        let coordinator = home.and_then(|home| Some(replicas.leader_of(home)?.0));
+        self.asked
+            .insert(self.serial, Asked { until: now.at + LONGEST_WAIT, coordinator, producer, purpose });
+        if let Some(coordinator) = coordinator {
             let question = TransactionMessage::Ask { serial: self.serial, producer, partition, about };
             if now.at < self.detours_until {
                 replicas.send_transaction_around(now, coordinator, question.clone());
@@ -200,11 +224,14 @@ impl Api {
         &mut self,
         now: Now,
         replicas: &mut Replicas,
+        from: BrokerId,
         serial: u64,
         partition: PartitionId,
         ruling: &Ruling,
     ) {
-        let Some(Asked { producer, purpose, .. }) = self.offset_permits.asked.remove(&serial) else { return };
+        let Some(Asked { producer, purpose, .. }) = self.offset_permits.take(from, serial, ruling) else {
+            return;
+        };
         let Commit { to, group, caller, positions, named, epoch, marked } = match purpose {
             Purpose::Commit(commit) => *commit,
             Purpose::Overdue { number } => {
@@ -220,12 +247,13 @@ impl Api {
                 return;
             }
         };
+        let again = ask_again(&self.connections, &to);
         let error = match *ruling {
             // Its producer has yet to be told that the group is added, so these may be the offsets of the aborted one.
             Ruling::Permit { ref earlier, .. }
                 if to.header.version < ADDS_SINCE && earlier.iter().any(|marker| !marker.commits) =>
             {
-                ASK_AGAIN
+                again
             }
             Ruling::Permit { number, .. }
                 if number > marked && replicas.leading(partition).is_ok_and(|it| it.epoch == epoch) =>
@@ -236,11 +264,12 @@ impl Api {
                     Transaction { producer, number, has_own_epoch: to.header.version >= ADDS_SINCE };
                 let question = Question::CommitInTransaction(caller, positions, transaction);
                 let call = Call { now, replicas, to };
-                return self
-                    .groups
-                    .ask_one(call, Ok((&group, question)), |_, answer| named.response(answer.code()));
+                return self.groups.ask_one(call, Ok((&group, question)), move |_, answer| {
+                    let is_loading = answer.code() == ErrorCode::CoordinatorLoadInProgress.code();
+                    named.response(if is_loading { again.code() } else { answer.code() })
+                });
             }
-            Ruling::Permit { .. } | Ruling::Pending | Ruling::Unavailable => ASK_AGAIN,
+            Ruling::Permit { .. } | Ruling::Pending | Ruling::Unavailable => again,
             Ruling::NotOpen if to.header.version >= KNOWS_ABORTABLE_SINCE => ErrorCode::TransactionAbortable,
             Ruling::NotOpen => ErrorCode::InvalidTxnState,
             Ruling::Fenced => ErrorCode::InvalidProducerEpoch,
@@ -257,7 +286,8 @@ impl Api {
             if let Purpose::Commit(commit) = first.remove().purpose {
                 mark!("api: a transaction's offsets wait in vain for its coordinator");
                 self.offset_permits.detours_until = now.at + DETOURS_FOR;
-                self.connections.respond(commit.to, &commit.named.response(ASK_AGAIN.code()));
+                let again = ask_again(&self.connections, &commit.to);
+                self.connections.respond(commit.to, &commit.named.response(again.code()));
             }
         }
         while let Some(notice) = self.groups.coordinator.next_notice() {

@@ -151,3 +151,23 @@ fn electing_everywhere_asks_only_where_the_preferred_replica_does_not_lead() {
     assert_eq!(asks(&mut cluster, 2, &everywhere), [Admin::ElectPreferred(partition(1))]);
     assert_eq!(asks(&mut cluster, 2, &everywhere.with_election_type(1)), []);
 }
+
+#[test]
+fn sarama_is_hung_up_on_where_others_are_told_that_no_controller_answers() {
+    for (software, is_told) in [("sarama", false), ("apache-kafka-java", true)] {
+        let mut cluster = Cluster::new(1);
+        let clients @ [describer, lister] = [0, 0].map(|broker| cluster.connect(broker));
+        for client in clients {
+            cluster.call(
+                client,
+                3,
+                &ApiVersionsRequest::default().with_client_software_name(software.into()),
+            );
+        }
+        cluster.silent = true;
+        cluster.send(describer, 2, &DescribeConfigsRequest::default());
+        cluster.send(lister, 0, &ListPartitionReassignmentsRequest::default());
+        assert_eq!(clients.map(|it| cluster.frame(it).is_some()), [is_told; 2]);
+        assert_eq!(clients.map(|it| cluster.closed.contains(&it.id)), [!is_told; 2]);
+    }
+}

@@ -36,7 +36,11 @@ fn id() -> TransactionalId {
 }
 
 fn cluster() -> Cluster {
-    let mut cluster = crate::groups::with_groups(Cluster::new(3).upgraded());
+    with_coordinators(Cluster::new(3).upgraded())
+}
+
+fn with_coordinators(cluster: Cluster) -> Cluster {
+    let mut cluster = crate::groups::with_groups(cluster);
     cluster.create(Topic::OF_TRANSACTIONS, Uuid::from_u128(2), 50);
     cluster
 }
@@ -299,7 +303,7 @@ fn a_transaction_that_no_coordinator_has_on_record_still_times_out() {
         producer.transact(cluster, &[0]);
         write(&mut producer, cluster).unwrap();
         cluster.hand_over(cluster.home(), Some(1));
-        assert_eq!(cluster.state().unwrap(), "CompleteCommit");
+        assert_eq!(cluster.state().unwrap(), "Ongoing");
         cluster.wait(TIMEOUT_MS as u64 + 11_000);
         assert_eq!((cluster.readable(0), cluster.stable_offset()), ((1, false), Ok(1)));
         assert_eq!(producer.end(cluster, true), Err(ProducerFenced));

@@ -70,7 +70,7 @@ impl Api {
             TransactionMessage::Mark { partition, markers } => {
                 self.participant.markers.handle_mark(now, from, partition, &markers, replicas)
             }
-            TransactionMessage::Ask { .. } | TransactionMessage::Marked { .. } => {}
+            _ => {}
         }
     }
 

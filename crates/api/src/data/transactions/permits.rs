@@ -87,6 +87,10 @@ impl Permits {
         Ok(None)
     }
 
+    pub fn is_awaited(&self, key: Key) -> bool {
+        self.parked.contains_key(&key)
+    }
+
     /// With a new question, which goes out at once or else with its first alarm.
     fn park(&mut self, now: Now, key: Key, parked: Parked, asks_at_once: bool, replicas: &mut Replicas) {
         self.serial += 1;

@@ -85,3 +85,77 @@ fn a_stock_client_is_told_if_the_brokers_lists_may_not_add_up() {
         assert_eq!(codes(cluster), [later; 2]);
     }
 }
+
+#[test]
+fn a_client_that_may_overlook_the_error_of_a_list_is_hung_up_on() {
+    for (version, software, is_told) in [(0, "", false), (3, "sarama", false), (3, "apache-kafka-java", true)]
+    {
+        let cluster = &mut cluster();
+        let client = cluster.connect(0);
+        cluster.call(
+            client,
+            version,
+            &ApiVersionsRequest::default().with_client_software_name(software.into()),
+        );
+        cluster.hand_over(cluster.home_of_group(), Some(1));
+        cluster.send(client, 2, &ListGroupsRequest::default());
+        assert_eq!(
+            (cluster.frame(client).is_some(), cluster.closed.contains(&client.id)),
+            (is_told, !is_told)
+        );
+    }
+}
+
+#[test]
+fn a_new_coordinator_permits_no_late_write_of_an_aborted_transaction() {
+    let cluster = &mut cluster();
+    let mut producer = Producer::new(cluster, Explicit);
+    producer.transact(cluster, &[0, 1]);
+    cluster.ask(0, 3, &producer.adding(vec![0]));
+    producer.end(cluster, false).unwrap();
+    producer.write(cluster, 1).unwrap();
+    cluster.hand_over(cluster.home(), Some(1));
+    assert_eq!(producer.write_without_adding(cluster, 0), Err(InvalidTxnState));
+}
+
+#[test]
+fn a_new_coordinator_calls_no_transaction_complete_until_each_usual_partition_has_said_so() {
+    for (writes, state) in [(true, "Ongoing"), (false, "CompleteCommit")] {
+        let cluster = &mut cluster();
+        let mut producer = Producer::new(cluster, Implicit);
+        producer.transact(cluster, &[0, 1]);
+        assert!(!writes || producer.write(cluster, 1).is_ok());
+        cluster.hand_over(partition(1), None);
+        cluster.hand_over(cluster.home(), Some(1));
+        cluster.wait(3000);
+        let listed = outcome(cluster.ask(1, 0, &ListTransactionsRequest::default()).error_code);
+        assert_eq!([cluster.state().map(drop), listed], [Err(CoordinatorLoadInProgress); 2]);
+        cluster.hand_over(partition(1), Some(0));
+        cluster.wait(250);
+        assert_eq!(cluster.state().unwrap(), state);
+    }
+}
+
+#[test]
+fn a_new_coordinator_describes_the_partitions_that_were_not_written_down() {
+    in_both_flows(|cluster, mut producer| {
+        producer.transact(cluster, &[0, 1, 2]);
+        [0, 2].into_iter().for_each(|index| producer.write(cluster, index).unwrap());
+        cluster.hand_over(cluster.home(), Some(1));
+        let request = DescribeTransactionsRequest::default().with_transactional_ids(vec![id()]);
+        let topics = cluster.ask(1, 0, &request).transaction_states.remove(0).topics;
+        assert_eq!(Vec::from_iter(topics.into_iter().flat_map(|it| it.partitions)), [0, 2]);
+    });
+}
+
+#[test]
+fn a_beginning_is_written_down_until_the_leaders_can_be_asked_about_it() {
+    let mut cluster = Cluster::new(3);
+    cluster.commit([Record::VersionRaised(shoal_base::Version::SECOND)]);
+    let cluster = &mut with_coordinators(cluster);
+    let mut producer = Producer::new(cluster, Implicit);
+    producer.transact(cluster, &[0]);
+    producer.write(cluster, 0).unwrap();
+    cluster.hand_over(cluster.home(), Some(1));
+    assert_eq!(cluster.state().unwrap(), "Ongoing");
+}

@@ -195,3 +195,25 @@ fn a_new_producer_sends_offsets_over_a_connection_that_is_older_than_its_predece
         assert_eq!(answer.topics[0].partitions[0].error_code, 0);
     });
 }
+
+#[test]
+fn kafkajs_must_repeat_the_offsets_that_follow_an_abort_so_those_that_it_gave_up_do_not_count() {
+    for (had_offsets, is_repeated) in [(false, false), (true, false), (false, true)] {
+        let cluster = &mut cluster();
+        let (mut producer, own) = (Producer::new(cluster, Explicit), cluster.connect(0));
+        cluster.call(own, 0, &ApiVersionsRequest::default());
+        cluster.ask(0, 1, &producer.adding_offsets());
+        let offsets = producer.committing(50);
+        let send = |cluster: &mut Cluster| {
+            outcome(cluster.call(own, 1, &offsets).topics[0].partitions[0].error_code)
+        };
+        assert!(!had_offsets || send(cluster).is_ok());
+        producer.end(cluster, false).unwrap();
+        cluster.ask(0, 1, &producer.adding_offsets());
+        assert_eq!([send(cluster), send(cluster)], [Err(UnknownTopicOrPartition); 2]);
+        cluster.wait(240);
+        assert!(!is_repeated || send(cluster).is_ok());
+        producer.end(cluster, true).unwrap();
+        assert_eq!(cluster.stable_offset(), Ok(if is_repeated { 50 } else { -1 }));
+    }
+}

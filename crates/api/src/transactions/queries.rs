@@ -1,0 +1,31 @@
+//! Tells a new coordinator whether a transaction is open in a partition that we lead. Its predecessor may not have written that down.
+
+use shoal_base::{BrokerId, Now, PartitionId, Query, TransactionMessage};
+use shoal_metadata::Topic;
+use shoal_replication::Replicas;
+
+use crate::Api;
+
+impl Api {
+    pub(super) fn handle_query(&mut self, now: Now, from: BrokerId, query: Query, replicas: &mut Replicas) {
+        if let Some(is_open) = self.is_open_here(query, replicas) {
+            replicas.send_transaction(now, from, TransactionMessage::Reply { query, is_open });
+        }
+    }
+
+    /// `None` while an earlier coordinator could still permit it, or our leadership may have ended before the asker's term.
+    fn is_open_here(&mut self, query: Query, replicas: &Replicas) -> Option<bool> {
+        let (Query { partition, producer, number, coordinator_epoch }, image) = (query, replicas.image());
+        let home =
+            PartitionId { topic: image.topic_named(Topic::OF_TRANSACTIONS)?.id, index: producer.home() };
+        let is_open = if image.topic(partition.topic)?.name == Topic::OF_GROUPS {
+            self.groups.coordinator.has_offsets_of(replicas, partition.index, producer.id, number)?
+        } else {
+            replicas.leading(partition).ok()?.log.transactions().is_open(producer)
+        };
+        let may_open = image.partition(home)?.epoch < coordinator_epoch
+            || self.participant.permits.is_awaited((partition, producer))
+            || self.offset_permits.is_awaited(producer);
+        (is_open || !may_open).then_some(is_open)
+    }
+}
