@@ -58,7 +58,7 @@ pub use health::{BrokerHealth, BrokerState, Budget, Fitness, Task};
 pub use image::Image;
 pub use log_disk::{Copied, DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
-pub use mirror::{CommitCopy, CopyNote, MIRROR_TAG, Mirror, MirrorChange, Promotions, SAFE_COMMITS_TAG};
+pub use mirror::{CommitCopy, CopyNote, MIRROR_TAG, Mirror, MirrorChange, Promotions};
 pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};
 pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};

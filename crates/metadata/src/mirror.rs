@@ -106,9 +106,6 @@ impl CopyNote {
     }
 }
 
-/// An empty tagged field on OffsetFetch, which asks for the [safe](CommitCopy) commits.
-pub const SAFE_COMMITS_TAG: i32 = 0x5373;
-
 /// Stands for the set of promoted topics. A change that was planned under another set is refused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Promotions(pub Uuid);

@@ -7,7 +7,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
 use shoal_kafka_codec::messages::offset_fetch_response::*;
 use shoal_kafka_codec::messages::{OffsetFetchRequest, OffsetFetchResponse};
-use shoal_metadata::{Image, Operation, SAFE_COMMITS_TAG};
+use shoal_metadata::{Image, Operation};
 
 use super::questions::{Answered, partition_code};
 use super::{by_topic, caller};
@@ -22,9 +22,6 @@ const MOST_UNKNOWN: usize = 20_000;
 
 impl Handler for OffsetFetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        if self.unknown_tagged_fields.contains_key(&SAFE_COMMITS_TAG) {
-            return answer(*self, true, api, call);
-        }
         api.fetch_offsets_once_copied(self, call);
     }
 }

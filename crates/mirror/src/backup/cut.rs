@@ -13,7 +13,7 @@ use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestGroup;
 use kafka_protocol::messages::{GroupId, ListTransactionsRequest, OffsetFetchRequest};
 use shoal_base::{Offset, decode};
 use shoal_client::{BrokerId, Error, Target, check};
-use shoal_metadata::SAFE_COMMITS_TAG;
+use shoal_metadata::MIRROR_TAG;
 use shoal_status::{Standstill, Standstills};
 use tokio::time::{Instant, sleep};
 
@@ -78,7 +78,7 @@ impl Cluster {
                 .with_topics(None);
             let request = OffsetFetchRequest::default()
                 .with_groups(vec![asked])
-                .with_unknown_tagged_field(SAFE_COMMITS_TAG, Default::default());
+                .with_unknown_tagged_field(MIRROR_TAG, vec![1].into());
             let told = self.client.call_once(self.client.coordinator(name).await.ok()?, &request).await;
             let told = told.ok()?.groups.pop().filter(|it| it.error_code == 0)?;
             let commits = told.topics.into_iter().map(|topic| {
