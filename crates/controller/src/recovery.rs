@@ -78,7 +78,7 @@ impl Reports {
             }
             let Some((winner, report)) = self.winner(draft, resignations, id, &before) else { continue };
             let unheard = self.unheard(draft.image(), id, &before, &report);
-            let reports = Vec::from_iter(self.current(draft.image(), id).map(|heard| heard.report));
+            let reports = self.all_of(draft.image(), id);
             floors::even_out(draft, id, &report, &reports);
             let mut after = before.clone();
             for equal in after.replicas.iter_mut().filter(|it| self.is_equal(draft.image(), it, &report)) {
@@ -125,6 +125,10 @@ impl Reports {
     /// The broker's report in the present leaderless epoch.
     pub fn of(&self, image: &Image, id: PartitionId, broker: BrokerId) -> Option<LogReport> {
         self.current(image, id).find(|heard| heard.from.id == broker).map(|heard| heard.report)
+    }
+
+    pub fn all_of(&self, image: &Image, id: PartitionId) -> Vec<LogReport> {
+        self.current(image, id).map(|heard| heard.report).collect()
     }
 
     /// Those that have reported in the present leaderless epoch.
