@@ -1,64 +1,30 @@
-//! The bytes of a whole [`State`].
+//! The bytes of a whole [state](crate::state::State).
 
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use shoal_base::{BrokerId, Version, or_default};
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, or_default};
 use shoal_metadata::Image;
 
-use self::stored::Snapshot;
-use crate::state::{Anchors, Change, State, Unreadable, VoterAddress};
+use crate::state::{Anchors, Change, VoterAddress};
 
-mod stored {
-    use super::*;
-
-    /// As it was in format 8.
-    #[derive(Serialize, Deserialize)]
-    #[serde(remote = "Self")]
-    pub struct State {
-        pub image: Image,
-        pub term: u64,
-        pub voters: Vec<VoterAddress>,
-        pub on_probation: Option<BrokerId>,
-        pub anchors: Anchors,
-    }
-
-    /// A snapshot of format 7 or earlier ends before the date, and one of format 8 before the supplement. Nothing goes by the date.
-    #[derive(Serialize, Deserialize)]
-    pub struct Snapshot {
-        #[serde(with = "State")]
-        pub state: State,
-        #[serde(deserialize_with = "or_default")]
-        pub date_ms: Option<i64>,
-        /// Sets the fields that the state has gained since, which its own encoding skips.
-        #[serde(deserialize_with = "or_default")]
-        pub supplement: Vec<Change>,
-    }
+/// As it was in format 8.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct State {
+    pub image: Image,
+    pub term: u64,
+    pub voters: Vec<VoterAddress>,
+    pub on_probation: Option<BrokerId>,
+    pub anchors: Anchors,
 }
 
-impl Serialize for State {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let mut supplement = vec![Change::Records(self.image.supplement())];
-        if self.image.version >= Version::THIRD && !self.term_ends.is_empty() {
-            supplement.push(Change::TermEnds(self.term_ends.clone()));
-        }
-        let Self { image, term, voters, on_probation, anchors, term_ends: _ } = self.clone();
-        Snapshot {
-            state: stored::State { image, term, voters, on_probation, anchors },
-            date_ms: None,
-            supplement,
-        }
-        .serialize(to)
-    }
-}
-
-impl<'de> Deserialize<'de> for State {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Snapshot { state, supplement, .. } = Snapshot::deserialize(from)?;
-        let stored::State { image, term, voters, on_probation, anchors } = state;
-        let mut state = Self { image, term, voters, on_probation, anchors, term_ends: Vec::new() };
-        for change in supplement {
-            state.change(change).map_err(|Unreadable| D::Error::custom("an impossible change"))?;
-        }
-        Ok(state)
-    }
+/// A snapshot of format 7 or earlier ends before the date, and one of format 8 before the supplement. Nothing goes by the date.
+#[derive(Serialize, Deserialize)]
+pub struct Snapshot {
+    #[serde(with = "State")]
+    pub state: State,
+    #[serde(deserialize_with = "or_default")]
+    pub date_ms: Option<i64>,
+    /// Sets the fields that the state has gained since, which its own encoding skips.
+    #[serde(deserialize_with = "or_default")]
+    pub supplement: Vec<Change>,
 }

@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, ClusterId, Threshold, threshold};
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use shoal_base::{BrokerId, ClusterId, Threshold, Version, threshold};
 use shoal_metadata::{Delta, Image, Record};
 
 use crate::log::Position;
+use crate::snapshot::{self, Snapshot};
 
 /// No LZ4 block expands by more than this, so a larger claim is refused before anything is allocated.
 const GREATEST_EXPANSION: usize = 255;
@@ -73,6 +74,34 @@ pub struct State {
     pub anchors: Anchors,
     /// The last entry of each earlier term, oldest first. They go back no further than the last take-over.
     pub term_ends: Vec<Position>,
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let mut supplement = vec![Change::Records(self.image.supplement())];
+        if self.image.version >= Version::THIRD && !self.term_ends.is_empty() {
+            supplement.push(Change::TermEnds(self.term_ends.clone()));
+        }
+        let Self { image, term, voters, on_probation, anchors, term_ends: _ } = self.clone();
+        Snapshot {
+            state: snapshot::State { image, term, voters, on_probation, anchors },
+            date_ms: None,
+            supplement,
+        }
+        .serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let Snapshot { state, supplement, .. } = Snapshot::deserialize(from)?;
+        let snapshot::State { image, term, voters, on_probation, anchors } = state;
+        let mut state = Self { image, term, voters, on_probation, anchors, term_ends: Vec::new() };
+        for change in supplement {
+            state.change(change).map_err(|Unreadable| D::Error::custom("an impossible change"))?;
+        }
+        Ok(state)
+    }
 }
 
 #[derive(Debug)]
@@ -163,7 +192,7 @@ impl State {
         Ok(())
     }
 
-    pub fn change(&mut self, change: Change) -> Result<(), Unreadable> {
+    fn change(&mut self, change: Change) -> Result<(), Unreadable> {
         match change {
             Change::Records(records) => {
                 records.into_iter().for_each(|record| self.image.apply(record, &mut Delta::default()))
