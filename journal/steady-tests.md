@@ -203,6 +203,7 @@ They are now boxed, and it takes 105 MB. That costs one more pointer to follow f
 
 `two_missing_logs_folders…`, `a_copy_that_was_rebuilt…` and the test of a single copy each failed once there, with no cause found. At that commit one answer of 30 ms made a broker lag, which took it out
 of its ISRs and cost a controller its office. That could explain all three, but we did not show it. They passed every run here.
+After 0.3.0 they and two like them ran seven more times each, on a machine with more work than cores. None failed, so the cause is still not known.
 
 The other rows of that time were checked against the code. The measuring of librdkafka's quota, the reset that a write may report, and a process for each story were already in `a1e97be`.
 The crowd of producers no longer meets shedding, which is off by default.
