@@ -109,6 +109,7 @@ impl Leader {
         let (history, clean_before) = (cx.log(id).history_for(theirs.last), cx.log(id).clean_before());
         let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
         cx.links.send(with, &Message::ToFollower(session, begin));
+        super::markers::tell_what_is_open_again(cx, with, session, theirs);
         self.tell_ages(cx, with, session, theirs.end);
         super::markers::tell_transactions(cx, with, session, theirs.start..theirs.end);
         if self.followers.get_mut(with).is_some_and(|it| !it.is_in_sync()) {
@@ -116,6 +117,11 @@ impl Leader {
         }
         if let Some(peer) = cx.links.peer(with).filter(|_| theirs.end >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, session, theirs.end);
+        }
+        // Its first batch may be long in coming, and until then it would take itself for level.
+        let committed = cx.log(id).committed();
+        if (epoch_start..committed).contains(&theirs.end) && !theirs.is_full && !theirs.is_damaged {
+            cx.links.send(with, &Message::ToFollower(session, FromLeader::Readable(committed)));
         }
         self.tell_high_watermark(cx);
     }
