@@ -28,6 +28,7 @@ mod page;
 mod partition;
 mod partitions;
 mod quotas;
+mod recalled;
 mod record;
 mod request;
 mod subjects;
@@ -57,10 +58,11 @@ pub use health::{BrokerHealth, BrokerState, Budget, Fitness, Task};
 pub use image::Image;
 pub use log_disk::{Copied, DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
-pub use mirror::{CommitCopy, CopyNote, MIRROR_TAG, Mirror, MirrorChange, Promotions};
+pub use mirror::{CommitCopy, CopyNote, MIRROR_TAG, Mirror, MirrorChange, Promotions, SAFE_COMMITS_TAG};
 pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};
 pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
+pub use recalled::RecalledConfigs;
 pub use record::Record;
 pub use request::{
     Absence, Admin, Done, InSyncProposal, ListEdit, LogReport, NewPartitions, QuorumStatus, Reach, Refusal,

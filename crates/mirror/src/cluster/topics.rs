@@ -18,6 +18,11 @@ const TOPIC: i8 = 2;
 const GIVEN_TO_THE_TOPIC: i8 = 1;
 const TOPICS_A_REQUEST: usize = 500;
 
+pub(super) fn configs_of(topic: &str) -> DescribeConfigsResource {
+    let resource = DescribeConfigsResource::default().with_resource_type(TOPIC);
+    resource.with_resource_name(topic.to_owned().into()).with_configuration_keys(None)
+}
+
 impl Cluster {
     pub(crate) async fn catalog(&self, selection: &Selection, with_access: bool) -> Result<Catalog> {
         let metadata = self.needed("list the topics", self.client.metadata(None).await)?;
@@ -52,8 +57,10 @@ impl Cluster {
 
     /// A cheaper look than [`Self::catalog`].
     pub(crate) async fn outline(&self, selection: &Selection) -> Result<Outline> {
-        let topics = self.needed("list the topics", self.client.metadata(None).await)?.topics;
-        let chosen = topics
+        let metadata = self.needed("list the topics", self.client.metadata(None).await)?;
+        self.learn(&metadata);
+        let chosen = metadata
+            .topics
             .iter()
             .filter(|it| !it.is_internal && it.name.as_ref().is_some_and(|name| selection.has(name)));
         Ok(Outline(chosen.map(|it| (it.topic_id, it.partitions.len() as i32)).collect()))
@@ -74,10 +81,7 @@ impl Cluster {
         names: &[String],
         topics: &mut BTreeMap<String, Topic>,
     ) -> shoal_client::Result<()> {
-        let resources = names.iter().map(|name| {
-            let resource = DescribeConfigsResource::default().with_resource_type(TOPIC);
-            resource.with_resource_name(name.clone().into()).with_configuration_keys(None)
-        });
+        let resources = names.iter().map(|name| configs_of(name));
         let request = DescribeConfigsRequest::default().with_resources(resources.collect());
         let is_gone = |code| code == ResponseError::UnknownTopicOrPartition.code();
         let describing = self.client.call(Target::Any, &request, |response| {
