@@ -12,7 +12,7 @@ use shoal_metadata::{Issued, QuotaKey};
 
 use crate::admin::unconfirmed;
 use crate::alarms::Alarms;
-use crate::data::{Gaps, GivenUp};
+use crate::data::{Gaps, GivenUp, Owed};
 use crate::failure::Failure;
 use crate::fence::{Fence, Point, Probe};
 use crate::quotas::{Limits, Throttle, Throttles};
@@ -89,6 +89,8 @@ struct Connection {
     limits: Option<Box<Limits>>,
     gaps: Gaps,
     given_up: GivenUp,
+    owed: Owed,
+    is_of_java: bool,
     fence: Box<Fence>,
     /// Of the next answer, as a probe.
     has_sent_first_byte: bool,
@@ -142,6 +144,8 @@ impl Connections {
             limits: None,
             gaps: Gaps::default(),
             given_up: GivenUp::default(),
+            owed: Owed::default(),
+            is_of_java: false,
             fence: Box::new(Fence::new(now)),
             has_sent_first_byte: false,
             asked: 0,
@@ -294,6 +298,19 @@ impl Connections {
 
     pub fn gaps(&mut self, id: ConnectionId) -> Option<&mut Gaps> {
         self.open.get_mut(&id).map(|connection| &mut connection.gaps)
+    }
+
+    pub fn owed(&mut self, id: ConnectionId) -> Option<&mut Owed> {
+        self.open.get_mut(&id).map(|connection| &mut connection.owed)
+    }
+
+    pub fn note_software(&mut self, id: ConnectionId, name: &str) {
+        self.open.get_mut(&id).into_iter().for_each(|it| it.is_of_java = name == "apache-kafka-java");
+    }
+
+    /// That client takes a new epoch whenever it aborts with a write in doubt.
+    pub fn is_of_java(&self, id: ConnectionId) -> bool {
+        self.open.get(&id).is_some_and(|connection| connection.is_of_java)
     }
 
     pub fn given_up(&mut self, id: ConnectionId) -> Option<&mut GivenUp> {

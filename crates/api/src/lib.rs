@@ -538,6 +538,7 @@ impl Api {
                     groups.handle_elected(now, replicas.image(), id);
                     transactions.handle_elected(now, replicas.image(), id, groups.tick());
                     self.participant.watch(now, id, replicas);
+                    self.participant.writers.handle_elected(id, replicas);
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);
                     if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {

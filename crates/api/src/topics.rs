@@ -12,7 +12,7 @@ use uuid::Uuid;
 use crate::failure::Failure;
 
 /// Newer versions of an API use ids, so that a topic is not mistaken for a deleted one of the same name.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum TopicKey {
     Name(SmolStr),
     Id(Uuid),

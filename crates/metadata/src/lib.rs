@@ -69,7 +69,7 @@ pub use request::{
     RefusalKind, Reply, Request, VoterStatus,
 };
 pub use shoal_base::Skip;
-pub use subjects::Subjects;
+pub use subjects::{Subjects, subject_of_config};
 pub use tiers::{
     BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierProposal, TierRequest, Tiers,
 };

@@ -351,7 +351,8 @@ impl Question {
 
     /// To hear that its epoch never was, or ended before what it has read, makes a consumer skip or repeat records.
     fn end_of_epoch(&self, asked: i32, replicas: &Replicas) -> Result<Option<Found>, ErrorCode> {
-        let Leading { epoch, epoch_start, high_watermark, log } = leading_in(replicas, self.id?, self.epoch)?;
+        let Leading { epoch, epoch_start, high_watermark, log, .. } =
+            leading_in(replicas, self.id?, self.epoch)?;
         let mirror = replicas.image().topic(self.id?.topic).and_then(|topic| topic.mirror.as_deref());
         let (epoch, offset) = match (asked, mirror) {
             // The source's records have the same offsets here, up to the promotion.

@@ -14,17 +14,18 @@ use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
 use shoal_replication::{Notice, Refusal, Replicas, Shown, Waiter, Written};
-use shoal_storage::Log;
+use shoal_storage::{Log, SequenceCheck};
 use slab::Slab;
 use smallvec::SmallVec;
 
 use super::copies::{Copied, admit_copy};
+use super::gaps::GAP_MESSAGE;
 use super::leadership::Hints;
 use super::recompression::Target;
 use super::split_sends::may_be_of_kafkajs;
 use super::throttling::ProduceQuota;
 use super::timestamps;
-use super::transactions::{Participant, Writers};
+use super::transactions::{Participant, Retry, Writers};
 use crate::Api;
 use crate::connections::{ConnectionId, Connections, Responder};
 use crate::failure::Failure;
@@ -221,9 +222,14 @@ impl Handler for Produce {
                 entry.prepare(now, replicas, &to, connections).and_then(|batch| {
                     let (name, participant) = (self.transactional_id.as_deref(), &mut api.participant);
                     let admitted = match batch.header().transactional_producer() {
-                        Some(it) => {
-                            entry.admit(now, replicas, &to, participant, (name, it), (waiter, batch))?
-                        }
+                        Some(it) => entry.admit(
+                            now,
+                            replicas,
+                            &to,
+                            (participant, connections),
+                            (name, it),
+                            (waiter, batch),
+                        )?,
                         None => Some(batch),
                     };
                     let Some(batch) = admitted else { return Ok(()) };
@@ -366,7 +372,7 @@ impl Entry {
         now: Now,
         replicas: &mut Replicas,
         to: &Responder,
-        participant: &mut Participant,
+        (participant, connections): (&mut Participant, &mut Connections),
         (name, producer): (Option<&str>, ProducerEpoch),
         write: (Waiter, NewBatch),
     ) -> Result<Option<NewBatch>, Failure> {
@@ -378,16 +384,23 @@ impl Entry {
         let is_implicit = to.header.version >= IMPLICIT_FLOW;
         let about = || if is_implicit { About::Add(name.into()) } else { About::Verify(name.into()) };
         let key @ (id, _) = (self.id.expect("it has been prepared"), producer);
-        let is_left = |it| !participant.writers.admit(id, it, to.connection, replicas);
-        if !is_implicit && self.sequence.is_some_and(is_left) {
-            return Err(Failure::new(ErrorCode::NetworkException, LEFT_CONNECTION));
-        }
-        if self
-            .sequence
-            .zip(replicas.log(id))
-            .is_some_and(|(it, log)| participant.writers.doubts(id, it, log))
-        {
-            return Err(Refusal::ReusedSequence.into());
+        if let Some(batch) = self.sequence.filter(|_| !is_implicit) {
+            let opened = connections.fence(to.connection).map_or(Moment::START, |it| it.opened.at);
+            if !participant.writers.admit(id, batch, (to.connection, opened), replicas) {
+                return Err(Failure::new(ErrorCode::NetworkException, LEFT_CONNECTION));
+            }
+            if let Some(leading) =
+                replicas.leading(id).ok().filter(|_| !connections.is_of_java(to.connection))
+            {
+                match participant.writers.judge_retry(now.at, id, batch, leading.log) {
+                    Retry::Free => {}
+                    Retry::EndsDoubt => participant.doubted.vouch((id, producer.id)),
+                    Retry::Doubted { until } => {
+                        participant.doubted.hold((id, producer.id), until, leading.epoch, write);
+                        return Ok(None);
+                    }
+                }
+            }
         }
         participant.permits.admit(now, key, about, write, replicas)
     }
@@ -405,6 +418,18 @@ impl Entry {
             unreachable!("it has been prepared")
         };
         let Some(sequence) = self.sequence else { return Ok(replicas.append(now, id, batch, waiter)?) };
+        if batch.header().is_transactional()
+            && let Some(owed) = connections.owed(to.connection)
+        {
+            if !owed.has_earlier(&self.topic, self.index, sequence) {
+                owed.forget(&self.topic, self.index, sequence);
+            } else if replicas
+                .log(id)
+                .is_none_or(|log| log.check_sequence(sequence) != SequenceCheck::OutOfOrder)
+            {
+                return Err(Failure::overloaded(GAP_MESSAGE));
+            }
+        }
         if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(replicas, id, sequence)) {
             return Ok(replicas.append_shown(now, id, batch, Shown::First, waiter)?);
         }
@@ -444,6 +469,16 @@ struct Waiting {
     since: Moment,
 }
 
+/// Whether the batch would begin a transaction, and its producer's last one here was aborted.
+fn follows_abort(log: &Log, batch: Sequence) -> bool {
+    let known = log.transactions();
+    !known.open().contains_key(&batch.producer)
+        && known
+            .last_markers()
+            .get(&batch.producer)
+            .is_some_and(|it| it.epoch == batch.epoch && !known.may_have_committed(it))
+}
+
 fn place_of(Waiter(waiter): Waiter) -> (usize, usize) {
     (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES)
 }
@@ -472,7 +507,7 @@ impl Api {
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
         let Produce { entries, quota, .. } = &mut *waiting.request;
-        let Entry { id, sequence, stage, bytes, .. } = &mut entries[position];
+        let Entry { topic, index, id, sequence, stage, bytes, .. } = &mut entries[position];
         let Stage::Appended { broker_time, records, first_record } = *stage else {
             unreachable!("an append has one outcome")
         };
@@ -486,6 +521,17 @@ impl Api {
             let given_up = self.connections.given_up(waiting.to.connection);
             given_up.into_iter().for_each(|it| it.note(id, batch, first_record));
         }
+        // An abort of librdkafka can drop a batch that it has numbered. Nothing will fill that gap.
+        let is_gap_final = outcome == Err(Refusal::OutOfOrderSequence)
+            && waiting.to.header.version < IMPLICIT_FLOW
+            && !self.connections.is_of_java(waiting.to.connection)
+            && id.zip(*sequence).is_some_and(|(id, batch)| {
+                replicas.log(id).is_some_and(|log| follows_abort(log, batch))
+                    && self
+                        .connections
+                        .owed(waiting.to.connection)
+                        .is_some_and(|it| !it.has_earlier(topic, *index, batch))
+            });
         let gaps = id.zip(*sequence).and_then(|it| Some((self.connections.gaps(waiting.to.connection)?, it)));
         *stage = match outcome {
             Ok(Written { base_offset, max_timestamp, is_new }) => {
@@ -503,7 +549,7 @@ impl Api {
                 Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
             }
             Err(refusal) => Stage::Failed(match gaps {
-                Some((gaps, (id, batch))) if refusal == Refusal::OutOfOrderSequence => {
+                Some((gaps, (id, batch))) if refusal == Refusal::OutOfOrderSequence && !is_gap_final => {
                     gaps.refuse(now.at, replicas, id, batch)
                 }
                 _ => refusal.into(),
@@ -572,7 +618,9 @@ impl Produce {
             }
         }
         let connections = &mut api.connections;
-        if errors().any(|it| it == ErrorCode::NetworkException) {
+        if refused > 0 && !self.note_owed(&to, connections) {
+            connections.close(to, "too many of its batches have been refused");
+        } else if errors().any(|it| it == ErrorCode::NetworkException) {
             // A client that is still there connects again, and repeats the write.
             connections.close(to, LEFT_CONNECTION);
         } else if self.may_be_split && errors().any(|it| it == ErrorCode::NotLeaderOrFollower) {
@@ -586,6 +634,14 @@ impl Produce {
         } else {
             connections.reply(to, Frame::default());
         }
+    }
+
+    /// False if there is no room for that.
+    fn note_owed(&self, to: &Responder, connections: &mut Connections) -> bool {
+        let is_explicit = self.transactional_id.is_some() && to.header.version < IMPLICIT_FLOW;
+        let Some(owed) = connections.owed(to.connection).filter(|_| is_explicit) else { return true };
+        let mut retried = self.entries.iter().filter(|it| it.error().is_some_and(|it| it.is_retriable()));
+        retried.all(|it| it.sequence.is_none_or(|batch| owed.note(&it.topic, it.index, batch)))
     }
 
     fn encode(

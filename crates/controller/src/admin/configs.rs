@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use shoal_base::{BrokerId, TopicId};
 use shoal_metadata::{
     Author, ConfigKind, ListEdit, RecalledConfigs, Record, RefusalKind, Settings, TopicConfig,
-    check_keys_exist_in,
+    check_keys_exist_in, subject_of_config,
 };
 
-use super::subjects::subject_of_config;
 use super::{Answer, find_topic, refuse};
 use crate::draft::Draft;
 use crate::tiers;

@@ -58,7 +58,7 @@ pub struct Leader {
     pub epoch_start: Offset,
     /// A log that reaches so far has all that anybody has committed. Ours may hold more.
     pub committed_within: Reach,
-    elected_at: Moment,
+    pub elected_at: Moment,
     own: Durability,
     followers: Followers,
     writes: Writes,

@@ -12,6 +12,7 @@ use crate::role::Role;
 
 pub struct Leading<'a> {
     pub epoch: LeaderEpoch,
+    pub elected_at: Moment,
     pub epoch_start: Offset,
     pub high_watermark: Offset,
     pub log: &'a Log,
@@ -94,7 +95,13 @@ impl Replicas {
             Some(Role::Leader(leader)) if self.contact.may_lead(&self.cx, id) => {
                 let log = self.cx.log(id);
                 let (epoch, epoch_start) = (leader.epoch, leader.epoch_start);
-                Ok(Leading { epoch, epoch_start, high_watermark: log.committed(), log })
+                Ok(Leading {
+                    epoch,
+                    epoch_start,
+                    elected_at: leader.elected_at,
+                    high_watermark: log.committed(),
+                    log,
+                })
             }
             _ => Err(why_not_leading(&self.cx.image, id)),
         }

@@ -2,11 +2,14 @@
 //!
 //! - `permits`: a transaction's first batch waits until the coordinator knows that a marker must follow it here.
 //! - `writers`: no batch is taken over a connection that its producer has left.
+//! - `doubted` and `owed`: nor is one confirmed that would vouch for an aborted or a refused one.
 //! - `markers`: each is appended once, however often it comes.
 //! - `overdue`: a transaction that stays open is asked about, so none holds up readers for good.
 
+mod doubted;
 mod markers;
 mod overdue;
+mod owed;
 mod permits;
 mod room;
 mod writers;
@@ -15,16 +18,19 @@ use shoal_base::{About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, Trans
 use shoal_metadata::{Image, Topic};
 use shoal_replication::Replicas;
 
+use self::doubted::DoubtedRetries;
 pub(crate) use self::markers::Markers;
 use self::overdue::Overdue;
+pub(crate) use self::owed::Owed;
 use self::permits::Permits;
-pub(super) use self::writers::Writers;
+pub(super) use self::writers::{Retry, Writers};
 use crate::Api;
 
 pub(crate) struct Participant {
     pub permits: Permits,
     pub markers: Markers,
     pub writers: Writers,
+    pub doubted: DoubtedRetries,
     overdue: Overdue,
 }
 
@@ -36,12 +42,13 @@ impl Participant {
             permits: Permits::new(first_serial),
             markers: Markers::default(),
             writers: Writers::default(),
+            doubted: DoubtedRetries::default(),
             overdue: Overdue::new(first_serial | 1 << 63),
         }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.permits.deadline(), self.overdue.deadline()])
+        earliest([self.permits.deadline(), self.doubted.deadline(), self.overdue.deadline()])
     }
 
     /// Its log may have transactions that no permit of ours has opened.
@@ -79,6 +86,7 @@ impl Api {
 
     pub(crate) fn poll_participant(&mut self, now: Now, replicas: &mut Replicas) {
         self.review_parked(now, replicas);
+        self.review_doubted(now, replicas);
         self.participant.overdue.poll(now, replicas);
     }
 }

@@ -4,19 +4,25 @@
 //! goes on over a new connection. What then comes over the old one may be of an aborted transaction, whatever its sequence.
 //! If the late batch comes first, it takes the sequence that its producer will use again, and the log refuses the second.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
-use shoal_base::{LeaderEpoch, Offset, PartitionId, Sequence};
-use shoal_replication::{Replicas, Shown};
+use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId, Sequence};
+use shoal_replication::{Leading, Replicas, Shown};
 use shoal_storage::Log;
 
 use crate::connections::ConnectionId;
 
 const FEWEST_SWEPT: usize = 1024;
+/// Longer than librdkafka waits before a retry.
+const REST_FOLLOWS_WITHIN: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(crate) struct Writers {
     /// By partition and producer id.
     newest: FxHashMap<(PartitionId, i64), Writer>,
+    /// The first epoch in which this run has led each partition.
+    first_terms: FxHashMap<PartitionId, LeaderEpoch>,
     left_by_sweep: usize,
 }
 
@@ -30,79 +36,118 @@ struct Writer {
     epoch_began: Option<Offset>,
     /// The first sequence of its last batch whose request failed for good, and where the log ended then.
     failed: Option<(i32, Offset)>,
-    /// Where its batches ended when it last left a connection or came from another leader, if its transaction before was aborted.
-    doubted_end: Option<Offset>,
+    doubt: Option<Doubt>,
     /// It has written since the last sweep, so its first batch may still await a permit.
     is_recent: bool,
 }
 
+/// The producer has left a connection or come from another leader, and its transaction before was aborted.
+#[derive(Clone, Copy)]
+struct Doubt {
+    /// Where its batches ended then.
+    end: Offset,
+    /// Set by the first retry that waits.
+    until: Option<Moment>,
+}
+
+pub(crate) enum Retry {
+    Free,
+    /// It is refused unless the doubt ends by then.
+    Doubted {
+        until: Moment,
+    },
+    /// It has the sequence of the last batch in doubt, which its producer thus cannot commit unawares.
+    EndsDoubt,
+}
+
 impl Writers {
+    pub fn handle_elected(&mut self, id: PartitionId, replicas: &Replicas) {
+        self.sweep_if_due(replicas);
+        if let Some(partition) = replicas.image().partition(id) {
+            self.first_terms.entry(id).or_insert(partition.epoch);
+        }
+    }
+
     /// False if the producer has left this connection, or may have. An older epoch is for the log to refuse.
     pub fn admit(
         &mut self,
         id: PartitionId,
         batch: Sequence,
-        connection: ConnectionId,
+        (connection, opened): (ConnectionId, Moment),
         replicas: &Replicas,
     ) -> bool {
-        if self.newest.len() >= self.left_by_sweep + FEWEST_SWEPT.max(self.left_by_sweep / 2) {
-            self.sweep(replicas);
-        }
+        self.sweep_if_due(replicas);
         let (Sequence { producer, epoch, .. }, leading) = (batch, replicas.leading(id).ok());
-        let leader_epoch = leading.as_ref().map(|it| it.epoch);
-        let end_in_doubt = || {
-            let log = leading.as_ref()?.log;
-            let marker = log.transactions().last_markers().get(&producer).filter(|it| it.epoch == epoch)?;
-            log.end_of_producer(producer).filter(|_| !log.transactions().may_have_committed(marker))
-        };
+        let (leader_epoch, log) = leading.as_ref().map(|it| (it.epoch, it.log)).unzip();
+        let marker =
+            log.and_then(|it| it.transactions().last_markers().get(&producer)).filter(|it| it.epoch == epoch);
         let new = || Writer {
             epoch,
             connection,
             leader_epoch,
             epoch_began: None,
             failed: None,
-            doubted_end: None,
+            doubt: None,
             is_recent: true,
         };
-        let writer = self
-            .newest
-            .entry((id, producer))
-            .or_insert_with(|| Writer { doubted_end: end_in_doubt(), ..new() });
-        let has_seen_all = writer.leader_epoch == leader_epoch;
-        if epoch != writer.epoch {
-            if epoch > writer.epoch {
-                let epoch_began = leading.as_ref().filter(|_| has_seen_all).map(|it| it.log.end());
-                *writer = Writer { epoch_began, doubted_end: end_in_doubt(), ..new() };
-            }
+        let mut is_new = false;
+        let writer = self.newest.entry((id, producer)).or_insert_with(|| {
+            is_new = true;
+            new()
+        });
+        let has_seen_all = !is_new && writer.leader_epoch == leader_epoch;
+        if epoch < writer.epoch {
             return true;
         }
-        // It may have aborted, and begun this transaction at another leader.
-        let may_have_gone_on = |log: &Log| {
-            let known = log.transactions();
-            known.open().contains_key(&producer)
-                && known.last_markers().get(&producer).is_some_and(|it| it.epoch == epoch)
+        if epoch > writer.epoch {
+            (*writer, is_new) =
+                (Writer { epoch_began: log.filter(|_| has_seen_all).map(Log::end), ..new() }, true);
+        }
+        // It may have sent this in an earlier term of ours, aborted, and begun this transaction at another leader.
+        let has_led_before = |it: &Leading| {
+            opened <= it.elected_at && self.first_terms.get(&id).is_some_and(|&first| first < it.epoch)
         };
         if connection == writer.connection
             && !has_seen_all
-            && leading.as_ref().is_some_and(|it| may_have_gone_on(it.log))
+            && (!is_new || leading.as_ref().is_some_and(has_led_before))
+            && marker.is_some()
+            && log.is_some_and(|it| it.transactions().open().contains_key(&producer))
         {
-            writer.connection.0 += 1;
-            (writer.leader_epoch, writer.failed) = (leader_epoch, None);
+            (writer.connection.0, writer.leader_epoch) = (connection.0 + 1, leader_epoch);
+        }
+        let has_moved = connection > writer.connection || !has_seen_all;
+        if has_moved {
+            let aborted =
+                log.zip(marker).filter(|(log, marker)| !log.transactions().may_have_committed(marker));
+            let end = aborted.and_then(|(log, _)| log.end_of_producer(producer));
+            if let Some(end) = end.filter(|&end| writer.doubt.is_none_or(|it| it.end != end)) {
+                writer.doubt = Some(Doubt { end, until: None });
+            }
+            (writer.connection, writer.failed) = (writer.connection.max(connection), None);
         }
         if connection < writer.connection {
             return false;
         }
-        let failed = writer.failed.filter(|_| has_seen_all && connection == writer.connection);
-        let has_moved = connection != writer.connection || !has_seen_all;
-        let doubted_end = has_moved.then(end_in_doubt).flatten().or(writer.doubted_end);
-        *writer = Writer { epoch_began: writer.epoch_began, failed, doubted_end, ..new() };
+        (writer.leader_epoch, writer.is_recent) = (leader_epoch, true);
         true
     }
 
-    /// Whether its original may be a late write, and have another behind it that its producer will not send again.
-    pub fn doubts(&self, id: PartitionId, batch: Sequence, log: &Log) -> bool {
-        let end = self.newest.get(&(id, batch.producer)).and_then(|it| it.doubted_end);
-        end.is_some_and(|end| log.originals(batch).next().is_some_and(|it| it.end_offset < end))
+    /// Whether the batch's original may be a late write, and have another behind it that its producer will not send again.
+    pub fn judge_retry(&mut self, now: Moment, id: PartitionId, batch: Sequence, log: &Log) -> Retry {
+        let Some(Writer { doubt: slot @ Some(_), .. }) = self.newest.get_mut(&(id, batch.producer)) else {
+            return Retry::Free;
+        };
+        let began = log.transactions().open().get(&batch.producer).map_or(Offset::MAX, |it| it.first);
+        match slot.as_mut().zip(log.originals(batch).next().filter(|it| began <= it.base_offset)) {
+            None => Retry::Free,
+            Some((doubt, original)) if original.end_offset < doubt.end => {
+                Retry::Doubted { until: *doubt.until.get_or_insert(now + REST_FOLLOWS_WITHIN) }
+            }
+            Some(_) => {
+                *slot = None;
+                Retry::EndsDoubt
+            }
+        }
     }
 
     /// The batch's request is answered with an error that no client retries. KafkaJS then winds back the sequences of all
@@ -133,7 +178,13 @@ impl Writers {
     }
 
     /// Keeps no more than the logs do, but for the recent ones.
-    fn sweep(&mut self, replicas: &Replicas) {
+    fn sweep_if_due(&mut self, replicas: &Replicas) {
+        if self.newest.len() + self.first_terms.len()
+            < self.left_by_sweep + FEWEST_SWEPT.max(self.left_by_sweep / 2)
+        {
+            return;
+        }
+        self.first_terms.retain(|id, _| replicas.image().topic(id.topic).is_some());
         self.newest.retain(|&(id, producer), writer| {
             let known = replicas.log(id).map(Log::transactions);
             std::mem::take(&mut writer.is_recent)
@@ -141,7 +192,7 @@ impl Writers {
                     it.open().contains_key(&producer) || it.last_markers().contains_key(&producer)
                 })
         });
-        self.left_by_sweep = self.newest.len();
+        self.left_by_sweep = self.newest.len() + self.first_terms.len();
     }
 }
 

@@ -1,5 +1,6 @@
 //! Producers that keep their epoch through an abort, and use its sequences again.
 
+use shoal_kafka_codec::messages::ApiVersionsRequest;
 use shoal_metadata::Settings;
 
 use super::*;
@@ -104,7 +105,9 @@ fn a_redone_write_does_not_vouch_for_a_late_one_behind_its_twin() {
     let (mut cluster, old) = after_an_abort();
     assert_eq!([1, 2].map(|first| cluster.write_in(2, old, first, 5)), [Some(Ok(2)), Some(Ok(3))]);
     let new = cluster.connect(0);
-    assert_eq!([1, 1].map(|first| cluster.write_in(2, new, first, 5)), [REUSED; 2]);
+    assert_eq!(cluster.write_in(2, new, 1, 5), None);
+    cluster.wait(1600);
+    assert_eq!([cluster.outcome((new, 11)), cluster.write_in(2, new, 1, 5)], [REUSED; 2]);
 }
 
 #[test]
@@ -114,7 +117,60 @@ fn nor_does_it_at_the_next_leader() {
     cluster.elect(0, 1);
     cluster.wait(200);
     let new = cluster.connect(1);
-    assert_eq!(cluster.write_in(2, new, 1, 5), REUSED);
+    assert_eq!(cluster.write_in(2, new, 1, 5), None);
+    cluster.wait(1600);
+    assert_eq!(cluster.outcome((new, 11)), REUSED);
+}
+
+#[test]
+fn both_are_retries_if_both_come_again_or_their_client_is_javas() {
+    for (software, at_once) in [("librdkafka", None), ("apache-kafka-java", Some(Ok(2)))] {
+        let (mut cluster, old) = after_an_abort();
+        assert_eq!([1, 2].map(|first| cluster.write_in(2, old, first, 5)), [Some(Ok(2)), Some(Ok(3))]);
+        let new = cluster.connect(0);
+        cluster.call(
+            new,
+            3,
+            &ApiVersionsRequest::default()
+                .with_client_software_name(software.into())
+                .with_client_software_version("1".into()),
+        );
+        assert_eq!(cluster.write_in(2, new, 1, 5), at_once);
+        let outcomes = [at_once, cluster.write_in(2, new, 2, 5), cluster.outcome((new, 11))];
+        assert_eq!(Vec::from_iter(outcomes.into_iter().flatten()), [Ok(2), Ok(3)]);
+    }
+}
+
+#[test]
+fn a_broker_that_leads_again_closes_an_old_connection_that_it_has_had_no_write_over() {
+    let mut cluster = cluster();
+    let [elsewhere, old] = [1, 0].map(|broker| cluster.connect(broker));
+    cluster.mark(marker(0, 1, false));
+    cluster.elect(0, 1);
+    cluster.wait(200);
+    assert_eq!(cluster.write_in(2, elsewhere, 0, 5), Some(Ok(1)));
+    cluster.elect(0, 0);
+    cluster.wait(200);
+    assert_eq!((cluster.write_in(2, old, 1, 6), cluster.has_closed(old)), (None, true));
+}
+
+#[test]
+fn nothing_is_taken_behind_a_batch_that_is_to_be_sent_again() {
+    let gap = Some(Err(ErrorCode::RequestTimedOut));
+    for (again, outcome) in [(0, REUSED), (1, Some(Ok(2)))] {
+        let (mut cluster, _) = after_an_abort();
+        let client = cluster.connect(1);
+        assert_eq!(cluster.write_in(2, client, 0, 5), Some(Err(ErrorCode::NotLeaderOrFollower)));
+        cluster.elect(0, 1);
+        cluster.wait(200);
+        assert_eq!([1, again].map(|first| cluster.write_in(2, client, first, 5)), [gap, outcome]);
+    }
+}
+
+#[test]
+fn a_gap_that_an_abort_has_left_is_told_at_once() {
+    let (mut cluster, client) = after_an_abort();
+    assert_eq!(cluster.write_in(2, client, 2, 5), Some(Err(ErrorCode::OutOfOrderSequenceNumber)));
 }
 
 #[test]

@@ -1,0 +1,61 @@
+//! Retries that wait until their producer has sent the batches behind them again too.
+//!
+//! Their originals may be [late writes of an aborted transaction](super::writers), of which the producer redoes only the first.
+//! If it does, it must not be told of success, or it would commit the rest.
+
+use std::collections::BTreeMap;
+
+use shoal_base::{LeaderEpoch, Moment, NewBatch, Now, PartitionId};
+use shoal_replication::{Refusal, Replicas, Waiter};
+
+use crate::Api;
+
+#[derive(Default)]
+pub(crate) struct DoubtedRetries(BTreeMap<(PartitionId, i64), Held>);
+
+struct Held {
+    until: Moment,
+    leader_epoch: LeaderEpoch,
+    are_true: bool,
+    batches: Vec<(Waiter, NewBatch)>,
+}
+
+impl DoubtedRetries {
+    pub fn hold(
+        &mut self,
+        key: (PartitionId, i64),
+        until: Moment,
+        leader_epoch: LeaderEpoch,
+        write: (Waiter, NewBatch),
+    ) {
+        let held =
+            self.0.entry(key).or_insert(Held { until, leader_epoch, are_true: false, batches: Vec::new() });
+        held.are_true = false;
+        held.batches.push(write);
+    }
+
+    pub fn vouch(&mut self, key: (PartitionId, i64)) {
+        self.0.entry(key).and_modify(|it| (it.until, it.are_true) = (Moment::START, true));
+    }
+
+    pub(super) fn deadline(&self) -> Option<Moment> {
+        self.0.values().map(|it| it.until).min()
+    }
+}
+
+impl Api {
+    pub(super) fn review_doubted(&mut self, now: Now, replicas: &mut Replicas) {
+        let due = Vec::from_iter(self.participant.doubted.0.extract_if(.., |_, it| it.until <= now.at));
+        for ((id, producer), held) in due {
+            for (waiter, batch) in held.batches {
+                let leading = replicas.leading(id).ok().filter(|it| it.epoch == held.leader_epoch);
+                match leading.map(|it| held.are_true && it.log.transactions().open().contains_key(&producer))
+                {
+                    Some(true) => self.append_parked(now, waiter, batch, replicas),
+                    Some(false) => self.refuse_parked(now, waiter, Refusal::ReusedSequence.into(), replicas),
+                    None => self.refuse_parked(now, waiter, Refusal::NotLeader.into(), replicas),
+                }
+            }
+        }
+    }
+}
