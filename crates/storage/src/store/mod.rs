@@ -477,6 +477,7 @@ impl Store {
             | Change::Provenance(_)
             | Change::Transactions(..)
             | Change::Checksums(_)
+            | Change::TierStart(_)
             | Change::Uptime(_) => {
                 return Vec::new();
             }
