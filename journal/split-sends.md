@@ -20,6 +20,7 @@ No retry of such a send is safe. But the client asks for metadata only on its wa
 An error there fails the send. If the old leader has closed the connection, the client's metadata counts as expired, so its next send asks again before it writes anything. That request is answered (`api/src/data/split_sends.rs`).
 
 A broker refuses only on a connection that has written to several partitions in one request, and only if a leader of its topic has moved unknown to it, or has just lost its link. A producer that writes to one partition in each call never loses records, and sees no change.
+The first form also covered transactions, and [left their producers stuck](bugs/refused-metadata-ends-a-transactional-kafkajs.md).
 
 ## Measured
 

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** In a rolling restart, KafkaJS can confirm a `send()` of which a part was refused, if some broker only ever gets one partition of a call. Write to one partition in each call.
+**What is left:** In a rolling restart, KafkaJS can confirm a `send()` of which a part was refused, if it is in a transaction, or some broker only ever gets one partition of a call. Write to one partition in each call.
 
 **Met:** in one fault.
 
@@ -19,5 +19,6 @@
 **The tests.** The case of this name, `idempotent-kafkajs-skips-records`, `split-sends-lose-records-in-a-rolling-restart` and `crates/api/tests/api/split_sends.rs`.
 
 **The cost.** Whenever leaders of its topic move, about one send of such a producer fails, along with those that run beside it. Its application must repeat them.
+If it renews its metadata within five minutes of a move, each broker may fail up to three more.
 
 **Why the rest stays.** A broker that gets one partition in each request sees the same bytes from a producer that is safe. To fail its sends too would break applications that lose nothing today.

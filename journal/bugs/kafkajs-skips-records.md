@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** A.
 
-**What is left:** When a leader crashes, KafkaJS 2.2.4 can confirm a `send()` to several partitions that was stored only in part, if its request times out or some broker only ever gets one partition of a call. Write to one partition in each call.
+**What is left:** When a leader crashes, KafkaJS 2.2.4 can confirm a `send()` to several partitions that was stored only in part, if it is in a transaction, its request times out or some broker only ever gets one partition of a call. Write to one partition in each call.
 
 **Met:** in one fault.
 

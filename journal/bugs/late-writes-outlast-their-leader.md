@@ -12,4 +12,4 @@
 
 **The tests.** `reuse::nor_does_it_at_the_next_leader`.
 
-**The cost.** A failover costs one more abort, if the producer's last transaction was aborted and it retries two batches that were both stored.
+**The cost.** In the transaction after an abort, a retry at a new leader [waits for those behind it](retry-after-an-earlier-abort-is-refused.md).

@@ -8,8 +8,8 @@
 
 **The cause.** [The guard](../batch-table.md) against a late write that comes first needed the contents to differ.
 
-**The fix.** In the transaction after an abort, a retry over a newer connection is refused if the older one had brought a later batch too. [A change of leader in between](late-writes-outlast-their-leader.md) gets past that.
+**The fix.** In the transaction after an abort, a retry over a newer connection is refused if the older one had brought a later batch too, [and that does not come again](retry-after-an-earlier-abort-is-refused.md). So it is [after a change of leader](late-writes-outlast-their-leader.md).
 
 **The tests.** The case of this name, and `a_redone_write_does_not_vouch_for_a_late_one_behind_its_twin`.
 
-**The cost.** A true retry looks the same, so that transaction must be aborted.
+**The cost.** A true retry waits for those behind it.

@@ -131,6 +131,7 @@ impl Produce {
                 let batch = if let Stage::Checked(it) = &stage { Some(it.batch.header()) } else { None };
                 let sequence = batch.and_then(BatchHeader::sequence);
                 request.may_be_split |= acks != 0
+                    && transactional_id.is_none()
                     && batch.is_some_and(|it| may_be_of_kafkajs(header.version, request.timeout, it));
                 request.entries.push(Entry {
                     topic: topic.clone(),

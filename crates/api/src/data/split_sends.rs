@@ -7,7 +7,8 @@
 //! 2. It asks another broker for metadata before it retries. That one refuses for good, which fails the send.
 //! 3. The next send asks again before it writes anything, and is answered.
 //!
-//! Only a connection that has written to several partitions in one request is treated so.
+//! Only a connection that has written to several partitions in one request is treated so. Transactions are left alone,
+//! since their abort needs metadata too, and KafkaJS never gets over one that fails.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
@@ -45,7 +46,7 @@ pub(super) fn may_be_of_kafkajs(version: i16, timeout: Duration, batch: BatchHea
 #[derive(Default)]
 pub(crate) struct SplitSends {
     senders: FxHashMap<ConnectionId, Sender>,
-    /// Those that they have written to.
+    /// Those that KafkaJS has written to, or may have.
     topics: FxHashMap<TopicId, Leaders>,
     /// Soonest first, and at most one for each connection.
     refusals: VecDeque<(Moment, Responder, Frame)>,
@@ -60,6 +61,7 @@ struct Sender {
 }
 
 struct Leaders {
+    count: u32,
     hash: u64,
     moved: Moment,
 }
@@ -72,20 +74,25 @@ impl SplitSends {
         topics: &[&Topic],
         connections: &mut Connections,
     ) -> bool {
+        if connections.has_named_software(connection) {
+            return false;
+        }
+        for topic in topics {
+            self.topics.entry(topic.id).or_insert_with(|| Leaders::of(topic, Moment::START));
+        }
         if topics.len() > 1
-            && !connections.has_named_software(connection)
             && let Some(told) = connections.fence(connection).map(|it| it.opened.at)
         {
             self.senders.entry(connection).or_insert(Sender { told, has_written: true, refusals: 0 });
         }
-        let Some(sender) = self.senders.get_mut(&connection) else { return false };
-        sender.has_written = true;
-        for topic in topics {
-            self.topics
-                .entry(topic.id)
-                .or_insert_with(|| Leaders { hash: hash_of(topic), moved: Moment::START });
+        self.senders.get_mut(&connection).map(|sender| sender.has_written = true).is_some()
+    }
+
+    /// We have taken a partition over. A send may have had its part for us in another topic.
+    pub fn handle_moved_here(&mut self, now: Moment, image: &Image, topic: TopicId) {
+        if let Some(topic) = image.topic(topic).filter(|_| !self.senders.is_empty()) {
+            self.topics.entry(topic.id).or_insert_with(|| Leaders::of(topic, now));
         }
-        true
     }
 
     /// Whether this request for metadata may precede a retry, and is to be refused.
@@ -120,10 +127,9 @@ impl SplitSends {
             delta.topics.iter().chain(&delta.stirred_topics).filter(|it| self.topics.contains_key(it));
         let all = self.topics.keys().take_while(|_| delta.everything);
         for id in BTreeSet::from_iter(stirred.chain(all).copied()) {
-            match image.topic(id).map(hash_of) {
-                None => _ = self.topics.remove(&id),
-                Some(hash) if hash == self.topics[&id].hash => {}
-                Some(hash) => _ = self.topics.insert(id, Leaders { hash, moved: now }),
+            if let Some((was, topic)) = self.topics.remove(&id).zip(image.topic(id)) {
+                let moved = if hash_of(topic, was.count) == was.hash { was.moved } else { now };
+                self.topics.insert(id, Leaders::of(topic, moved));
             }
         }
     }
@@ -143,9 +149,21 @@ impl SplitSends {
     }
 }
 
-fn hash_of(topic: &Topic) -> u64 {
+impl Leaders {
+    fn of(topic: &Topic, moved: Moment) -> Self {
+        let count = topic.partitions.len() as u32;
+        Self { count, hash: hash_of(topic, count), moved }
+    }
+}
+
+/// Of the leaders of so many partitions.
+fn hash_of(topic: &Topic, count: u32) -> u64 {
     let mut hasher = FxHasher::default();
-    topic.partitions.peek_at_each(|_, partition| partition.leader.hash(&mut hasher));
+    topic.partitions.peek_at_each(|index, partition| {
+        if index < count {
+            partition.leader.hash(&mut hasher);
+        }
+    });
     hasher.finish()
 }
 
