@@ -40,6 +40,8 @@ const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
 const ALLOWANCE_SPENT: &str =
     "The request's earlier batches took all that it may cost to decompress. Send this one again.";
 const ID_OF_ANOTHER: &str = "This producer id was not given to this user. Start a new producer.";
+const GAP_OF_ABORT: &str =
+    "An abort has left a gap in the sequence. Abort this transaction, and do it again.";
 const LEFT_CONNECTION: &str = "its producer has gone on over a newer connection";
 /// From this version on a write adds its partition to its transaction, and each transaction has an epoch of its own.
 const IMPLICIT_FLOW: i16 = 12;
@@ -525,7 +527,7 @@ impl Api {
         // An abort of librdkafka can drop a batch that it has numbered. Nothing will fill that gap.
         let is_gap_final = outcome == Err(Refusal::OutOfOrderSequence)
             && waiting.to.header.version < IMPLICIT_FLOW
-            && !self.connections.is_of_java(waiting.to.connection)
+            && self.transactions.hang_ups.is_librdkafka(waiting.to.connection)
             && id.zip(*sequence).is_some_and(|(id, batch)| {
                 replicas.log(id).is_some_and(|log| follows_abort(log, batch))
                     && self
@@ -549,8 +551,10 @@ impl Api {
                 }
                 Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
             }
+            // On OUT_OF_ORDER_SEQUENCE_NUMBER it queues the batch again, and its abort then awaits that batch's time-out.
+            Err(_) if is_gap_final => Stage::Failed(Failure::new(ErrorCode::UnknownProducerId, GAP_OF_ABORT)),
             Err(refusal) => Stage::Failed(match gaps {
-                Some((gaps, (id, batch))) if refusal == Refusal::OutOfOrderSequence && !is_gap_final => {
+                Some((gaps, (id, batch))) if refusal == Refusal::OutOfOrderSequence => {
                     gaps.refuse(now.at, replicas, id, batch)
                 }
                 _ => refusal.into(),

@@ -170,7 +170,8 @@ fn nothing_is_taken_behind_a_batch_that_is_to_be_sent_again() {
 #[test]
 fn a_gap_that_an_abort_has_left_is_told_at_once() {
     let (mut cluster, client) = after_an_abort();
-    assert_eq!(cluster.write_in(2, client, 2, 5), Some(Err(ErrorCode::OutOfOrderSequenceNumber)));
+    cluster.call(client, 3, &ApiVersionsRequest::default().with_client_software_name("librdkafka".into()));
+    assert_eq!(cluster.write_in(2, client, 2, 5), Some(Err(ErrorCode::UnknownProducerId)));
 }
 
 #[test]
