@@ -269,12 +269,11 @@ fn write_partition(
     live: &FxHashSet<BrokerId>,
     replicas: &Replicas,
 ) {
-    // Java would otherwise connect here again at once, and so never ask another broker.
-    let leader =
-        partition.leader.filter(|leader| live.contains(leader) && !replicas.leads_in_vain(partition));
+    let leader = partition.leader.filter(|leader| live.contains(leader));
     writer.error(leader.is_none().then_some(ErrorCode::LeaderNotAvailable));
     writer.i32(index as i32);
-    writer.i32(leader.map_or(-1, |leader| leader.0));
+    // Java would connect here again at once, and so never ask another broker. With an error, KafkaJS would drop the whole answer.
+    writer.i32(leader.filter(|_| !replicas.leads_in_vain(partition)).map_or(-1, |leader| leader.0));
     if writer.version() >= 7 {
         writer.i32(partition.epoch.0);
     }

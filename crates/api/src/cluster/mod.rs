@@ -24,6 +24,8 @@ pub(crate) use missing_topics::MissingTopics;
 
 /// What any stock client needs in order to start, at a cluster that has no controller at all.
 const MOST_ANSWERS_IN_DOUBT: u8 = 5;
+/// The connection may carry writes that succeed. Librdkafka makes the next one at once, unless its last is younger than 10 s.
+const LEAST_STAY_IN_DOUBT: std::time::Duration = std::time::Duration::from_secs(12);
 
 impl Api {
     /// Hangs up if this broker hears from no other, or gets no metadata. Its image may be long out of date, and a
@@ -34,7 +36,12 @@ impl Api {
         let in_doubt = self
             .connections
             .count_answers_in_doubt(call.to.connection, !call.replicas.beyond_a_cut().is_empty());
-        if !call.replicas.is_cut_off() && !self.troubles.lacks_metadata && in_doubt <= MOST_ANSWERS_IN_DOUBT {
+        let may_stay = in_doubt <= MOST_ANSWERS_IN_DOUBT
+            || self
+                .connections
+                .fence(call.to.connection)
+                .is_some_and(|it| call.now.at - it.opened.at < LEAST_STAY_IN_DOUBT);
+        if !call.replicas.is_cut_off() && !self.troubles.lacks_metadata && may_stay {
             return Some(call);
         }
         let why = "this broker is cut off from the cluster";

@@ -1,5 +1,5 @@
 //! A certificate's subject has two spellings. Ours names every attribute that it knows, as in `EMAIL=ops@example.com`.
-//! Kafka's has names for nine, and gives the others as a number and bytes. An ACL binds in either.
+//! Kafka's has names for nine, and gives the others as a number and bytes. It also escapes more. An ACL binds in either.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -24,7 +24,8 @@ impl Spellings {
 }
 
 fn in_our_spelling(principal: &str) -> Option<String> {
-    let subject: Name = principal.strip_prefix("User:").filter(|it| it.contains("=#"))?.parse().ok()?;
+    let subject: Name =
+        principal.strip_prefix("User:").filter(|it| it.contains(['#', '\\']))?.parse().ok()?;
     Some(format!("User:{subject}"))
 }
 
