@@ -590,7 +590,7 @@ def verify_misses_a_forgotten_producer(cluster):
     for _ in range(50):
         assert until(10, lambda: second.write("t", batch(b"k", b"v" * 1000, 10)))
     assert not FAULT or until(60, lambda: len(second.read("t")) < 400), "nothing has expired"
-    put(cluster, "t", ["forgotten"] * 5)
+    do(cluster, "mirror reopen"), put(cluster, "t", ["forgotten"] * 5)
     if (done := second.cli(f"mirror verify --from {addresses(cluster)}")).returncode == 0:
         return f"five records have just been written to the source, and verify says: {said(done)}"
 

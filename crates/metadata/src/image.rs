@@ -435,6 +435,7 @@ impl Image {
                 let topic = Topic {
                     began_narrow: false,
                     mirror: None,
+                    is_closed: false,
                     id,
                     uuid,
                     name,
@@ -459,10 +460,16 @@ impl Image {
                 self.inherit(id);
                 delta.topics.push(id);
             }
-            Record::CopyNoted(note) => match note.text {
-                Some(text) => _ = self.copy_notes.insert((note.topic, note.name), text),
-                None => _ = self.copy_notes.remove(&(note.topic, note.name)),
-            },
+            Record::CopyNoted(note) => {
+                let closed = note.topic.filter(|_| note.name == CopyNote::CLOSED);
+                if let Some(id) = closed.and_then(|uuid| Some(self.topic_with_uuid(uuid)?.id)) {
+                    self.edit_topic(id, |topic| topic.is_closed = note.text.is_some());
+                }
+                match note.text {
+                    Some(text) => _ = self.copy_notes.insert((note.topic, note.name), text),
+                    None => _ = self.copy_notes.remove(&(note.topic, note.name)),
+                }
+            }
             Record::TopicDeleted(id) => {
                 if let Some(topic) = self.topics.remove(&id) {
                     self.partition_count = self.partition_count.saturating_sub(topic.partitions.len());

@@ -84,6 +84,8 @@ impl CopyNote {
     pub const SINCE: Version = Version::THIRD;
     /// Of a mirrored topic: a forced promotion has begun, and it takes only the markers which that makes up.
     pub const SEALED: &str = "sealed";
+    /// Of any topic: see [`Topic::is_closed`](crate::Topic::is_closed).
+    pub const CLOSED: &str = "closed";
     /// How the names begin of those that come and go with each round of transactions.
     pub const TIES: &str = "ties/";
 

@@ -26,6 +26,8 @@ pub struct Topic {
     pub(crate) began_narrow: bool,
     /// It stays after a promotion.
     pub mirror: Option<Box<Mirror>>,
+    /// Its copy in another cluster has been promoted, so it takes no writes or commits.
+    pub is_closed: bool,
 }
 
 shoal_base::stored_form! {
@@ -41,7 +43,7 @@ shoal_base::stored_form! {
         #[serde(deserialize_with = "crate::careful::map")]
         election_histories: OrdMap<u32, ElectionHistory>,
     }
-    without began_narrow, mirror
+    without began_narrow, mirror, is_closed
 }
 
 /// The outcome of a DeleteRecords request, or of a deletion that an in-sync replica has missed.

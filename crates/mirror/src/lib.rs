@@ -9,6 +9,7 @@
 
 mod backup;
 mod catalog;
+mod closing;
 mod cluster;
 mod commits;
 mod ends;

@@ -1,11 +1,11 @@
 //! Ending a mirror's hold on its topics, so that producers may write to them.
 //!
-//! Nothing here can stop the source's producers, so they are only seen to have stopped, before and after.
+//! A source that cannot be [closed](crate::closing) is only seen to be quiet, before and after.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use shoal_base::{LeaderEpoch, Offset};
 use shoal_metadata::{CommitCopy, CopyNote, MirrorChange};
 use shoal_status::MirroredTopic;
@@ -20,10 +20,13 @@ use crate::plan::Plan;
 
 /// For so long the source must take no write.
 const QUIET: Duration = Duration::from_secs(2);
+const MAY_BE_CLOSED: &str = "the source may be closed; run this again, or `shoal mirror reopen` there";
+const LEFT_BEHIND: &str = "What a client still writes or commits there stays behind: take its rights away, and then run \
+                           `shoal mirror verify`";
 
 impl Mirror {
     /// Copies the rest first, and waits so long for the source to fall quiet. Gives the topics' names.
-    pub async fn promote(&mut self, patience: Duration) -> Result<Vec<String>> {
+    pub async fn promote(&mut self, patience: Duration, mut warn: impl FnMut(String)) -> Result<Vec<String>> {
         let (catalog, plan) = self.first_look().await?;
         ensure!(
             !plan.copies.is_empty(),
@@ -34,19 +37,40 @@ impl Mirror {
         self.copy_flawless(&plan.mirrored(), plan.compacted()).await?;
 
         let give_up = Instant::now() + patience;
-        let (keys, ends) = loop {
+        let (keys, ends, stays_open) = loop {
             let (began, keys, groups) = (Instant::now(), plan.mirrored(), source.groups().await?);
             let ends = self.copy_flawless(&keys, Vec::new()).await?;
             sleep(QUIET.saturating_sub(began.elapsed())).await;
-            match self.objection(&plan, &ends, &groups).await? {
-                None => break (keys, ends),
-                Some(objection) => ensure!(Instant::now() < give_up, "nothing was promoted: {objection}"),
+            let mut objection = self.objection(&plan, &ends, &groups).await?;
+            if objection.is_none() {
+                let last_look = async {
+                    let stays_open = source.close(&keys).await?;
+                    let late = if stays_open.is_none() {
+                        self.objection(&plan, &ends, &groups).await?
+                    } else {
+                        None
+                    };
+                    anyhow::Ok((stays_open, late))
+                };
+                let outcome = last_look.await;
+                if let Ok((stays_open, None)) = outcome {
+                    break (keys, ends, stays_open);
+                }
+                source.open(keys.iter().map(|key| key.topic.source_id)).await.context(MAY_BE_CLOSED)?;
+                objection = outcome?.1;
             }
+            ensure!(Instant::now() < give_up, "nothing was promoted: {}", objection.unwrap_or_default());
             let (catalog, next) = self.look().await?;
             plan = self.planner.carry_out_whole(&catalog, next).await?;
         };
         let copies = plan.copies.values().filter(|(_, copy)| !copy.mirror.is_promoted);
-        target.promote(copies.map(|(topic, copy)| (copy, topic.epoch)), &keys).await?;
+        let promoted = target.promote(copies.map(|(topic, copy)| (copy, topic.epoch)), &keys).await;
+        match stays_open {
+            None => promoted.context(MAY_BE_CLOSED)?,
+            Some(why) => {
+                promoted.map(|()| warn(format!("the source cannot be closed, since {why}. {LEFT_BEHIND}")))?
+            }
+        }
 
         // A mirror that was running may have put an older commit over ours, until the promotion stopped it. And a
         // promotion that was interrupted here is finished by the next, but the groups of a forced one have gone back on purpose.

@@ -105,6 +105,9 @@ pub(crate) fn position(
     note: &Option<StrBytes>,
 ) -> Result<(PartitionId, Position), ErrorCode> {
     let id = topics::partition_of(topic, index)?;
+    if topic.is_closed {
+        return Err(ErrorCode::PolicyViolation);
+    }
     let note = owned(note).unwrap_or_default();
     if note.len() > LONGEST_NOTE {
         return Err(ErrorCode::OffsetMetadataTooLarge);

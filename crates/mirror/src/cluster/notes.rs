@@ -9,6 +9,7 @@
 //! flaw/N               of a topic: how its partition N was found to differ from the source's
 //! doubt/…              of a topic: why a forced promotion might leave it flawed
 //! sealed               of a topic: a forced promotion has begun
+//! closed               of a topic at a source: its copy has been promoted
 //! ties/NAME            which markers belong to one transaction
 //! ```
 
@@ -85,7 +86,7 @@ impl Cluster {
         }
     }
 
-    async fn send_notes(&self, notes: impl Iterator<Item = CopyNote>) -> shoal_client::Result<()> {
+    pub(crate) async fn send_notes(&self, notes: impl Iterator<Item = CopyNote>) -> shoal_client::Result<()> {
         let mut notes = notes.peekable();
         while notes.peek().is_some() {
             let (mut some, mut bytes) = (Vec::new(), 0);

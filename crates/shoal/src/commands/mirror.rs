@@ -64,6 +64,8 @@ enum Action {
         #[arg(long, requires = "force")]
         yes: bool,
     },
+    /// At a former source: let the topics that a promotion has closed take writes and commits again
+    Reopen,
 }
 
 #[derive(clap::Args)]
@@ -158,16 +160,20 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                 format.show(&verdict, in_words)?;
                 if verdict.differences.is_empty() { Ok(()) } else { Err(Exit(1).into()) }
             }
+            Some(Action::Reopen) => {
+                let opened = target.reopen(&options.selection).await?;
+                format.show(&opened, |topics| format!("Opened {}.", count(topics.len(), "topic")))
+            }
             Some(Action::Promote { wait, force, yes }) => {
                 let promoted = if force {
                     if !yes {
-                        eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted, and the last ones may be here in part.");
+                        eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted.");
                         print::confirm("promote")?;
                     }
                     promote_by_force(&target, &options.selection, |words| eprintln!("{words}")).await?
                 } else {
                     let mut mirror = mirror().await.context("nothing was promoted; if the source is gone, add --force")?;
-                    mirror.promote(Duration::try_from(wait)?).await?
+                    mirror.promote(Duration::try_from(wait)?, |words| eprintln!("warning: {words}")).await?
                 };
                 format.show(&promoted, |topics| format!("Promoted {}. Producers may write here now.", count(topics.len(), "topic")))
             }
