@@ -97,7 +97,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [founding](founding.md): why founding a cluster is a command.
 - [mirror](mirror.md): a client that keeps no state copies batches to their offsets, under leader epochs above the source's.
 - [backup](backup.md): a backup is a mirror into a store, and a restore is one out of it.
-- [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and why a standby cannot.
+- [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and a mirror holds markers back.
 - [two-commits](two-commits.md): a standby keeps each group's newest commit and its last safe one, and a consumer that moves waits for the mirror.
 - [overtaken-copies](overtaken-copies.md): what a mirror and a backup do where compaction has purged a marker or a tombstone.
 - [copied-folders](copied-folders.md): starting from backups is a command, and a drill stays apart from its cluster.

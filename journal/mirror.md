@@ -62,7 +62,7 @@ its records do, as in Kafka.
 
 Kafka's producer ids lie below 2³², where Shoal gives out none. Two Shoals can give out the same id, if the user, the broker's ordinal and a count from a random
 31-bit start all agree. With 10,000 producers from one run on each side, that is about one move in 100,000, and matters only if both write to one partition
-before the old id expires. This is reasoned, and not guarded against.
+before the old id expires. Each cluster now [has a range of its own](bugs/mirrored-producer-ids-collide.md).
 
 ## What only a comparison shows
 

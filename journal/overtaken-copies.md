@@ -15,6 +15,7 @@ A copy that is slow, or was away, meets a gap where a marker or a tombstone was.
 The abort needs an offset. The first version looked for one only in the gaps of the piece at hand, and 19 of 500 seeds stopped for want of room.
 It now reads ahead, and may take the place of a marker that ends nothing else. That left 10 of 5,000, before the last rule: none is needed if the producer's next marker aborts.
 In those, several transactions have vanished, there is room for fewer aborts, and nothing tells which marker was purged. The copy then stops and says so. No seed gave a wrong outcome.
+The test at first allowed ten such stops, a bound that was set after seeing them. It now shows of each, from the two logs alone, that there are fewer free offsets than aborts.
 
 ## Tombstones
 

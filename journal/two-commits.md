@@ -12,7 +12,7 @@ that has stopped still counts.
 |---|---|
 | In a second group | No new bytes, but every tool would list it, and names can collide. |
 | In the metadata | It changes every second, for every group. |
-| **In the commit's own record** | One more field, behind cluster version 11. Both change together, and a consumer's own commit ends it. |
+| **In the commit's own record** | One more field, behind cluster version 11. Both change together. A consumer's own commit at first ended it, [too early](bugs/moved-group-outruns-its-output.md). |
 
 A commit is *safe* once the copy is stable up to ends that were read after it. Without any safe one, a forced promotion goes back to the log's start.
 Deleting the commit would have sent a default consumer to the end.

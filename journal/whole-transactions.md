@@ -1,4 +1,4 @@
-# A backup holds each transaction whole, and a standby cannot
+# A backup and a standby hold each transaction whole
 
 ## The problem
 
@@ -29,12 +29,29 @@ Take a transaction that writes to partitions A and B, and another history in whi
 In the second it must keep the records, which its consumers may have read, and in the first it has a part. So no rule at the promotion can be right. Markers' numbers do not help where B has some records either: they show that the
 transaction committed, and not that B has all of it.
 
-| What the mirror could do beforehand | Why it was not built |
-|---|---|
-| Write a commit marker only after all the transaction's records | That cannot deadlock, but needs to know the records. Nothing in a log names a transaction's partitions, so the mirror would have to read ahead in all of them, without a bound. |
-| Go from cut to cut, and show consumers only the last | Kafka has no pause, and between sites each would hold the source's commits for several round trips. The promotion would have to cut committed records off every replica. |
+So the mirror must act beforehand. That was at first thought impossible too.
 
-What can be had is that no work is skipped. Commits were copied as soon as they were read, so a group could arrive ahead of its output: a test with a slow mirror had offsets for invoices that the standby lacked.
+| Option | Verdict |
+|---|---|
+| Hold a marker until ends that were read after it are *copied* | Those ends lie beyond other held markers, so it deadlocks. |
+| Go from cut to cut, and show consumers only the last | Kafka has no pause. The promotion would have to cut committed records off every replica. |
+| Spool what is held in a topic at the target | Every transactional byte is written twice. |
+| **Hold a marker until those ends are *read*** | Chosen, and the only one built (`mirror/src/whole`). |
+
+All records of the transaction are then in the copy or in memory, and their producer's next marker in each partition shows them. They are written in steps, each marker after all its records. The source's own order is one that works, so nothing deadlocks.
+
+The markers of one transaction still land apart. An open transaction in the copy does not show whether it is the one that has committed elsewhere or its producer's next, so the mirror first notes each round's *ties* in the target's metadata.
+In the markers themselves they would cost no round trip, but the copy would differ from its source. A forced promotion seals the topics against any mirror, notes their ends, and adds the lacking markers.
+
+Each link in a chain of transactions costs a write's round trip, and memory is bounded. So a backlog of over 1,000 steps or 256 MB is written as it comes, under a note that makes a forced promotion end with 1.
+A partition that cannot be read is no backlog: all transactions wait for it, since any may have records there.
+
+The seeds found two wrong guesses, both about Kafka's markers, which have no numbers. An open transaction behind one marker of a group need not be later than all of them, since the group may be two transactions.
+And such a group must be parted at its longest pause, not by which records have been written.
+
+## No work is skipped
+
+Commits were copied as soon as they were read, so a group could arrive ahead of its output: a test with a slow mirror had offsets for invoices that the standby lacked.
 A running group's commits now wait until the copy is stable up to the ends that the source had after them (`mirror/src/trailing.rs`). A group that has stopped does not wait, or it would repeat records if it moved during the first copy.
 A transaction that is still open at the source 3 s later holds no commit up. That trusts that a transaction's markers come within 3 s of each other.
 Both guesses were wrong, and [two commits](two-commits.md) have taken their place.

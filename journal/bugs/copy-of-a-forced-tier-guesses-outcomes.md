@@ -1,11 +1,17 @@
 # copy-of-a-forced-tier-guesses-outcomes
 
-**Status:** open, not reproduced. **Kind:** B.
+**Status:** open, no time. **Kind:** B.
 
 **What is left:** After a tiered partition has lost every disk, a mirror or backup may give its transactions wrong outcomes.
 
 **Met:** in rare faults.
 
-**Found by:** an independent check of 0.3.0. It read the journal and the code, and no test shows this yet.
+**Test:** `copy-of-a-forced-tier-guesses-outcomes`.
 
-**Cause:** `Shortfall::make_up`; `Replicas::read`. Markers beyond the last object die with the disks. The source still knows the outcomes, but a mirror or backup gives them those of later markers (M4, M8).
+**Found by:** an independent check of 0.3.0. It read the journal and the code.
+
+**How it showed.** A committed record was in the store, and its marker only on the lost disks. The source still served it, and a restored backup aborted it.
+
+**The cause.** `Shortfall::make_up` goes on right behind the last object. The source still hides aborted records by that object's index, but a copy derives outcomes from markers. It has no offset for one of its own there.
+
+**A fix to try:** let each object's index name the transactions that are open at its end, with their outcomes, and have the leader append those markers before it takes a write. A copy that only stopped there would fail every later backup.

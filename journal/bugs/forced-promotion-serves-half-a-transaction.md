@@ -1,25 +1,23 @@
 # forced-promotion-serves-half-a-transaction
 
-**Status:** open, no time. **Kind:** B.
+**Status:** partly fixed. **Kind:** B.
 
-**What is left:** After a forced promotion, committed readers can get a part of a transaction.
+**What is left:** A forced promotion amid a long backlog, such as the first copy, can leave transactions in part, and then says so and ends with 1. Before cluster version 11 it does not say so, and adds no lacking marker.
 
-**Met:** in one fault.
+**Met:** in rare faults.
 
-**Test:** `forced-promotion-serves-half-a-transaction`.
+**Test:** `promotion-amid-a-backlog-tears-transactions`.
 
 **Found by:** an independent check of 0.3.0.
 
-- `forced-promotion-serves-half-a-transaction`: X1. Large packets of one leader do not reach the mirror while a transaction commits in two topics. The site is then lost. On 0.3.0 it says: "each transaction wrote to both topics, and a committed reader gets 2 records of t and 1 of u"
+**How it showed.** A transaction wrote to two topics, of which the mirror could read one. After a forced promotion a committed reader got two records of one and one of the other. With a mirror that was killed under load, 11 of 69 transactions were torn.
 
-**The cause.** Partitions are copied apart, and nothing in a log names a transaction's other partitions.
+**The cause.** Partitions were copied apart, each with its markers.
 
-**What was weighed.** Nothing was built.
+**The fix.** [A commit marker waits](../whole-transactions.md#a-forced-promotion) until all records of its transaction are at the target. The target notes which markers belong together, and a forced promotion adds those that are lacking.
 
-| Way | What stands against it |
-|---|---|
-| Hold a commit marker until the ends that were read after it are copied | Those ends lie beyond other held markers, so it deadlocks under load. |
-| Read ahead, and write from one whole cut to the next | A cut's writes to several partitions are not atomic. One partition with a backlog stops every transactional topic, so more is lost with the site. Kafka's older markers do not tell which belong together. |
-| Hide what follows the last whole cut, at the promotion | It drops whole transactions that consumers here have read, and compaction may have removed the values before them. |
+**The tests.** The case; `busy-standby-has-whole-transactions` and `busy-standby-of-kafka-has-whole-transactions`, which both failed before; `standby-is-whole-again-after-a-backlog`; and the seeds of `mirror/src/whole/tests.rs`.
 
-A marker that names its transaction's partitions would let a promotion tell which transactions are in part. That needs a new form of marker, and a Shoal as the source.
+**The cost.** A commit reaches the standby some tenths of a second later. While any partition cannot be copied, no transaction is committed there, and what follows a held marker waits too. A mirror holds up to 256 MB more, and makes up to ten entries a second in the target's metadata.
+
+With some of Kafka's producers, [clocks tell the markers apart](kafkas-older-markers-are-tied-by-clocks.md).

@@ -1,11 +1,22 @@
 # group-that-moves-without-a-mirror-loses-its-place
 
-**Status:** open, not reproduced. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
 **What is left:** A group that moves while no mirror runs finds its last safe commit, or none.
 
 **Met:** in one fault.
 
+**Test:** `group-that-moves-without-a-mirror-loses-its-place`.
+
 **Found by:** reading, while its neighbours were fixed.
 
-A broker [waits for a mirror](../two-commits.md) only while it hears from one, and for 20 s at most, since the source may be gone for good. The guide says to move a group only while the mirror runs.
+**How it showed.** A group made its first commit while the mirror was away, and moved. With `auto.offset.reset=latest` it got none of its 60 records.
+
+**What was weighed.** Nothing was built. The brokers cannot reach the source, so to them such a group is a new one. They [wait for a mirror](../two-commits.md) only while they hear from one.
+
+| Way | What stands against it |
+|---|---|
+| Refuse groups without a commit until a mirror is back | No new group could read a single copy, or a standby whose source is lost. |
+| Give such groups the log's start | A new group that asks for the latest would get all old records, and tools would show a commit that nobody made. |
+
+The guide says to move a group only while the mirror runs.

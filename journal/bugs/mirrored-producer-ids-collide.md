@@ -1,13 +1,13 @@
 # mirrored-producer-ids-collide
 
-**Status:** open, not reproduced. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**What is left:** In about one move of 100,000, both clusters have given out the same producer id.
+**Found by:** an independent check of 0.3.0. It read the journal and the code.
 
-**Met:** in rare faults.
+**How it showed.** Two new clusters drew their producer ids from the same three ranges. By reasoning, one move in 100,000 met an id twice.
 
-**Found by:** an independent check of 0.3.0. It read the journal and the code, and no test shows this yet.
+**The cause.** Each cluster numbered its brokers' runs from 1.
 
-**Cause:** Two clusters give out one id, in about one move of 100,000. "Not guarded against."
+**The fix.** Each numbers them from one of 131,072 places, by a hash of its id. With ten runs on each side, that makes a collision about 13,000 times rarer. Leaping the ordinals at a promotion was not tried, since a leap also changes the cluster's lineage.
 
-**A fix to try:** Leap the ordinals at a promotion.
+**The tests.** The case, which compares the ranges.

@@ -8,5 +8,6 @@
 
 **Found by:** reading, while [overtaken copies](../overtaken-copies.md) were fixed.
 
-The mirror warns at any version, but only version 11 keeps its note. Nor is there one if the source is lost before the comparison ends.
-`running-mirror-misses-a-tombstone-in-silence` shows the key that stays, and that version 11 tells. No test shows the silence.
+The mirror warns at any version, but only version 11 keeps its note. `running-mirror-misses-a-tombstone-in-silence` shows the key that stays, and that version 11 tells. No test shows the silence of version 10.
+
+**What was fixed.** There was no note either if the source was lost before the comparison had ended. The target now notes a doubt before it gets the batches behind a gap (`mirror/src/whole/unchecked.rs`), and the comparison removes that. `source-is-lost-before-a-gap-is-compared` failed before.

@@ -163,13 +163,12 @@ def safe_commit_falls_behind_the_start(cluster):
     """M6. Ten old orders go, the site is lost, and a group with the stock auto.offset.reset fails over early. The control promotes first."""
     running, second = output_lags(cluster)
     cluster.delete_records("t", 10)
-    assert until(20, lambda: len(second.read("t")) == 90)
-    time.sleep(4), running.kill(), cluster.end(1, 2, 3, 4)
+    time.sleep(8), running.kill(), cluster.end(1, 2, 3, 4)
     FAULT or do(second, "mirror promote --force --yes")
     redone = take(moved := member(servers(second), **{"auto.offset.reset": "latest"}), 90)
     do(second, "mirror promote --force --yes"), put(second, "t", [100])
-    redone += take(moved, 91)
-    return len(redone) < 91 and f"90 orders have no invoice, and the group reads only {redone}"
+    redone += take(moved, 101)
+    return set(range(10, 101)) - set(redone) and f"90 orders have no invoice, and the group reads only {redone}"
 
 
 @case

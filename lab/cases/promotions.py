@@ -4,15 +4,17 @@ import random
 import threading
 import time
 from collections import Counter
+from contextlib import suppress
 
-from confluent_kafka import Producer
+from confluent_kafka import KafkaException, Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 from copies import second_cluster
-from copying import member, put, said, take
+from copying import EAGER, lags, last_values, member, put, said, take
 from doors import do
-from mirrors import KAFKA, addresses, commit, committed, everything, mirror, start_kafka
+from mirrors import KAFKA, addresses, commit, committed, everything, mirror, standby, start_kafka
 from operators_tools import output_lags
-from rig import FAULT, ask, case
+from quorums import place
+from rig import FAULT, ask, case, host
 from shoal_rig.codec import pack
 from shoal_rig.shell import sh, until
 from tiers import with_store
@@ -33,27 +35,27 @@ def transact(settings, name, topic, stop):
             return
 
 
-def unless_promoted_whole(source, standby, turn):
+def unless_promoted_whole(source, second, turn):
     """In every other turn, one broker of the standby stands still while the mirror's last writes come."""
     admin, topic, stop = AdminClient(source), f"t{turn}", threading.Event()
     admin.create_topics([NewTopic(topic, 6)])[topic].result(), time.sleep(1)
-    running = mirror(source["bootstrap.servers"], standby, f"--topics {topic}")
+    running = mirror(source["bootstrap.servers"], second, f"--topics {topic}")
     writers = [threading.Thread(target=transact, args=(source, f"{it}{turn}", topic, stop)) for it in "abcd"]
     [it.start() for it in writers]
     try:
-        assert until(90, lambda: len(standby.cli(f"consume {topic}").stdout.splitlines()) > 100), "nothing is copied"
+        assert until(90, lambda: len(second.cli(f"consume {topic}").stdout.splitlines()) > 100), "nothing is copied"
         time.sleep(random.random())
         if turn % 2:
-            standby.end(victim := min(standby.running)), time.sleep(0.15)
+            second.end(victim := min(second.running)), time.sleep(0.15)
         if FAULT:
             running.kill()
     finally:
         stop.set(), [it.join() for it in writers]
     if turn % 2:
-        standby.start(victim), standby.healthy()
+        second.start(victim), second.healthy()
     FAULT or time.sleep(5)
-    do(standby, f"mirror promote --force --yes --topics {topic}"), running.kill(), time.sleep(6)
-    read = Counter(it[2].decode() for it in everything(servers(standby), topic).values())
+    do(second, f"mirror promote --force --yes --topics {topic}"), running.kill(), time.sleep(6)
+    read = Counter(it[2].decode() for it in everything(servers(second), topic).values())
     if torn := {name: count for name, count in read.items() if count != int(name.split()[2])}:
         return f"of {len(read)} transactions, a committed reader gets a part of these: {torn}"
 
@@ -122,17 +124,91 @@ def mirrored_producer_ids_collide(cluster):
 
 @case
 def copy_of_a_forced_tier_guesses_outcomes(cluster):
-    """M4. An aborted record is in the store, and its marker is lost with every disk. Its producer commits again. The control loses none."""
+    """M4. A committed record is in the store, and its marker is lost with every disk. The control loses none."""
     with_store(cluster, 6, replicas=(4, 5, 6))
     first, other = producer(cluster, "a"), producer(cluster, "b")
-    begin(first, "never", "t"), begin(other, "open", "t"), first.abort_transaction(20)
+    begin(first, "kept", "t"), begin(other, "open", "t"), first.commit_transaction(20)
     assert until(40, lambda: any(cluster.folder.glob("store/*/*/0/*"))), "nothing is uploaded"
     time.sleep(3)
     if FAULT:
         cluster.end(4, 5, 6), cluster.reboot(4, 5, 6), [(cluster.wipe(it), cluster.start(it)) for it in (4, 5, 6)]
         assert until(60, lambda: cluster.cli("force-leader --yes") and cluster.leader("t") > 0)
-    producer(cluster, "b"), begin(first := producer(cluster, "a"), "kept", "t"), first.commit_transaction(20)
-    assert until(30, lambda: committed_values(cluster, "t") == ["kept"])
+    FAULT or other.abort_transaction(20)
+    put(cluster, "t", ["later"])
+    assert until(30, lambda: committed_values(cluster, "t") == ["kept", "later"])
     do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
     do(cluster, f"restore --from {cluster.folder}/backups --topics t")
-    return (read := committed_values(cluster, "t")) != ["kept"] and f"the restored topic has committed {read}"
+    until(20, lambda: committed_values(cluster, "t"))
+    return (read := committed_values(cluster, "t")) != ["kept", "later"] and f"the restored topic has only {read}"
+
+
+def backlog(cluster):
+    """More transactions in t and u than a mirror writes one by one."""
+    writer = producer(cluster, "a", **{"linger.ms": 0, "retry.backoff.ms": 1})
+    for number in range(1200):
+        begin(writer, str(number), "t", "u"), writer.commit_transaction(20)
+    return writer
+
+
+@case
+def standby_is_whole_again_after_a_backlog(cluster):
+    """M1, M6. A single copy meets a long chain of transactions, and a running mirror 300 MB of them. One more stays open."""
+    cluster.grow(3), cluster.create("t"), cluster.create("u")
+    second, writer = second_cluster(cluster), backlog(cluster)
+    do(second, f"mirror --once --from {addresses(cluster)}")
+    for _ in range(200 if FAULT else 0):
+        writer.begin_transaction(), [writer.produce(it, "x" * 750_000) for it in "tu"], writer.commit_transaction(20)
+    begin(writer, "open", "t"), mirror(addresses(cluster), second)
+    assert until(60, lambda: lags(cluster, second) == {"t": 0, "u": 0}), "the mirror does not catch up"
+    do(second, f"mirror verify --from {addresses(cluster)}"), time.sleep(5)
+    return (done := second.cli("mirror promote --force --yes")).returncode and said(done)
+
+
+@case
+def promotion_amid_a_backlog_tears_transactions(cluster):
+    """X1. A mirror returns to more transactions than it can hold, and cannot read one of their topics. The site is then lost."""
+    cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "u", [2, 3, 1])
+    second, writer = second_cluster(cluster), producer(cluster, "a")
+    for _ in range(400):
+        writer.begin_transaction(), writer.produce("t", "x" * 900_000), writer.produce("u", "x" * 30_000)
+        writer.commit_transaction(20)
+    chain = "add table ip far; add chain ip far in { type filter hook input priority 0; }"
+    FAULT and sh(f"nft '{chain}; add rule ip far in ip saddr {host(2)} tcp sport 9092 meta length > 20000 drop'")
+    running = mirror(addresses(cluster), second)
+    until(60, lambda: (lags(cluster, second) or {}).get("t") == 0), time.sleep(5), running.kill(), cluster.end(1, 2, 3)
+    done = second.cli("mirror promote --force --yes")
+    t, u = (len(everything(servers(second), topic)) for topic in "tu")
+    return t != u and f"a reader gets {t} records of t and {u} of u, and the promotion ends with {done.returncode}"
+
+
+@case
+def promote_misses_a_slow_writer(cluster):
+    """M3. A job writes now and then, and a reader that is no member commits now and then. Both are idle at the promotion. The control has neither."""
+    second, _ = standby(cluster)
+    commit(servers(cluster), 5), do(second, f"mirror promote --from {addresses(cluster)}")
+    cluster.end(1, 2, 3), [cluster.start(it) for it in (1, 2, 3)], cluster.healthy()
+    if FAULT and "shoal mirror reopen" not in said(done := cluster.cli("produce t", "late\n")):
+        return f"the promoted topic lacks a write to the source: {said(done)}"
+    with suppress(KafkaException):
+        FAULT and commit(servers(cluster), 7)
+    if committed(servers(cluster)) != committed(servers(second)):
+        return "the promoted topic lacks a commit at the source"
+    do(cluster, "mirror reopen"), put(cluster, "t", ["again"]), commit(servers(cluster), 7)
+
+
+@case
+def source_is_lost_before_a_gap_is_compared(cluster):
+    """M1. A mirror returns after a tombstone has come and gone, and the site is lost as soon as it has caught up. The control deletes nothing."""
+    cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}"), put(cluster, "t", ["erased"])
+    running = mirror(addresses(cluster), second := second_cluster(cluster))
+    assert until(30, lambda: second.read("t"))
+    if FAULT:
+        running.kill(), (writer := Producer(servers(cluster))).produce("t", None, "erased"), writer.flush(20)
+        while b"erased" in [it[1] for it in everything(servers(cluster), "t").values()]:
+            put(cluster, "t", ["other"]), time.sleep(1)
+        running = mirror(addresses(cluster), second)
+    put(cluster, "t", ["last"])
+    assert until(30, lambda: "last" in second.read("t"))
+    running.kill(), cluster.end(1, 2, 3)
+    done = second.cli("mirror promote --force --yes")
+    return b"erased" in last_values(second, "t") and not done.returncode and f"a deleted key is there: {said(done)}"
