@@ -140,6 +140,9 @@ fn one_of_each_kind() -> Vec<Record> {
         ),
         Record::CrampedLogReported(BrokerId(1), Some(PartitionId { topic: TopicId(0), index: 0 })),
         Record::NameAwaitsDisk(topic, broker, shoal_base::DiskId(NonZero::new(43).unwrap())),
+        Record::UnheardChanged(vec![broker]),
+        Record::DisplacedDisksChanged(vec![shoal_base::DiskId(NonZero::new(44).unwrap())]),
+        Record::CommitsCountFrom(id, LeaderEpoch(45)),
     ]
 }
 
@@ -206,6 +209,9 @@ fn records_and_images_keep_their_bytes() {
         kind 49: ddf4585a
         kind 50: bbfccc16
         kind 51: c51a204e
+        kind 52: 9dc5697e
+        kind 53: b441caf9
+        kind 54: c7cb5ce5
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);
@@ -248,4 +254,16 @@ fn a_value_that_makes_no_sense_is_not_taken_for_the_default() {
 #[test]
 fn a_partition_without_replicas_is_refused() {
     assert!(decode::<Partition>(&encode(&Partition::new([]))).is_err());
+}
+
+/// `journal/bugs/drill-of-backups-without-a-store-passes-for-the-owner.md`
+#[test]
+fn an_adoption_is_dated_although_there_is_no_store_yet() {
+    let [recovery, drill] = [1000, 2000].map(|unix_ms| {
+        let mut image = Image::new(shoal_base::ClusterId(Uuid::nil()));
+        image.apply(Record::VersionRaised(Version::THIRD), &mut Delta::default());
+        image.leap_past_lost_decisions(unix_ms);
+        image.lineage()
+    });
+    assert_ne!(recovery, drill);
 }

@@ -26,6 +26,8 @@ pub(super) fn addressee(
             (leader(partition)?, coordinator(marker.producer)?)
         }
         TransactionMessage::AskEnd { .. } | TransactionMessage::End { .. } => return None,
+        TransactionMessage::Query(query) => (coordinator(query.producer)?, leader(&query.partition)?),
+        TransactionMessage::Reply { query, .. } => (leader(&query.partition)?, coordinator(query.producer)?),
     };
     (author == from && from != me && ![me, from].contains(&addressee)).then_some(addressee)
 }
