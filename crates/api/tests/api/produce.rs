@@ -167,7 +167,9 @@ fn producer_ids_never_repeat_and_transactions_are_refused() {
     let mut cluster = Cluster::new(1);
     let request = InitProducerIdRequest::default().with_transactional_id(None);
     let ids = [0, 0, 1].map(|broker| cluster.ask(broker, 0, &request).producer_id.0);
-    assert_eq!(ids, [1 << 32 | 1, 1 << 32 | 2, 2 << 32 | 1]);
+    let run = ids[0] >> 32;
+    assert!(run > 1 << 18, "earlier releases have used the lower ones");
+    assert_eq!(ids, [run << 32 | 1, run << 32 | 2, (run + 1) << 32 | 1]);
     let transactional = request.clone().with_transactional_id(Some(TransactionalId("t".into())));
     assert_eq!(cluster.ask(0, 5, &transactional).error_code, ErrorCode::UnsupportedVersion.code());
 
