@@ -193,6 +193,7 @@ impl<S: Shard> LedPartition<S> {
             let (next, committed) = (next.max(leading.log.start()), leading.high_watermark);
             // What lies above the high watermark may have been acknowledged, or may yet be committed.
             if next >= leading.log.end() {
+                mark!("coordinator: loads a log that has been compacted", if leading.log.clean_before() > leading.log.start());
                 self.stage = Stage::Serving;
                 return self.shard.resume(shared, now, replicas);
             }
@@ -201,7 +202,6 @@ impl<S: Shard> LedPartition<S> {
             }
             let Ok(Poll::Ready(span)) = replicas.read(Read::by_broker(id, next, *allowance)) else { return };
             let batches = Vec::from_iter(span.into_batches());
-            mark!("coordinator: loads a log that has been compacted", if batches.first().is_some_and(|it| it.header().base_offset() > next));
             let next = batches.last().map_or(committed, |last| last.header().end_offset());
             self.stage = Stage::Loading { next };
             *allowance = allowance.saturating_sub(batches.iter().map(|batch| batch.len()).sum());
