@@ -6,7 +6,7 @@ import time
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions
 from copies import second_cluster
-from copying import as_user, member, put, said, take
+from copying import EAGER, as_user, member, put, said, take
 from copying_again import lock
 from deeds_and_alarms import adopt_backups, put_deed
 from doors import do
@@ -199,15 +199,13 @@ def output_to_a_topic_made_anew_passes_for_copied(cluster):
         return f"there is no invoice, and the group does {len(redone)} of 100 orders again: {said(done)}"
 
 
-@case
-def backup_overlooks_a_lost_partition(cluster):
-    """N78, N4. A topic grows, and the cluster is then recovered from older copies of its folders. In the control it grows before those."""
-    cluster.grow(3), cluster.create("t", f"--partitions {1 if FAULT else 2}"), cluster.end(1, 2, 3, how=signal.SIGTERM)
+def unless_backups_outlast_a_recovery(cluster, make_the_partition):
+    cluster.end(1, 2, 3, how=signal.SIGTERM)
     for broker in 1, 2, 3:
         sh(f"cp -a {cluster.data(broker)} {cluster.data(broker)}.backup"), cluster.start(broker)
     assert cluster.healthy()
     admin, writer = AdminClient(servers(cluster)), Producer(servers(cluster))
-    FAULT and (admin.create_partitions([NewPartitions("t", 2)])["t"].result(), time.sleep(1))
+    FAULT and (make_the_partition(admin), time.sleep(1))
     [writer.produce("t", "v", partition=1) for _ in range(100)]
     assert writer.flush(20) == 0 and len(cluster.read("t")) == 100
     do(cluster, backup := f"backup --to {cluster.folder}/backups --keep 1")
@@ -215,6 +213,40 @@ def backup_overlooks_a_lost_partition(cluster):
     done = cluster.cli(backup, seconds=90)
     do(second := second_cluster(cluster), f"restore --from {cluster.folder}/backups")
     return (found := len(second.read("t"))) < 100 and f"the backups have {found} of 100 records left: {said(done)}"
+
+
+@case
+def backup_overlooks_a_lost_partition(cluster):
+    """N78, N4. A topic grows, and the cluster is then recovered from older copies of its folders. In the control it grows before those."""
+    cluster.grow(3), cluster.create("t", f"--partitions {1 if FAULT else 2}")
+    return unless_backups_outlast_a_recovery(
+        cluster, lambda admin: admin.create_partitions([NewPartitions("t", 2)])["t"].result()
+    )
+
+
+@case
+def backup_overlooks_a_lost_topic(cluster):
+    """N78, N4. The same, with a topic that is made after those copies. In the control it is made before."""
+    cluster.grow(3), FAULT or cluster.create("t", "--partitions 2")
+    return unless_backups_outlast_a_recovery(cluster, lambda _: cluster.create("t", "--partitions 2"))
+
+
+@case
+def promote_forgets_a_flaw_once_compaction_ends(cluster):
+    """M1. The copy misses a tombstone, and the mirror says so. The topic then ceases to be compacted. In the control it stays so."""
+    cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}")
+    (writer := Producer(servers(cluster))).produce("t", "v", "gone"), writer.flush(20)
+    do(second := second_cluster(cluster), copy := f"mirror --once --from {addresses(cluster)}")
+    writer.produce("t", None, "gone")
+
+    def has_the_key(side):
+        return b"gone" in (it[1] for it in everything(servers(side), "t").values())
+
+    assert until(60, lambda: writer.produce("t", "v", "other") or writer.flush(20) == 0 and not has_the_key(cluster))
+    assert "delete the copy" in second.cli(copy).stderr
+    FAULT and do(cluster, "topic set t cleanup.policy=delete")
+    done = second.cli(f"mirror promote --from {addresses(cluster)}")
+    return done.returncode == 0 and has_the_key(second) and f"the deleted key is back: {said(done)}"
 
 
 @case

@@ -90,7 +90,7 @@ fn run_cases(arguments: &[String]) -> Result<()> {
     run(cases("target/release/shoal").args(arguments))
 }
 
-fn cases(binary: &str) -> Command {
+fn cases(binary: impl AsRef<Path>) -> Command {
     let mut command = Command::new(root().join("lab/cases/cases"));
     command.arg(root().join(binary)).env("PYTHONPATH", root().join("target/python-client"));
     command

@@ -76,6 +76,7 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
             Ok(Question::Mirrors) => Mirror::check_exists_in(image.version)
                 .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&MirroredTopic::all(image))),
+            Ok(Question::NeverDeleted { topics }) => answer(&image.deleted_names().unused_among(topics)),
             Ok(Question::CopyNotes) => {
                 check_notes(image).map_or_else(refuse, |()| answer(&Vec::from_iter(image.copy_notes())))
             }

@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::{Result, bail, ensure};
 
 use super::stdout_of;
-use crate::{SEEDS, cargo};
+use crate::{SEEDS, cargo, cases};
 
 /// The quorum's own scripts can time a fault to a single Raft message.
 const SCRIPTS: &str = "--package shoal-sim --package shoal-quorum --profile sim \
@@ -26,6 +26,8 @@ pub enum Catcher {
     Tests(String),
     /// `cargo xtask fuzz SECONDS TARGET`
     Fuzzer(String),
+    /// `the case NAME`
+    Case(String),
 }
 
 impl Catcher {
@@ -44,9 +46,11 @@ impl Catcher {
             Ok(Self::Tests(arguments.to_owned()))
         } else if let Some(arguments) = name.strip_prefix("cargo xtask fuzz ") {
             Ok(Self::Fuzzer(arguments.to_owned()))
+        } else if let Some(case) = name.strip_prefix("the case ") {
+            Ok(Self::Case(case.to_owned()))
         } else {
             bail!(
-                "`{name}` is none of `the simulator`, `the seeds`, `cargo test ...` and `cargo xtask fuzz ...`"
+                "`{name}` is none of `the simulator`, `the seeds`, `the case ...`, `cargo test ...` and `cargo xtask fuzz ...`"
             )
         }
     }
@@ -64,6 +68,7 @@ impl Catcher {
             Self::Seeds => Ok(Vec::from_iter(lowest_failed_seed(scratch, SEEDS)?)),
             Self::Tests(arguments) => failed_tests(scratch, arguments),
             Self::Fuzzer(arguments) => fuzzer_findings(scratch, arguments),
+            Self::Case(name) => case_findings(scratch, name),
         }
     }
 }
@@ -75,6 +80,7 @@ impl fmt::Display for Catcher {
             Self::Seeds => write!(f, "the seeds"),
             Self::Tests(arguments) => write!(f, "`cargo test {arguments}`"),
             Self::Fuzzer(arguments) => write!(f, "`cargo xtask fuzz {arguments}`"),
+            Self::Case(name) => write!(f, "the case {name}"),
         }
     }
 }
@@ -113,6 +119,16 @@ fn fuzzer_findings(scratch: &Path, arguments: &str) -> Result<Vec<String>> {
     ensure!(run.status.success() != found, "{}", printed.trim_end());
     let trouble = printed.lines().find(|line| line.contains("panicked") || line.contains("ERROR"));
     Ok(found.then(|| format!("fuzz {}", trouble.unwrap_or(arguments))).into_iter().collect())
+}
+
+/// A case that did not run has caught nothing.
+fn case_findings(scratch: &Path, name: &str) -> Result<Vec<String>> {
+    stdout_of(&mut in_scratch(scratch, "build --package shoal"))?;
+    let run = cases(scratch.join("target/debug/shoal")).arg(name).output()?;
+    let printed = String::from_utf8_lossy(&run.stdout);
+    let verdict = printed.lines().find(|line| line.starts_with(name) && !line.contains("did not run"));
+    let Some(verdict) = verdict else { bail!("{printed}{}", String::from_utf8_lossy(&run.stderr)) };
+    Ok((!run.status.success()).then(|| verdict.to_owned()).into_iter().collect())
 }
 
 /// Checks the package that the file belongs to.

@@ -21,6 +21,18 @@ impl Store {
         mut last: Manifest,
         report: &mut impl FnMut(News),
     ) -> Result<()> {
+        let present = manifest.catalog.outline().0;
+        let copies = source.mirrors_if_any().await?;
+        let is_restored = |topic| copies.iter().any(|copy| last.catalog.is_copied_as(topic, copy));
+        let gone =
+            last.catalog.topics.iter().filter(|(_, it)| !present.contains_key(&it.id) && !is_restored(it));
+        let gone =
+            gone.map(|(name, _)| name.clone()).filter(|name| last.logs[name].iter().any(Log::has_records));
+        if let Some(name) = source.never_deleted(gone.collect()).await?.first() {
+            bail!(
+                "topic {name} of the last backup has been lost, and not deleted; restore it, or add --full to go on without it"
+            );
+        }
         let (mut inherited, mut afresh) = (Vec::new(), Vec::new());
         for (name, topic) in &manifest.catalog.topics {
             let earlier = last.catalog.topics.get(name).filter(|it| it.id == topic.id);
@@ -61,7 +73,7 @@ impl Store {
 
 /// Gives each partition a log. Only a loss makes a topic shrink.
 pub(super) fn grow(logs: &mut Vec<Log>, name: &str, topic: &Topic) -> Result<()> {
-    if logs.iter().skip(topic.partitions as usize).any(|log| log.bounds.start < log.bounds.end) {
+    if logs.iter().skip(topic.partitions as usize).any(Log::has_records) {
         bail!(
             "topic {name} has lost partitions whose records were backed up; add --full to go on without them"
         );
@@ -73,7 +85,7 @@ pub(super) fn grow(logs: &mut Vec<Log>, name: &str, topic: &Topic) -> Result<()>
 impl Cluster {
     /// Whether the partition ends before this log of it did, has another batch there, or began a later epoch before there.
     async fn has_lost(&self, key: &Key, log: &Log) -> Result<bool> {
-        if let Some(epoch) = log.last.and_then(|it| it.epoch).filter(|_| log.bounds.start < log.bounds.end)
+        if let Some(epoch) = log.last.and_then(|it| it.epoch).filter(|_| log.has_records())
             && (0..log.bounds.end)
                 .contains(&self.ends_of_epochs(std::slice::from_ref(key), |_| epoch).await?[0])
         {

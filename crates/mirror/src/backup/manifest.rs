@@ -50,6 +50,10 @@ pub struct Log {
 }
 
 impl Log {
+    pub fn has_records(&self) -> bool {
+        self.bounds.start < self.bounds.end
+    }
+
     pub fn note_transaction(&mut self, batch: BatchHeader<'_>) {
         let Some(producer) = batch.transactional_producer() else { return };
         if batch.is_control() {

@@ -7,6 +7,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::{CreateTopicsRequest, DescribeConfigsRequest};
+use serde::de::DeserializeOwned;
 use shoal_client::{Error, Scope, Target, check, topic_name};
 use shoal_metadata::{MirrorChange, Promotions};
 use shoal_status::{MirroredTopic, Question};
@@ -115,10 +116,19 @@ impl Cluster {
 
     /// Kafka has none, and nor has a Shoal of an early cluster version.
     pub(crate) async fn mirrors_if_any(&self) -> Result<Vec<MirroredTopic>> {
-        match self.client.ask(&Question::Mirrors).await {
+        self.needed("list the mirrored topics", self.list_if_known(&Question::Mirrors).await)
+    }
+
+    /// Those of these names of which it is sure that it has deleted no topic.
+    pub(crate) async fn never_deleted(&self, topics: Vec<String>) -> Result<Vec<String>> {
+        self.needed("ask about deleted topics", self.list_if_known(&Question::NeverDeleted { topics }).await)
+    }
+
+    async fn list_if_known<T: DeserializeOwned>(&self, question: &Question) -> shoal_client::Result<Vec<T>> {
+        match self.client.ask(question).await {
             Err(Error::Unsupported(_)) => Ok(Vec::new()),
             Err(error) if error.code() == Some(ResponseError::InvalidRequest) => Ok(Vec::new()),
-            outcome => self.needed("list the mirrored topics", outcome),
+            outcome => outcome,
         }
     }
 

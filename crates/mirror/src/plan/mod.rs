@@ -16,6 +16,7 @@ use shoal_client::Scope;
 use shoal_metadata::words::count;
 use shoal_metadata::{MirrorChange, Promotions, Settings};
 use shoal_status::MirroredTopic;
+use uuid::Uuid;
 
 use self::configs::Configs;
 use self::seen::{Mark, Seen};
@@ -71,6 +72,7 @@ pub(crate) struct Plan {
     marks: Option<BTreeSet<Mark>>,
     /// The source's records would be open to those whom it keeps out.
     exposes: bool,
+    flawed: BTreeSet<Uuid>,
     topic_steps: Vec<(String, TopicStep)>,
     added_acls: Vec<Acl>,
     removed_acls: Vec<Acl>,
@@ -102,8 +104,11 @@ impl Plan {
         self.keys(|_, copy| !copy.mirror.is_promoted)
     }
 
+    /// Also those that were once, and have a flaw from then.
     pub fn compacted(&self) -> Vec<Key> {
-        self.keys(|topic, copy| topic.is_compacted() && !copy.mirror.is_promoted)
+        self.keys(|topic, copy| {
+            (topic.is_compacted() || self.flawed.contains(&copy.id)) && !copy.mirror.is_promoted
+        })
     }
 
     pub fn keys(&self, is_wanted: impl Fn(&Topic, &MirroredTopic) -> bool) -> Vec<Key> {
@@ -158,6 +163,7 @@ impl Planner {
             outline: source.outline(),
             promotions: promotions(&mirrors),
             remembers: notes.are_kept,
+            flawed: mirrors.values().map(|it| it.id).filter(|&it| notes.flaws(it).next().is_some()).collect(),
             ..Plan::default()
         };
         let mut copied_rules = BTreeMap::new();
