@@ -22,6 +22,11 @@ pub(crate) trait Handler: Guarded + Send {
         None
     }
 
+    /// In place of [`Self::handle`], for a step that counts only if its client sends it again.
+    fn ask_to_repeat(self: Box<Self>, api: &mut Api, to: Responder) {
+        api.connections.close(to, "its producer may have given the request up");
+    }
+
     /// In place of [`Self::handle`], at a broker that has no metadata yet. What is meant for a partition's leader is
     /// refused. Any other broker can answer the rest, and only a closed connection makes clients ask one.
     fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -34,6 +39,11 @@ pub(crate) trait Handler: Guarded + Send {
     /// The time-out that it names, if it is a write whose client waits for the answer.
     fn write_timeout(&self) -> Option<Duration> {
         None
+    }
+
+    /// Whether it commits offsets for a group of which it is no member.
+    fn is_of_outsider(&self) -> bool {
+        false
     }
 
     fn as_produce(&mut self) -> Option<&mut Produce> {

@@ -18,6 +18,7 @@ mod message;
 mod operator;
 mod quorum;
 mod site;
+mod snapshot;
 mod spread;
 mod state;
 mod store;
@@ -48,6 +49,13 @@ pub struct Config {
     /// The newest cluster version of this binary, at which a cluster that it founds begins.
     pub version: shoal_base::Version,
     pub seed: u64,
+}
+
+/// The metadata that a broker had, until it was given another history's.
+pub struct LostHistory {
+    pub image: shoal_metadata::Image,
+    /// The index of the last entry that is in both.
+    pub shared_until: u64,
 }
 
 /// What a join list with host names stands for at present.

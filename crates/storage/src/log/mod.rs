@@ -35,7 +35,7 @@ pub use self::epochs::{History, Parting, Reign};
 pub use self::fingerprint::Fingerprint;
 pub use self::generation::{Generation, Provenance};
 use self::producers::Producers;
-pub use self::producers::{Original, PastProducers, SequenceCheck};
+pub use self::producers::{FirstChecksum, Original, PastProducers, SequenceCheck};
 use self::retention::Trimming;
 pub use self::retention::{Cutoffs, Expiry, Vintage};
 use self::tail::Tail;
@@ -57,6 +57,8 @@ pub struct Log {
     pub retention: Option<Retention>,
     /// Likewise unknown until then.
     pub(crate) remote: Option<std::ops::Range<Offset>>,
+    /// Its start when it was tiered, if this run has known it before that.
+    pub(crate) untiered_start: Option<Offset>,
     /// The high watermark that recovery would find.
     pub(crate) logged_commit: Offset,
     /// The number of the first checkpoint that has the segments of its last flush.
@@ -105,6 +107,8 @@ struct State {
     provenance: Provenance,
     /// Likewise.
     transactions: SharedTransactions,
+    /// Likewise. It is never beyond `start`.
+    tier_start: Offset,
     epochs: Epochs,
     producers: Producers,
     /// In order, each ending after `start`. The tail's unflushed batches follow the last.
@@ -126,7 +130,7 @@ shoal_base::stored_form! {
         producers: Producers,
         segments: Vec<Segment>,
     }
-    without provenance, transactions
+    without provenance, transactions, tier_start
 }
 
 /// A log as a checkpoint holds it.
@@ -250,6 +254,15 @@ impl Log {
         self.state.producers.begins_as_last(sequence)
     }
 
+    /// Of the batches that end within these offsets, and that their producers may send again.
+    pub fn checksums_within(&self, offsets: std::ops::Range<Offset>) -> Vec<FirstChecksum> {
+        self.state.producers.checksums_within(offsets)
+    }
+
+    pub(crate) fn lacks_checksum(&self, told: &FirstChecksum) -> bool {
+        self.state.producers.place_for(told).is_some()
+    }
+
     /// Whether its producer has written this far in this epoch.
     pub fn has_used(&self, sequence: Sequence) -> bool {
         self.state.producers.has_used(sequence)
@@ -340,6 +353,8 @@ impl Log {
             | Change::Expect(_)
             | Change::Provenance(_)
             | Change::Transactions(..)
+            | Change::Checksums(_)
+            | Change::TierStart(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -413,6 +428,14 @@ impl Log {
                 self.add_segments(transferred);
                 Vec::new()
             }
+            Change::Checksums(checksums) => {
+                checksums.iter().for_each(|it| self.state.producers.learn_checksum(it));
+                Vec::new()
+            }
+            Change::TierStart(start) => {
+                self.state.tier_start = self.start().min(*start);
+                Vec::new()
+            }
             Change::Uptime(_) => Vec::new(),
             Change::Truncate { to } => self.truncate(*to),
             Change::RaiseStart(start) => self.raise_start(*start),
@@ -445,6 +468,7 @@ impl Log {
         let state = &mut self.state;
         state.epochs.truncate(to);
         (state.start, state.committed, state.end) = (state.start.min(to), state.committed.min(to), to);
+        state.tier_start = state.tier_start.min(to);
         state.arrivals.truncate(to);
         state.cleaning.truncate(to);
         (self.asked_clean, self.copied_clean) = (self.asked_clean.min(to), self.copied_clean.min(to));
