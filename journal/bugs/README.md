@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (518)
+## Fixed (542)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -11,7 +11,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
   [backup-of-a-standby-takes-the-unsafe-commit](backup-of-a-standby-takes-the-unsafe-commit.md),
   [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
-  [backup-overlooks-a-lost-partition](backup-overlooks-a-lost-partition.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
+  [backup-overlooks-a-lost-partition](backup-overlooks-a-lost-partition.md), [backup-overlooks-a-lost-topic](backup-overlooks-a-lost-topic.md),
+  [batch-behind-a-reused-sequence-confirms-it](batch-behind-a-reused-sequence-confirms-it.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
   [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
   [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [comma-shortens-retention](comma-shortens-retention.md),
@@ -42,36 +43,47 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
   [healthy-from-the-past](healthy-from-the-past.md), [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md),
   [killed-in-recovery](killed-in-recovery.md), [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md),
-  [last-decision-goes-unseen](last-decision-goes-unseen.md), [last-second-cut-without-alarm](last-second-cut-without-alarm.md),
-  [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md), [late-mount-hides-records](late-mount-hides-records.md),
+  [last-decision-goes-unseen](last-decision-goes-unseen.md),
+  [last-releases-tool-promotes-past-the-safe-commit](last-releases-tool-promotes-past-the-safe-commit.md),
+  [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
+  [late-mount-hides-records](late-mount-hides-records.md), [later-promotion-undoes-a-forced-ones-take-back](later-promotion-undoes-a-forced-ones-take-back.md),
   [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md), [lingering-candidate](lingering-candidate.md),
+  [listed-commits-skip-work-before-a-forced-promotion](listed-commits-skip-work-before-a-forced-promotion.md),
   [live-copy-is-not-asked](live-copy-is-not-asked.md), [lone-take-over](lone-take-over.md), [lone-voter-passes-damage](lone-voter-passes-damage.md),
   [lost-object-is-called-healthy](lost-object-is-called-healthy.md), [lost-segments-unreadable](lost-segments-unreadable.md),
   [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md), [metadata-goes-back](metadata-goes-back.md),
   [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
+  [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
+  [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
   [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
   [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md), [old-replica-after-take-over](old-replica-after-take-over.md),
   [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
   [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md), [one-delete-takes-two-topics](one-delete-takes-two-topics.md),
   [one-logs-folder-for-two](one-logs-folder-for-two.md), [one-machines-clock](one-machines-clock.md),
   [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
+  [output-to-a-topic-made-anew-passes-for-copied](output-to-a-topic-made-anew-passes-for-copied.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
   [override-trusts-another-history](override-trusts-another-history.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
   [producer-id-after-take-over](producer-id-after-take-over.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
-  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
+  [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
+  [read-errors-for-a-moment](read-errors-for-a-moment.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md), [recreated-topic](recreated-topic.md),
   [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
   [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
+  [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
-  [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md),
+  [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [safe-commit-falls-behind-the-start](safe-commit-falls-behind-the-start.md),
+  [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md),
+  [send-after-a-refusal-commits-half-a-transaction](send-after-a-refusal-commits-half-a-transaction.md),
   [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
   [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md),
   [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
   [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md),
+  [standby-deletes-input-whose-output-it-lacks](standby-deletes-input-whose-output-it-lacks.md),
   [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [start-deletes-an-operators-file](start-deletes-an-operators-file.md),
   [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
   [static-member-that-moves-during-the-first-copy-misses-records](static-member-that-moves-during-the-first-copy-misses-records.md),
@@ -125,7 +137,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
   [mirror-status-overlooks-a-source-that-has-regrown](mirror-status-overlooks-a-source-that-has-regrown.md),
   [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
-  [moves-keep-old-records](moves-keep-old-records.md),
+  [moves-keep-old-records](moves-keep-old-records.md), [moving-group-repeats-beside-a-deleted-topic](moving-group-repeats-beside-a-deleted-topic.md),
   [new-coordinator-calls-an-open-transaction-committed](new-coordinator-calls-an-open-transaction-committed.md),
   [new-coordinator-lets-an-aborted-write-in](new-coordinator-lets-an-aborted-write-in.md), [new-disk-false-alarm](new-disk-false-alarm.md),
   [new-term-forgets-the-connection-that-kafkajs-has-left](new-term-forgets-the-connection-that-kafkajs-has-left.md),
@@ -135,6 +147,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md), [own-epoch-ends-too-late](own-epoch-ends-too-late.md),
   [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
+  [promote-keeps-a-commit-that-the-source-has-deleted](promote-keeps-a-commit-that-the-source-has-deleted.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
   [ready-though-out-of-sync](ready-though-out-of-sync.md), [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md),
   [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
@@ -144,13 +157,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
   [restore-in-place-commits-an-aborted-transaction](restore-in-place-commits-an-aborted-transaction.md),
   [restore-strands-consumers](restore-strands-consumers.md), [retry-with-another-header-is-stored-twice](retry-with-another-header-is-stored-twice.md),
-  [right-password-called-wrong](right-password-called-wrong.md), [sarama-lists-topics-without-their-configs](sarama-lists-topics-without-their-configs.md),
-  [seed-is-replaced](seed-is-replaced.md), [shut-out-yet-healthy](shut-out-yet-healthy.md), [slow-answers-stamp-early](slow-answers-stamp-early.md),
-  [stale-delete-records](stale-delete-records.md), [stale-descriptions](stale-descriptions.md), [stale-leader-resets-consumer](stale-leader-resets-consumer.md),
-  [stale-losses](stale-losses.md), [standby-aborts-a-committed-tombstone](standby-aborts-a-committed-tombstone.md),
-  [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md), [static-member-stays](static-member-stays.md),
-  [status-hides-a-name-that-a-drained-broker-holds](status-hides-a-name-that-a-drained-broker-holds.md), [status-misjudges-damage](status-misjudges-damage.md),
-  [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
+  [returning-leader-takes-an-aborted-write](returning-leader-takes-an-aborted-write.md), [right-password-called-wrong](right-password-called-wrong.md),
+  [safe-commit-has-the-newest-ones-metadata](safe-commit-has-the-newest-ones-metadata.md),
+  [sarama-lists-topics-without-their-configs](sarama-lists-topics-without-their-configs.md), [seed-is-replaced](seed-is-replaced.md),
+  [shut-out-yet-healthy](shut-out-yet-healthy.md), [slow-answers-stamp-early](slow-answers-stamp-early.md), [stale-delete-records](stale-delete-records.md),
+  [stale-descriptions](stale-descriptions.md), [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md),
+  [standby-aborts-a-committed-tombstone](standby-aborts-a-committed-tombstone.md), [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md),
+  [static-member-stays](static-member-stays.md), [status-hides-a-name-that-a-drained-broker-holds](status-hides-a-name-that-a-drained-broker-holds.md),
+  [status-misjudges-damage](status-misjudges-damage.md), [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
   [two-survivors-take-over](two-survivors-take-over.md), [unawaited-write-dropped](unawaited-write-dropped.md),
   [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md), [unset-unknown-name](unset-unknown-name.md),
@@ -159,8 +173,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md),
   [whole-restore-after-one-topic-drops-access](whole-restore-after-one-topic-drops-access.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md),
-  [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md), [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md),
-  [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
+  [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
+  [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
+  [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
   [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
   [compaction-of-large-keys](compaction-of-large-keys.md), [consume-waits-for-ever](consume-waits-for-ever.md),
@@ -199,9 +214,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [pair-swaps-addresses](pair-swaps-addresses.md), [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md),
   [promise-displaces-follow](promise-displaces-follow.md), [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md),
   [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md), [rebuild-fills-all](rebuild-fills-all.md),
-  [recompression-takes-gigabytes](recompression-takes-gigabytes.md), [reset-handshake](reset-handshake.md),
-  [retention-starves-compaction](retention-starves-compaction.md), [routers-address](routers-address.md),
-  [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
+  [recompression-takes-gigabytes](recompression-takes-gigabytes.md),
+  [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md), [reset-handshake](reset-handshake.md),
+  [retention-starves-compaction](retention-starves-compaction.md), [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
+  [routers-address](routers-address.md), [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
   [sync-while-loading](sync-while-loading.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
@@ -228,28 +244,29 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [revoked-admin](revoked-admin.md), [second-whole-restore-brings-a-deleted-user-back](second-whole-restore-brings-a-deleted-user-back.md),
   [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [stranger-demotes](stranger-demotes.md),
   [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
-- **Other broken promises:** [anchors-window](anchors-window.md), [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md),
-  [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md), [blind-witness](blind-witness.md),
-  [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md), [busy-controller-is-deposed](busy-controller-is-deposed.md),
-  [busy-log-starves-scrub](busy-log-starves-scrub.md), [busy-partition-never-catches-up](busy-partition-never-catches-up.md),
-  [candidate-helps-its-rival](candidate-helps-its-rival.md), [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
-  [closed-window-resets](closed-window-resets.md), [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md),
-  [compaction-never-fits](compaction-never-fits.md), [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
-  [crash-beside-silent-voter](crash-beside-silent-voter.md), [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md),
-  [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
-  [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
-  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
-  [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
-  [demoted-leader-comes-back](demoted-leader-comes-back.md),
+- **Other broken promises:** [added-partitions-fail-a-send-of-kafkajs](added-partitions-fail-a-send-of-kafkajs.md), [anchors-window](anchors-window.md),
+  [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md), [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md),
+  [blind-witness](blind-witness.md), [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
+  [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
+  [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
+  [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md), [closed-window-resets](closed-window-resets.md),
+  [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
+  [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
+  [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [damage-not-read-again](damage-not-read-again.md),
+  [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
+  [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
+  [deleted-value-never-compacted](deleted-value-never-compacted.md), [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md),
+  [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
   [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md), [drained-broker-rejoins](drained-broker-rejoins.md),
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
   [emptied-log-stays-cramped](emptied-log-stays-cramped.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
   [erasure-skips-objects](erasure-skips-objects.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
-  [fatal-error-is-no-json](fatal-error-is-no-json.md), [former-controller-bars-take-over](former-controller-bars-take-over.md),
-  [franz-go-waits](franz-go-waits.md), [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md),
-  [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
+  [fatal-error-is-no-json](fatal-error-is-no-json.md),
+  [forced-promotion-takes-a-finished-group-to-the-start](forced-promotion-takes-a-finished-group-to-the-start.md),
+  [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
+  [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
   [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
   [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
   [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md), [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md),
@@ -257,24 +274,26 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
   [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
   [kafkajs-is-refused-for-good-over-a-header](kafkajs-is-refused-for-good-over-a-header.md),
-  [kafkajs-standby-cannot-send-offsets](kafkajs-standby-cannot-send-offsets.md), [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md),
-  [large-group-cannot-be-restored](large-group-cannot-be-restored.md), [large-groups-stop-every-backup](large-groups-stop-every-backup.md),
-  [large-packets-lost](large-packets-lost.md), [late-add-of-fenced-heir](late-add-of-fenced-heir.md),
-  [late-join-fences-a-static-members-successor](late-join-fences-a-static-members-successor.md),
+  [kafkajs-standby-cannot-send-offsets](kafkajs-standby-cannot-send-offsets.md),
+  [killed-backup-leaves-a-part-of-an-object](killed-backup-leaves-a-part-of-an-object.md),
+  [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-group-cannot-be-restored](large-group-cannot-be-restored.md),
+  [large-groups-stop-every-backup](large-groups-stop-every-backup.md), [large-packets-lost](large-packets-lost.md),
+  [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [late-join-fences-a-static-members-successor](late-join-fences-a-static-members-successor.md),
   [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md), [late-start-fences-a-standby](late-start-fences-a-standby.md),
   [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md), [limping-leader](limping-leader.md),
   [locked-status-after-blackout](locked-status-after-blackout.md), [login-test-is-weaker](login-test-is-weaker.md),
   [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
   [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](long-visits-in-a-row.md),
   [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
-  [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md), [move-ends-below-minimum](move-ends-below-minimum.md),
-  [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
-  [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md),
-  [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [overloaded-proxy](overloaded-proxy.md), [pattern-dialect](pattern-dialect.md),
-  [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md),
-  [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md),
-  [quick-guessing](quick-guessing.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md),
-  [reassignment-undone](reassignment-undone.md), [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
+  [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
+  [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
+  [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md),
+  [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md),
+  [overloaded-proxy](overloaded-proxy.md), [pattern-dialect](pattern-dialect.md), [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md),
+  [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md),
+  [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md),
+  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
+  [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
   [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
   [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md),
   [restarts-starve-scrub](restarts-starve-scrub.md), [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md),
@@ -292,7 +311,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (34)
+## Partly fixed (36)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -300,8 +319,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
   [old-broker-expires-while-the-alarm-says-that-nothing-does](old-broker-expires-while-the-alarm-says-that-nothing-does.md),
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
-  [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md).
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md),
+  [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
+  [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
 - **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
@@ -331,11 +351,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (26)
+## There was no time for these (25)
 
 - **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
-  [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md).
-- **Wrong answers:** [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md).
+  [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md).
+- **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
@@ -346,22 +366,23 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
   [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
-  [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
-  [forced-promotion-takes-a-finished-group-to-the-start](forced-promotion-takes-a-finished-group-to-the-start.md),
-  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
+  [demoted-leader-keeps-it](demoted-leader-keeps-it.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
 ## No test shows these yet (39)
 
-- **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
-  [moved-group-outruns-its-output](moved-group-outruns-its-output.md), [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md),
-  [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
-- **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
-  [given-up-transaction-state](given-up-transaction-state.md), [other-false-alarms](other-false-alarms.md),
-  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
+- **Lost data:** [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md),
+  [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md),
+  [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md),
+  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md),
+  [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md), [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
+  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
+- **Wrong answers:** [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
+  [given-up-transaction-state](given-up-transaction-state.md), [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
+  [other-false-alarms](other-false-alarms.md), [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md),
+  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
 - **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [half-deaf-voter](half-deaf-voter.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
   [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
@@ -374,7 +395,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follower-with-slow-syncs-leaves-at-once](follower-with-slow-syncs-leaves-at-once.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
-  [killed-backup-leaves-a-part-of-an-object](killed-backup-leaves-a-part-of-an-object.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
   [rare-seeds-stall](rare-seeds-stall.md), [right-timestamps-are-refused](right-timestamps-are-refused.md), [sometimes-in-time](sometimes-in-time.md),
   [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md), [wrong-advice](wrong-advice.md).
 
