@@ -8,8 +8,8 @@
 
 **The cause.** It came from [the fix for a minority](two-cut-off-brokers-keep-their-producers.md). KafkaJS drops a whole answer for one partition's error. Librdkafka asks again and again, was hung up on each time, and backed off.
 
-**The fix.** Such a partition has no leader and no error. A connection is closed only once it is 12 s old.
+**The fix.** Such a partition has no leader and no error. A connection of librdkafka is closed only once it is 12 s old. With that rule for all, Java's consumer stood for a minute: it goes on fetching from the old leader, and each hang-up is only a chance to ask elsewhere.
 
 **The tests.** The cases `kafkajs-is-shut-out-without-a-controller` and `minority-hangs-up-on-a-working-producer`, which failed before.
 
-**The cost.** A client may need 12 s more for each broker of a minority that it tries. Writes with `acks=0` that follow the question on a closed connection are dropped.
+**The cost.** Librdkafka may need 12 s more for each broker of a minority that it tries. Writes with `acks=0` that follow the question on a closed connection are dropped.

@@ -122,9 +122,14 @@ fn encoded_parts(layouts: &str) -> Vec<(&str, Vec<&str>)> {
     types
 }
 
-/// The first is read as `Owned`. The others are only ever JSON.
-const WITHOUT_BYTES: [&str; 4] =
-    ["metadata::Borrowed", "metadata::QuorumStatus", "metadata::VoterStatus", "storage::Certainty"];
+/// The first is read as `Owned`, and a `Subject` is only hashed. The others are only ever JSON.
+const WITHOUT_BYTES: [&str; 5] = [
+    "metadata::Borrowed",
+    "metadata::QuorumStatus",
+    "metadata::Subject",
+    "metadata::VoterStatus",
+    "storage::Certainty",
+];
 
 #[test]
 fn each_stored_or_sent_type_has_golden_bytes() {

@@ -292,6 +292,7 @@ impl Connections {
     pub fn note_software(&mut self, id: ConnectionId, name: &str) {
         if let Some(connection) = self.open.get_mut(&id).filter(|_| !name.is_empty()) {
             connection.may_overlook_errors = name == SARAMA;
+            connection.is_of_java = name == "apache-kafka-java";
         }
     }
 
@@ -344,10 +345,6 @@ impl Connections {
 
     pub fn owed(&mut self, id: ConnectionId) -> Option<&mut Owed> {
         self.open.get_mut(&id).map(|connection| &mut connection.owed)
-    }
-
-    pub fn note_software(&mut self, id: ConnectionId, name: &str) {
-        self.open.get_mut(&id).into_iter().for_each(|it| it.is_of_java = name == "apache-kafka-java");
     }
 
     /// That client takes a new epoch whenever it aborts with a write in doubt.

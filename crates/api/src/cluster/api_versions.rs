@@ -42,7 +42,6 @@ impl Handler for ApiVersionsRequest {
                 &self,
             );
         }
-        api.connections.note_software(call.to.connection, &self.client_software_name);
         let active = call.replicas.image().version;
         let mut response = response(error, active);
         if call.to.header.version >= FEATURES_SINCE {

@@ -36,11 +36,13 @@ impl Api {
         let in_doubt = self
             .connections
             .count_answers_in_doubt(call.to.connection, !call.replicas.beyond_a_cut().is_empty());
+        let is_librdkafka = self.transactions.hang_ups.fingerprint(call.to.connection).is_some();
         let may_stay = in_doubt <= MOST_ANSWERS_IN_DOUBT
-            || self
-                .connections
-                .fence(call.to.connection)
-                .is_some_and(|it| call.now.at - it.opened.at < LEAST_STAY_IN_DOUBT);
+            || is_librdkafka
+                && self
+                    .connections
+                    .fence(call.to.connection)
+                    .is_some_and(|it| call.now.at - it.opened.at < LEAST_STAY_IN_DOUBT);
         if !call.replicas.is_cut_off() && !self.troubles.lacks_metadata && may_stay {
             return Some(call);
         }
