@@ -94,7 +94,7 @@ fn a_connection_that_kafkajs_has_left_stays_left_in_its_coordinators_next_term_t
     Producer::new(cluster, Explicit);
     cluster.hand_over(cluster.home(), Some(1));
     let [left, newer] = [1, 1].map(|broker| cluster.connect(broker));
-    [left, newer].into_iter().for_each(|it| _ = cluster.send(it, 0, &ApiVersionsRequest::default()));
+    [left, newer].into_iter().for_each(|it| cluster.send(it, 0, &ApiVersionsRequest::default()));
     let mut producer = Producer::new(cluster, Explicit);
     let end = EndTxnRequest::default().with_transactional_id(id()).with_committed(true);
     let end = end.with_producer_id(producer.me.id.into()).with_producer_epoch(producer.me.epoch);
