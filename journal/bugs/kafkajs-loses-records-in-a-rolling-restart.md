@@ -6,7 +6,7 @@
 
 **Met:** in one fault.
 
-**Test:** `thinly-split-send-loses-records`.
+**Test:** `thinly-split-send-loses-records`, `kafkajs-commits-half-a-split-send`.
 
 **Found by:** an independent check of 0.3.0.
 

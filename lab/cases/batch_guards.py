@@ -231,7 +231,15 @@ def new_kafkajs_loses_records_after_a_move(cluster):
 
 def split_sends_through(cluster, stop):
     cluster.grow(3), cluster.create("t", "--partitions 12")
-    kinds = ["single", "keyed", "keyless", "keyed parallel", "keyless parallel", "keyed idempotent", "keyless idempotent"]
+    kinds = [
+        "single",
+        "keyed",
+        "keyless",
+        "keyed parallel",
+        "keyless parallel",
+        "keyed idempotent",
+        "keyless idempotent",
+    ]
     senders = {kind: Sender(cluster, kind.replace(" ", "-"), kind) for kind in kinds}
     for broker in (1, 2, 3):
         time.sleep(6)
@@ -241,7 +249,11 @@ def split_sends_through(cluster, stop):
     time.sleep(10)
     sends = {kind: sender.end() for kind, sender in senders.items()}
     counts = {kind: tally(cluster, it) | {"goes on": it[-1][0] == "ok"} for kind, it in sends.items()}
-    wrong = {kind: it for kind, it in counts.items() if it["lost"] or not it["goes on"] or kind == "single" and it["failed sends"]}
+    wrong = {
+        kind: it
+        for kind, it in counts.items()
+        if it["lost"] or not it["goes on"] or kind == "single" and it["failed sends"]
+    }
     return wrong and f"confirmed records are lost, or sends fail for no reason: {wrong}"
 
 

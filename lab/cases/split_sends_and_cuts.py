@@ -178,6 +178,21 @@ def refused_metadata_ends_a_transactional_kafkajs(cluster):
     return stuck and f"{len(stuck)} of 12 producers fail for good with {stuck[0]!r}, after {aborts}"
 
 
+def loses_records(cluster, transact):
+    confirmed = [n for n, said in enumerate(transact("late")) if said == "ok"]
+    time.sleep(3)
+    missing = sorted({f"late.{n}.{it}" for n in confirmed for it in range(6)} - set(cluster.read("t")))
+    return missing and f"{len(confirmed)} transactions were committed, and {missing} are not in the log"
+
+
+@case
+def kafkajs_commits_half_a_split_send(cluster):
+    """P2. One leader moves between two transactions, with every broker up. In the control nothing moves."""
+    transact = transactional(cluster, 3)
+    FAULT and lead(cluster, [2, 1, 3])
+    return loses_records(cluster, transact)
+
+
 @case
 def send_after_a_refusal_commits_half_a_transaction(cluster):
     """P2. Broker 1 is killed between two transactions. The next two fail, and it is back for the third. In the control it stays up."""
@@ -185,10 +200,7 @@ def send_after_a_refusal_commits_half_a_transaction(cluster):
     if FAULT:
         cluster.end(1), time.sleep(1), transact("failed"), transact("failed"), cluster.start(1)
         assert until(20, lambda: cluster.http(1, "/readyz"))
-    confirmed = [n for n, said in enumerate(transact("late")) if said == "ok"]
-    time.sleep(3)
-    missing = sorted({f"late.{n}.{it}" for n in confirmed for it in range(6)} - set(cluster.read("t")))
-    return missing and f"{len(confirmed)} transactions were committed, and {missing} are not in the log"
+    return loses_records(cluster, transact)
 
 
 @case
