@@ -8,8 +8,8 @@
 
 **The cause.** A backup listed the groups, which gave each mirrored topic's newest commits and not its safe ones.
 
-**The fix.** Before it reads the ends, it asks for the safe commits by a tagged field on OffsetFetch. It takes each copied commit of a mirrored topic back to that, but not before the log's start. If a coordinator does not tell, the cut is taken again.
+**The fix.** Before it reads the ends, it asks for the safe commits by a tagged field on OffsetFetch. It takes each copied commit of a mirrored topic back to that, but not before the log's start.
 
 **The tests.** The case, and `copy-storm-with-a-lost-site`.
 
-**The cost.** On a standby, one more request for each group. After the restore a group repeats as much as after a forced promotion.
+**The cost.** On a standby, one more listing of the groups. After the restore a group repeats as much as after a forced promotion.

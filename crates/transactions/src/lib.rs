@@ -24,6 +24,7 @@ use shoal_metadata::{Admin, Image, Topic};
 
 pub use coordinator::Coordinator;
 pub use limits::LONGEST_ID;
+pub use producer_ids::giver;
 pub use question::{
     Answer, Asked, Description, ExpectedOffsets, Fingerprint, Flow, Outcome, Phase, Question, Refusal,
     Summary,

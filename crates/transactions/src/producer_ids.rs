@@ -4,11 +4,16 @@
 //!
 //! A mirror brings the ids of another cluster, so each cluster numbers its ordinals from a place of its own.
 
-use shoal_base::{ProducerEpoch, ProducerOwner, crc32c};
+use shoal_base::{ClusterId, ProducerEpoch, ProducerOwner, crc32c};
 use shoal_replication::Replicas;
 
 /// Those places lie from here on, and within half as much again. Earlier releases began at zero.
 const FIRST_PLACE: u32 = 1 << 18;
+
+/// What stands above the count in the ids of the run with that ordinal.
+pub fn giver(cluster: ClusterId, ordinal: u32) -> u32 {
+    ordinal.wrapping_add(FIRST_PLACE + crc32c(cluster.0.as_bytes()) % (FIRST_PLACE / 2))
+}
 
 #[derive(Default)]
 pub struct ProducerIds {
@@ -20,8 +25,7 @@ impl ProducerIds {
         let run = replicas.own_registration()?;
         self.given = self.given.checked_add(1)?;
         let count = ((run.incarnation().0 >> 33) as u32).checked_add(self.given)?;
-        let place = FIRST_PLACE + crc32c(replicas.image().cluster.0.as_bytes()) % (FIRST_PLACE / 2);
-        Some(owner.id(run.ordinal.wrapping_add(place), count))
+        Some(owner.id(giver(replicas.image().cluster, run.ordinal), count))
     }
 
     /// One by which a leader finds the coordinator, when all that it has is a batch in its log.

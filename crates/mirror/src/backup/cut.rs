@@ -9,16 +9,14 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use kafka_protocol::ResponseError::UnsupportedVersion;
-use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestGroup;
-use kafka_protocol::messages::{GroupId, ListTransactionsRequest, OffsetFetchRequest};
+use kafka_protocol::messages::ListTransactionsRequest;
 use shoal_base::{Offset, decode};
 use shoal_client::{BrokerId, Error, Target, check};
-use shoal_metadata::MIRROR_TAG;
 use shoal_status::{Standstill, Standstills};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
-use crate::commits::{Commit, Ends, Group, Groups, end_in, ends_of, find};
+use crate::commits::{Ends, Groups, end_in, ends_of, find};
 use crate::ends::Key;
 
 /// Markers that take longer wait for a partition, and nobody's commit should wait with them.
@@ -41,7 +39,8 @@ impl Cluster {
         let mirrored = Vec::from_iter(keys.iter().filter(|key| mirrored.contains(&key.topic.text)).cloned());
         // A first reading makes the connections, and waits out a failover, before anybody has to wait for us.
         self.read_cut(keys).await?;
-        let safe = self.safe_commits(&mirrored).await?;
+        // A standby may lack the output of the newest commits.
+        let safe = if mirrored.is_empty() { Groups::new() } else { self.safe_groups().await? };
         let read = async {
             let give_up = Instant::now() + MARKERS_WITHIN;
             let mut before = self.pause(&brokers, Standstill::LONGEST).await?;
@@ -54,46 +53,14 @@ impl Cluster {
         let (read, after) = (read.await, self.pause(&brokers, Duration::ZERO).await?);
         let (before, (mut groups, ends)) = read?;
         let starts = ends_of(&mirrored, self.locate_all(&mirrored).await?.iter().map(|it| it.bounds.start));
-        let is_whole = before.is_some() && before == after && safe.is_some();
-        take_back(&mut groups, &safe.unwrap_or_default(), &starts);
+        let is_whole = before.is_some() && before == after;
+        take_back(&mut groups, &safe, &starts);
         Ok(Cut { groups, ends, is_whole })
     }
 
     /// Commits come first, so that what a group has read, and what it has made of that, lies before the ends.
     async fn read_cut(&self, keys: &[Key]) -> Result<(Groups, Vec<Offset>)> {
         Ok((self.groups().await?, self.ends(keys).await?))
-    }
-
-    /// Of the groups that have copied commits in these partitions. A standby may lack the output of their newest ones.
-    /// `None` if a coordinator does not tell.
-    async fn safe_commits(&self, mirrored: &[Key]) -> Result<Option<Groups>> {
-        if mirrored.is_empty() {
-            return Ok(Some(Groups::new()));
-        }
-        let mut groups = self.groups().await?;
-        groups.retain(|_, group| group.all().any(|(.., it)| it.is_copied));
-        let ask = async |name: &String| {
-            let asked = OffsetFetchRequestGroup::default()
-                .with_group_id(GroupId(name.clone().into()))
-                .with_topics(None);
-            let request = OffsetFetchRequest::default()
-                .with_groups(vec![asked])
-                .with_unknown_tagged_field(MIRROR_TAG, vec![1].into());
-            let told = self.client.call_once(self.client.coordinator(name).await.ok()?, &request).await;
-            let told = told.ok()?.groups.pop().filter(|it| it.error_code == 0)?;
-            let commits = told.topics.into_iter().map(|topic| {
-                let commits = topic.partitions.into_iter().map(|it| {
-                    let note = it.metadata.unwrap_or_default().to_string();
-                    (
-                        it.partition_index,
-                        Commit { offset: it.committed_offset, note, is_copied: true, how: None },
-                    )
-                });
-                (topic.name.to_string(), commits.collect())
-            });
-            Some((name.clone(), Group { commits: commits.collect(), ..Group::default() }))
-        };
-        Ok(crate::at_once(groups.keys(), ask).await.into_iter().collect())
     }
 
     /// `None` unless every shard of transactions stands still.

@@ -15,6 +15,7 @@ use crate::ends::{Batches, Cursor, Fetched, Key, Limits, Located, Open, Outcome,
 
 /// What may be held, beyond one round of each lane.
 const ROOM: usize = 256 << 20;
+const BYTES_A_WRITE: usize = 32 << 20;
 /// A backlog's piece waits so long for those before it to be written.
 const DRAINING: Duration = Duration::from_secs(2);
 const NO_ROOM: &str = "its transactions wait for the copies of other partitions";
@@ -43,13 +44,12 @@ impl Gate {
         self.held.lock().expect("nobody panics with the lock")
     }
 
-    /// Tries once to write the held batches that begin before these offsets. Gives the failures.
+    /// Tries once to write the first held batches that begin before these offsets. Gives the failures.
     pub async fn write_held(&self, goals: &[(Key, Offset)]) -> Vec<(Key, String)> {
         let pieces = Vec::from_iter(goals.iter().filter_map(|(key, goal)| {
             let held = self.held();
             let queue = held.queues.get(key)?;
-            let batches =
-                Batches::from_iter(queue.batches_from(0).take_while(|it| it.header().base_offset() < *goal));
+            let batches = queue.batches(0..*goal, BYTES_A_WRITE / goals.len());
             (!batches.is_empty()).then(|| Piece {
                 key: key.clone(),
                 from: queue.written,
@@ -113,14 +113,9 @@ impl Source for Gate {
         let mut all = Vec::new();
         for cursor in cursors {
             let held = self.of_holding(&cursor.key, |queue| {
-                let mut bytes = 0;
-                let batches = queue.batches_from(cursor.offset).take_while(|batch| {
-                    bytes += batch.header().size();
-                    bytes - batch.header().size() < limits.bytes
-                });
                 let bounds = queue.tail.bounds;
                 (queue.written <= cursor.offset).then(|| Fetched {
-                    batches: batches.collect(),
+                    batches: queue.batches(cursor.offset..Offset::MAX, limits.bytes),
                     bounds,
                     ..Fetched::default()
                 })

@@ -342,11 +342,15 @@ impl WholeFlow {
 
     /// False if some partition has been given up, or must begin again.
     async fn write(&self, goals: &[(Key, Offset)]) -> bool {
-        for attempt in 0.. {
+        let is_left = |(key, goal): &(Key, _)| {
+            self.gate.held().queues.get(key).is_some_and(|it| it.holds_before(*goal))
+        };
+        let mut has_failed = false;
+        while goals.iter().any(is_left) {
             let (keys, mut words): (Vec<_>, Vec<_>) = self.gate.write_held(goals).await.into_iter().unzip();
-            let Some(words) = words.pop() else { break };
+            let Some(words) = words.pop() else { continue };
             // Another mirror may just have been quicker.
-            if attempt > 0 {
+            if std::mem::replace(&mut has_failed, true) {
                 self.suffer(keys.clone(), words).await;
             }
             self.flow.attach_again(&self.gate.review(&keys).await);

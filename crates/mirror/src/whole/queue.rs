@@ -101,10 +101,19 @@ impl Queue {
         self.held.iter().filter_map(|(_, commit)| *commit)
     }
 
-    /// The held batches from the one with that offset on.
-    pub fn batches_from(&self, offset: Offset) -> impl Iterator<Item = Batch> {
-        let first = self.held.partition_point(|(batch, _)| batch.header().end_offset() <= offset);
-        self.held.range(first..).map(|(batch, _)| batch.clone())
+    /// The first held batches among these offsets, until they have so many bytes.
+    pub fn batches(&self, offsets: Range<Offset>, most_bytes: usize) -> Batches {
+        let (first, mut bytes) =
+            (self.held.partition_point(|(it, _)| it.header().end_offset() <= offsets.start), 0);
+        let wanted = self.held.range(first..).map(|(batch, _)| batch).take_while(|batch| {
+            bytes += batch.header().size();
+            batch.header().base_offset() < offsets.end && bytes - batch.header().size() <= most_bytes
+        });
+        wanted.cloned().collect()
+    }
+
+    pub fn holds_before(&self, offset: Offset) -> bool {
+        self.held.front().is_some_and(|(it, _)| it.header().base_offset() < offset)
     }
 
     /// The copy ends there now, by our write or another mirror's.

@@ -19,7 +19,7 @@ pub struct Excuses {
     /// At some time every topic was waived. Those that were made later are not.
     pub has_waived_all: bool,
     pub has_lost_decisions: bool,
-    /// The machines that have been reverted with their memory, each with the ordinal of that run.
+    /// The machines that have been reverted with their memory, each with what stands for that run in its producer ids.
     reverted: BTreeMap<BrokerId, Option<u32>>,
     /// A broker has been unable to read its copy for so long that an alarm is due.
     pub long_unreadable: BTreeSet<(BrokerId, TopicPartition)>,
@@ -39,7 +39,10 @@ impl Excuses {
     }
 
     pub fn note_revert(&mut self, broker: BrokerId, image: &Image) {
-        self.reverted.insert(broker, image.broker(broker).map(|it| it.ordinal));
+        self.reverted.insert(
+            broker,
+            image.broker(broker).map(|it| shoal_transactions::giver(image.cluster, it.ordinal)),
+        );
     }
 
     pub fn may_have_lost(&self, partition: &TopicPartition) -> bool {
@@ -54,9 +57,9 @@ impl Excuses {
         self.reverted.contains_key(&broker)
     }
 
-    /// A reverted run cannot know which ids it has given out. An id has its giver's ordinal above its count.
+    /// A reverted run cannot know which ids it has given out. An id has its giver above its count.
     pub fn may_repeat_producer_id(&self, id: i64) -> bool {
-        self.reverted.values().flatten().any(|&ordinal| ordinal as u16 == (id >> 32) as u16)
+        self.reverted.values().flatten().any(|&giver| giver as u16 == (id >> 32) as u16)
     }
 
     pub fn allow_alarm(&self, alarm: &str) -> bool {
