@@ -539,9 +539,11 @@ impl Api {
                     groups.handle_elected(now, replicas.image(), id);
                     transactions.handle_elected(now, replicas.image(), id, groups.tick());
                     self.participant.watch(now, id, replicas);
+                    self.participant.writers.handle_elected(id, replicas);
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);
                     if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {
+                        self.split_sends.handle_moved_here(now.at, replicas.image(), id.topic);
                         self.fetches.handle_leader_moved(now, replicas.image(), id);
                     }
                     self.wake(id);
