@@ -16,6 +16,8 @@
 
 **The fix.** From cluster version 11 each replica writes that start to its log. A leader serves nothing before its own, and any replica that finds the metadata behind tells the controller.
 
+At first a follower looked only when its metadata changed, which may be before its log has been compared. It now looks then too.
+
 A note in the store would outlast the disks too. But it would outlast a cluster that is reverted with its memory as well, and then delete the records that took those offsets.
 
 **The tests.** The case, `deleted_records_do_not_return_with_old_metadata` and `followers_tell_of_a_deletion_that_the_metadata_and_the_leader_have_forgotten`.

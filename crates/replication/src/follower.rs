@@ -174,6 +174,7 @@ impl Follower {
                 cx.store.continue_from(id, cutoffs, purged, clean_before);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
+                cx.tiering.recall_start(cx.now, &cx.image, &cx.store, id, true);
                 return self.save_commit(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),

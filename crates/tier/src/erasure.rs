@@ -30,9 +30,11 @@ impl Place<'_> {
         if names().any(|it| it.rewrite > Some(attempt)) {
             return Ok(Outcome::Finished);
         }
-        let mut cut = Vec::from_iter(page.cut_by(start).filter(|it| it.end <= end));
-        cut.sort_by_key(|it| Reverse(it.rank()));
-        for old in cut {
+        // An earlier erasure may have left a garbled attempt beside the sound one.
+        let is_due = |name: &Name| name.end <= end && page.cut_by(start).any(|it| it.is_form_of(name));
+        let mut due = Vec::from_iter(names().filter(is_due));
+        due.sort_by_key(|it| Reverse(it.rank()));
+        for &old in &due {
             let Some(object) = self.get_if_there(&old.key(self.folder), None)? else { continue };
             if let Some(contents) = contents_from(start, &old, object) {
                 let bytes = contents.pieces.iter().map(|it| it.len() as u64).sum();
@@ -41,10 +43,10 @@ impl Place<'_> {
                     Name { base: start, bytes, bytes_before, rewrite: Some(attempt), ..old },
                     contents,
                 )?;
-                for failed in names().filter(|it| it.replaces(&old) && it.base < start) {
-                    self.store.delete(&[failed.key(self.folder)])?;
+                for other in due.iter().filter(|&&it| it.is_form_of(&old) && it != old) {
+                    self.store.delete(&[other.key(self.folder)])?;
                 }
-            } else if page.holder_of(start).is_none_or(|it| it.name == old || it.until < old.end) {
+            } else if page.holder_of(start).is_none_or(|it| due.contains(&it.name) || it.until < old.end) {
                 // It waits to be put back.
                 continue;
             }
@@ -58,7 +60,7 @@ impl Place<'_> {
     pub fn fate_of(&self, name: &Name) -> Result<Outcome, Failure> {
         let mut is_replaced = false;
         self.list_once(&key_after(self.folder, name.end - 1), PAGE.get(), |it, _| {
-            is_replaced |= it.replaces(name)
+            is_replaced |= it.is_form_of(name) && (name.base, name.rewrite) < (it.base, it.rewrite)
         })?;
         Ok(if is_replaced { Outcome::Replaced } else { Outcome::Bad { is_missing: true } })
     }

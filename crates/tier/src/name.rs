@@ -63,8 +63,9 @@ impl Name {
         (self.upload, -self.base, self.rewrite)
     }
 
-    pub fn replaces(&self, other: &Self) -> bool {
-        (self.upload, self.end, self.last) == (other.upload, other.end, other.last) && other.base < self.base
+    /// Whether both come from one upload.
+    pub fn is_form_of(&self, other: &Self) -> bool {
+        (self.upload, self.end, self.last) == (other.upload, other.end, other.last)
     }
 
     pub fn shares_past_with(&self, other: &Self) -> bool {

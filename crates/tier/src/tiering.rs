@@ -128,7 +128,7 @@ impl Tiering {
         }
     }
 
-    /// After [`Self::handle_partition`]. A log that is known to be of the leader's history tells metadata that has gone back how
+    /// A log that is known to be of the leader's history tells metadata that has gone back how
     /// far the partition had deleted.
     pub fn recall_start(
         &mut self,

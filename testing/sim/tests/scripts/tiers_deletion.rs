@@ -95,33 +95,37 @@ fn a_leader_that_has_forgotten_a_deletion_along_with_the_metadata_never_shows_it
 /// The simulator objects to any alarm about an object, and to any deletion of one that is needed.
 #[test]
 fn erasures_amid_failovers_and_a_troubled_store_cost_no_record_and_raise_no_alarm() {
-    apart_on(with_store(8), async |sim| {
-        let ((partition, mut producer), mut dice) = (tiered(sim, &[A, B, C]).await, sim.dice());
-        sim.configure_at(A, None, &[("erasure.deadline.ms", Some("1000".to_owned()))]).await.unwrap();
-        write_and_trim(sim, &partition, &mut producer, 200).await;
-        let well = StoreWeather::default();
-        let weathers = [
-            well,
-            StoreWeather { failing: 0.1, ..well },
-            StoreWeather { delay: secs(4), ..well },
-            StoreWeather { garbling: 0.5, delay: secs(1), ..well },
-        ];
-        for start in 1..=150 {
-            sim.set_store_weather(dice.pick(&weathers));
-            let leader = sim.leader_of(&partition).unwrap_or(A);
-            _ = sim.delete_records(leader, &partition, start).await;
-            sim.timeout(secs(2), sim.fetch_remote_batches_from(&partition, start)).await;
-            sim.sleep(dice.up_to(secs(6))).await;
-            if dice.chance(0.3) {
-                sim.crash(leader);
-                sim.start(leader);
-                sim.sleep(secs(1)).await;
+    // One script may last only ten minutes.
+    for first in [1, 76] {
+        apart_on(with_store(8), async move |sim| {
+            let ((partition, mut producer), mut dice) = (tiered(sim, &[A, B, C]).await, sim.dice());
+            sim.configure_at(A, None, &[("erasure.deadline.ms", Some("1000".to_owned()))]).await.unwrap();
+            write_and_trim(sim, &partition, &mut producer, 200).await;
+            let well = StoreWeather::default();
+            let weathers = [
+                well,
+                StoreWeather { failing: 0.1, ..well },
+                StoreWeather { delay: secs(4), ..well },
+                StoreWeather { garbling: 0.5, delay: secs(1), ..well },
+            ];
+            for start in first..first + 75 {
+                sim.set_store_weather(dice.pick(&weathers));
+                let leader = sim.leader_of(&partition).unwrap_or(A);
+                _ = sim.delete_records(leader, &partition, start).await;
+                sim.timeout(secs(2), sim.fetch_remote_batches_from(&partition, start)).await;
+                sim.sleep(dice.up_to(secs(6))).await;
+                if dice.chance(0.3) {
+                    sim.crash(leader);
+                    sim.start(leader);
+                    sim.sleep(secs(1)).await;
+                }
             }
-        }
-        sim.heal_store();
-        let start = tier_of(sim).start;
-        sim.expect(secs(90), "one object is left", || record_counts(sim) == [200 - start]).await;
-        let served = sim.within(secs(5), "a replay", sim.fetch_remote_batches_from(&partition, start)).await;
-        assert!(start > 140 && served.len() as Offset == 200 - start);
-    });
+            sim.heal_store();
+            let start = tier_of(sim).start;
+            sim.expect(secs(90), "one object is left", || record_counts(sim) == [200 - start]).await;
+            let served =
+                sim.within(secs(5), "a replay", sim.fetch_remote_batches_from(&partition, start)).await;
+            assert!(start > first + 70 && served.len() as Offset == 200 - start);
+        });
+    }
 }
