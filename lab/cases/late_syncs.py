@@ -48,9 +48,13 @@ def power_cuts_amid_late_syncs_lose_nothing(cluster):
         assert len(acknowledged) > before
         delay_syncs(0), each(Disk.restore_power, list(disks.values()))
         for broker, disk in disks.items():
-            held = b"".join(file.read_bytes().strip(b"\0") for file in (disk.folder / "logs").iterdir() if file.is_file())
+            held = b"".join(
+                file.read_bytes().strip(b"\0") for file in (disk.folder / "logs").iterdir() if file.is_file()
+            )
             if missing := set(acknowledged) - set(re.findall(rb"<\d{8}>", held)):
-                return f"{len(missing)} of {len(acknowledged)} acknowledged records are not on the disk of broker {broker}"
+                return (
+                    f"{len(missing)} of {len(acknowledged)} acknowledged records are not on the disk of broker {broker}"
+                )
         for broker in disks:
             cluster.start(broker)
         assert cluster.healthy()
