@@ -179,6 +179,11 @@ fn committed(cluster: &mut Cluster) -> i64 {
     cluster.ask(0, 7, &offset_fetch()).topics[0].partitions[0].committed_offset
 }
 
+fn newest(cluster: &mut Cluster) -> i64 {
+    let as_tool = offset_fetch().with_unknown_tagged_field(MIRROR_TAG, vec![0].into());
+    cluster.ask(0, 7, &as_tool).topics[0].partitions[0].committed_offset
+}
+
 #[test]
 fn a_group_is_taken_back_to_its_safe_commit_even_by_another_coordinator() {
     for (safe, from, start, end, back) in
@@ -190,14 +195,15 @@ fn a_group_is_taken_back_to_its_safe_commit_even_by_another_coordinator() {
         copy_commit(cluster, 9, CommitCopy::Newest { safe: None, start: 0 });
         assert_eq!(committed(cluster), safe.unwrap_or(0));
         let listed = cluster.ask(0, 7, &offset_fetch().with_topics(None));
-        assert_eq!(listed.topics[0].partitions[0].committed_offset, 9);
+        assert_eq!(listed.topics[0].partitions[0].committed_offset, safe.unwrap_or(0));
+        assert_eq!(newest(cluster), 9);
         for coordinator in [1, 0] {
             cluster.commit([groups::succession(cluster, coordinator)]);
             cluster.wait(100);
         }
         cluster.commit([mirrored(true)]);
         copy_commit(cluster, end, CommitCopy::TakeBack { from, start });
-        assert_eq!(committed(cluster), back);
+        assert_eq!((newest(cluster), committed(cluster)), (back, back.min(4)));
     }
 }
 
