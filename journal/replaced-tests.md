@@ -1076,10 +1076,10 @@ An independent check read each change since `34771c17`.
 
 | Test | Change, and why | Verdict |
 |---|---|---|
-| `whatever_is_sent_without_rights_…`, `the_last_batch_that_it_takes_…` and `a_record_that_two_old_disks_have_outvoted_…` ([the bug](bugs/recent-rollback-is-unseen-beside-whole-metadata.md)) | Each needs some seconds of writes without an entry in the metadata. They now lose the counts of frames, and demand what they did. | Not yet checked |
-| `a_leader_that_never_reached_its_restarted_followers_…` ([the bug](bugs/leader-dies-just-after-a-blackout.md)) | Its followers must be suspects, so it runs at cluster version 10. A second script tells the story at 11. | Not yet checked |
-| The seeds' one order ([the rule](hearing-every-broker.md)) | After decisions were lost, a broker may show the very image that the lost history had at its index. | **Weaker** by that. Not yet checked |
-| The seeds' 15 s ([the rule](hearing-every-broker.md)) | They do not hold while the metadata is known to have gone back, and a broker without a replica on record is down or has the log. | **Weaker** by that. Not yet checked |
+| `whatever_is_sent_without_rights_…`, `the_last_batch_that_it_takes_…` and `a_record_that_two_old_disks_have_outvoted_…` ([the bug](bugs/recent-rollback-is-unseen-beside-whole-metadata.md)) | Each needs some seconds of writes without an entry in the metadata. They now lose the counts of frames, and demand what they did. | As strict, by an independent check |
+| `a_leader_that_never_reached_its_restarted_followers_…` ([the bug](bugs/leader-dies-just-after-a-blackout.md)) | Its followers must be suspects, so it runs at cluster version 10. A second script tells the story at 11. | As strict at version 10, by an independent check |
+| The seeds' one order ([the rule](hearing-every-broker.md)) | After decisions were lost, a broker may show the very image that the lost history had at its index. | **Weaker** by that. An independent check found it too wide, so it now holds only for the first image of a run |
+| The seeds' 15 s ([the rule](hearing-every-broker.md)) | They do not hold while the metadata is known to have gone back, and a broker without a replica on record is down or has the log. | **Weaker** by that. An independent check found it **weaker than it need be**: it also excuses brokers that were heard or are gone. Not narrowed yet |
 | The seeds' last audit ([the bug](bugs/forgotten-retention-destroys-records.md)) | It acknowledges an alarm about lost decisions before it demands that records expire. It has checked the alarms by then. | Not yet checked |
 | A drained broker holds no name ([the bug](bugs/draining-frees-a-name-that-still-takes-writes.md)) | It demanded the bug of a crashed broker. That broker now stops cleanly, and a second script demands the hold behind a cut. | Not yet checked |
 | The mark "a forgotten topic's id was given out again" ([the bug](bugs/new-topic-inherits-forgotten-offsets.md)) | Removed. From cluster version 11, topics' ids leap past lost decisions, which takes away the usual way to it. | **Weaker:** the code remains for lower versions and for metadata that goes back unnoticed, and the seeds need no longer reach it. |

@@ -12,4 +12,4 @@
 
 **The tests.** `restores::a_copy_from_before_a_clean_stop_does_not_pass_for_a_move_though_the_last_report_is_lost`.
 
-**The cost.** One more sync at a stop. A folder has no seal if its broker was killed while it stopped, or was stopped before the raise. If it is then copied, its single copies need `shoal force-leader`.
+**The cost.** One more sync at a stop. A folder has no seal if its broker was killed while it stopped. If it is then copied, its single copies need `shoal force-leader`.

@@ -35,7 +35,7 @@ pub enum FromData {
     Recovered {
         disk: LogDisk,
         heir_of: Vec<shoal_base::Incarnation>,
-        sealed_by: Vec<shoal_base::Incarnation>,
+        sealed_by: Option<Vec<shoal_base::Incarnation>>,
     },
     Ask(Request),
     Admin(u64, Admin, Option<FencingToken>),

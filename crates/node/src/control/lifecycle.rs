@@ -43,8 +43,8 @@ pub struct Lifecycle {
     me: Registration,
     /// The earlier runs of which the disk of logs has lost nothing.
     heir_of: Vec<Incarnation>,
-    /// Those whose clean stop it shows, so that it is whole even if it is a copy.
-    sealed_by: Vec<Incarnation>,
+    /// Those whose clean stop it shows, so that it is whole even if it is a copy. `None` if its format has no seals.
+    sealed_by: Option<Vec<Incarnation>>,
     versions: Versions,
     listeners: Listeners,
     frames_told: Option<u64>,
@@ -72,7 +72,7 @@ impl Lifecycle {
         Self {
             me,
             heir_of: Vec::new(),
-            sealed_by: Vec::new(),
+            sealed_by: None,
             versions,
             listeners,
             frames_told: None,
@@ -110,7 +110,12 @@ impl Lifecycle {
     }
 
     /// This comes before the first health check, and so before the broker registers.
-    pub fn handle_disk(&mut self, disk: LogDisk, heir_of: Vec<Incarnation>, sealed_by: Vec<Incarnation>) {
+    pub fn handle_disk(
+        &mut self,
+        disk: LogDisk,
+        heir_of: Vec<Incarnation>,
+        sealed_by: Option<Vec<Incarnation>>,
+    ) {
         (self.heir_of, self.sealed_by) = (heir_of, sealed_by);
         (self.me.disk, self.frames_told) = (Some(disk), Some(disk.mark.frames));
     }
@@ -216,7 +221,10 @@ impl Lifecycle {
         let (mut registration, versions, listeners) =
             (self.me.clone(), self.versions, self.listeners.clone());
         if let Some(disk) = &mut registration.disk {
-            let is_sealed = replaces.is_some_and(|run| self.sealed_by.contains(&run));
+            let is_sealed = match &self.sealed_by {
+                Some(runs) => replaces.is_some_and(|run| runs.contains(&run)),
+                None => world.image.broker_state(self.me.id) == Some(shoal_metadata::BrokerState::Stopped),
+            };
             disk.copy = match world.were_folders_moved {
                 true => Some(Copied::AllWereMoved),
                 false => (is_sealed && world.image.version >= Version::THIRD).then_some(Copied::AfterStop),

@@ -68,7 +68,8 @@ impl Order {
     /// If no broker had got so far, it returns the image that was the newest until now.
     fn observe(&mut self, broker: BrokerId, image: &Image) -> Option<Image> {
         let index = image.index;
-        match std::mem::replace(&mut self.applied[broker.0 as usize], index) {
+        let before = std::mem::replace(&mut self.applied[broker.0 as usize], index);
+        match before {
             before if before == index => return None,
             before if before > index => {
                 broken!(OneOrder, "broker {broker} went back from index {before} to {index}")
@@ -77,7 +78,7 @@ impl Order {
         }
         if let Some(first) = self.images.get(&index) {
             // A voter that has kept the lost decisions starts from them.
-            if first != image && self.abandoned.get(&index) != Some(image) {
+            if first != image && (before > 0 || self.abandoned.get(&index) != Some(image)) {
                 info!("first seen: {first:?}\nnow seen: {image:?}");
                 broken!(
                     OneOrder,
