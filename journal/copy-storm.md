@@ -35,7 +35,7 @@ The seed fixes the schedule, and not the interleaving.
 | 3 | `commit-is-safe-after-a-second`, `purged-marker-leaves-no-outcome` |
 | 4 | `flawed-copy-only-warns` |
 
-Two of its first four seeds showed [promote-forgets-a-flaw-once-compaction-ends](bugs/promote-forgets-a-flaw-once-compaction-ends.md).
+Two of its first four seeds showed [promote-forgets-a-flaw-once-compaction-ends](bugs/promote-forgets-a-flaw-once-compaction-ends.md), and the fifth [single-copy-stalls-behind-a-deletion](bugs/single-copy-stalls-behind-a-deletion.md). A run takes 85 to 130 s on a busy machine.
 
 ## What it leaves out
 

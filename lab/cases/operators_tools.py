@@ -5,7 +5,7 @@ import time
 
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions
-from copies import second_cluster
+from copies import second_cluster, transacting
 from copying import EAGER, as_user, member, put, said, take
 from copying_again import lock
 from deeds_and_alarms import adopt_backups, put_deed
@@ -228,6 +228,21 @@ def backup_overlooks_a_lost_topic(cluster):
     """N78, N4. The same, with a topic that is made after those copies. In the control it is made before."""
     cluster.grow(3), FAULT or cluster.create("t", "--partitions 2")
     return unless_backups_outlast_a_recovery(cluster, lambda _: cluster.create("t", "--partitions 2"))
+
+
+@case
+def single_copy_stalls_behind_a_deletion(cluster):
+    """M1. The source has deleted past the copy's end, and is busy with transactions. The control deletes nothing."""
+    cluster.grow(3), cluster.create("t"), cluster.create("u")
+    begin(writer := producer(cluster, "slow"), "first", "t")
+    do(second := second_cluster(cluster), copy := f"mirror --once --from {addresses(cluster)}")
+    writer.commit_transaction(20), put(cluster, "t", range(10))
+    begin(writer, "last", "t"), writer.commit_transaction(20)
+    FAULT and cluster.delete_records("t", 12)
+    with transacting(cluster, ["u"]):
+        assert until(30, lambda: cluster.read("u"))
+        done = second.cli(copy, seconds=120)
+    return (done.returncode or "last" not in str(second.read("t"))) and f"the copy does not end: {said(done)}"
 
 
 @case

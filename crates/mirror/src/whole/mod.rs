@@ -119,7 +119,7 @@ impl WholeFlow {
     ) -> Result<()> {
         self.copy(keys, ends.iter().copied().map(Some));
         let copying = async {
-            self.flow.finish(&mut report).await?;
+            self.flow.reach_goals(&mut report).await?;
             let mut left = self.held_ends();
             if !left.is_empty() {
                 self.copy(keys, std::iter::repeat(None));
