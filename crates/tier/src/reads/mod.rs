@@ -50,15 +50,17 @@ pub enum Remote {
     Unavailable,
 }
 
+type Search = (PartitionId, u64, i64, Offset);
+
 #[derive(Default)]
 pub struct Reads {
     cache: Cache,
     pub loads: Loads,
     streams: BTreeMap<(PartitionId, Reader), Stream>,
     /// By its time and its first offset, how far each search has come, and whether it has bisected.
-    searches: Recent<(PartitionId, u64, i64, Offset), (Offset, bool), 1024>,
+    searches: Recent<Search, (Offset, bool), 1024>,
     /// Likewise, how far the names have been gone through for the greatest timestamp before a time, and the best so far.
-    floors: Recent<(PartitionId, u64, i64, Offset), (Offset, Option<i64>), 1024>,
+    floors: Recent<Search, (Offset, Option<i64>), 1024>,
     /// Counts the partitions that were forgotten, and with them every search.
     forgotten: u64,
 }
