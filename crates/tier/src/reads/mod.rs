@@ -50,7 +50,7 @@ pub enum Remote {
     Unavailable,
 }
 
-type SearchKey = (PartitionId, u64, i64, Offset);
+type Search = (PartitionId, u64, i64, Offset);
 
 #[derive(Default)]
 pub struct Reads {
@@ -58,9 +58,9 @@ pub struct Reads {
     pub loads: Loads,
     streams: BTreeMap<(PartitionId, Reader), Stream>,
     /// By its time and its first offset, how far each search has come, and whether it has bisected.
-    searches: Recent<SearchKey, (Offset, bool), 1024>,
+    searches: Recent<Search, (Offset, bool), 1024>,
     /// Likewise, how far the names have been gone through for the greatest timestamp before a time, and the best so far.
-    floors: Recent<SearchKey, (Offset, Option<i64>), 1024>,
+    floors: Recent<Search, (Offset, Option<i64>), 1024>,
     /// Counts the partitions that were forgotten, and with them every search.
     forgotten: u64,
 }
