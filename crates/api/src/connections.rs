@@ -285,7 +285,7 @@ impl Connections {
         self.open.get(&id).is_some_and(|connection| connection.has_named_software)
     }
 
-    pub fn note_software(&mut self, id: ConnectionId, name: &str) {
+    pub fn note_habits(&mut self, id: ConnectionId, name: &str) {
         if let Some(connection) = self.open.get_mut(&id).filter(|_| !name.is_empty()) {
             connection.may_overlook_errors = name == SARAMA;
         }

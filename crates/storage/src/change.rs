@@ -1,9 +1,9 @@
 //! What the WAL records. A live store and a recovering one apply the very same changes.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId};
+use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId, Version};
 
-use crate::log::{History, Label, PastProducers, Provenance, SharedTransactions, Transferred};
+use crate::log::{FirstChecksum, History, Label, PastProducers, Provenance, SharedTransactions, Transferred};
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -52,6 +52,8 @@ pub(crate) enum Change {
     AdoptWith(Box<Transferred>, SharedTransactions),
     /// Since version 10: what the leader knows of the transactions up to the log's end, and how far its log is purged.
     Transactions(SharedTransactions, Offset),
+    /// Since version 11.
+    Checksums(Vec<FirstChecksum>),
 }
 
 impl Change {
@@ -64,12 +66,22 @@ impl Change {
         }
     }
 
+    /// Whoever has sent us this had reached that cluster version, even if our own metadata has not.
+    pub fn since(&self) -> Version {
+        match self {
+            Self::Append { batch, .. } if batch.0.header().is_transactional() => Version::SECOND,
+            Self::RestartWith { .. } | Self::AdoptWith(..) | Self::Transactions(..) => Version::SECOND,
+            _ => Version::FIRST,
+        }
+    }
+
     /// Roughly what it takes to hold this in memory.
     pub fn weight(&self) -> u64 {
         let carried = match self {
             Self::Append { batch, .. } => batch.0.len() as u64,
             Self::Adopt(transferred) => transferred.bytes(),
             Self::Restart { past, .. } => past.bytes(),
+            Self::Checksums(checksums) => size_of_val(&**checksums) as u64,
             Self::Expect(history) => history.bytes(),
             Self::Transactions(transactions, _) => transactions.get().bytes(),
             Self::AdoptWith(transferred, transactions) => transferred.bytes() + transactions.get().bytes(),

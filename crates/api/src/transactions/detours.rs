@@ -27,6 +27,7 @@ pub(super) fn addressee(
         }
         TransactionMessage::Query(query) => (coordinator(query.producer)?, leader(&query.partition)?),
         TransactionMessage::Reply { query, .. } => (leader(&query.partition)?, coordinator(query.producer)?),
+        TransactionMessage::AskEnd { .. } | TransactionMessage::End { .. } => return None,
     };
     (author == from && from != me && ![me, from].contains(&addressee)).then_some(addressee)
 }

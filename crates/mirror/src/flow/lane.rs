@@ -21,7 +21,7 @@ const LEAST_BYTES: usize = 64 << 10;
 /// Rounds grow while they take under half of this, and shrink if they take longer. So a narrow link times nothing out.
 const LONGEST_ROUND: Duration = Duration::from_secs(3);
 const LONG_POLL: Duration = Duration::from_millis(500);
-const PARTED: &str =
+pub(super) const PARTED: &str =
     "the source has other records than its copy at the same offsets, so it has lost some that the copy has";
 
 /// A partition's place in a lane. When it is dropped, the partition is attached again.
@@ -51,7 +51,14 @@ impl Track {
         (self.epoch, self.end) = (source.epoch, bounds.end);
         self.unchecked = last.filter(|last| last.end == bounds.end && source.bounds.start < bounds.end);
         self.read_at = source.bounds.start.max(bounds.end - Offset::from(self.unchecked.is_some()));
-        self.partition.state().is_joined = self.unchecked.is_none();
+        if self.unchecked.is_none() {
+            self.partition.state().join(self.epoch);
+        }
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        let (key, end) = (self.partition.key.clone(), self.partition.state().source.end);
+        Cursor { key, offset: self.read_at, epoch: self.epoch, end, density: self.density }
     }
 
     fn is_over(&self) -> bool {
@@ -60,7 +67,7 @@ impl Track {
     }
 
     /// Gives what to write next, if anything.
-    async fn advance(
+    pub async fn advance(
         &mut self,
         source: &impl Source,
         sink: &impl Sink,
@@ -107,7 +114,8 @@ impl Track {
             {
                 return Err(PARTED.into());
             }
-            (self.unchecked, self.read_at, state.is_joined) = (None, self.read_at.max(self.end), true);
+            (self.unchecked, self.read_at) = (None, self.read_at.max(self.end));
+            state.join(self.epoch);
         }
         let mut batches = skips::until_next_skip(batches);
         if let Some(goal) = state.goal.map(|goal| goal.max(self.read_at + Offset::from(self.end < goal))) {
@@ -139,6 +147,15 @@ impl Track {
     }
 }
 
+async fn write_confirmed(source: &impl Source, sink: &impl Sink, pieces: &[Piece]) -> Vec<Outcome<()>> {
+    let mut outcomes = source.confirm(&Vec::from_iter(pieces.iter().map(|it| it.key.clone()))).await;
+    let confirmed = pieces.iter().cloned().zip(&mut outcomes).filter(|(_, outcome)| outcome.is_ok());
+    let (confirmed, places): (Vec<_>, Vec<_>) = confirmed.unzip();
+    let written = sink.write(&confirmed).await;
+    places.into_iter().zip(written).for_each(|(place, outcome)| *place = outcome);
+    outcomes
+}
+
 pub(super) async fn run(
     board: Arc<Board>,
     source: Arc<impl Source>,
@@ -154,18 +171,13 @@ pub(super) async fn run(
             tracks.splice(..0, new);
         }
         let is_read = Vec::from_iter(tracks.iter().map(|track| !track.is_over()));
-        let cursors = tracks.iter().zip(&is_read).filter(|(_, is_read)| **is_read).map(|(track, _)| Cursor {
-            key: track.partition.key.clone(),
-            offset: track.read_at,
-            epoch: track.epoch,
-            end: track.partition.state().source.end,
-            density: track.density,
-        });
+        let cursors =
+            tracks.iter().zip(&is_read).filter(|(_, is_read)| **is_read).map(|(track, _)| track.cursor());
         bytes =
             bytes.min(BYTES_OF_ALL / board.busy_lanes.load(Relaxed).max(1)).clamp(LEAST_BYTES, MOST_BYTES);
         let (cursors, began) = (Vec::from_iter(cursors), Instant::now());
         let writing = async {
-            let outcomes = sink.write(&pieces).await;
+            let outcomes = write_confirmed(&*source, &*sink, &pieces).await;
             let failed = outcomes.iter().map(Result::is_err).collect::<Vec<_>>();
             for ((track, piece), outcome) in
                 tracks[tracks.len() - pieces.len()..].iter().zip(&pieces).zip(outcomes)
