@@ -25,9 +25,9 @@ pub(super) fn addressee(
         TransactionMessage::Marked { partition, marker } => {
             (leader(partition)?, coordinator(marker.producer)?)
         }
+        TransactionMessage::AskEnd { .. } | TransactionMessage::End { .. } => return None,
         TransactionMessage::Query(query) => (coordinator(query.producer)?, leader(&query.partition)?),
         TransactionMessage::Reply { query, .. } => (leader(&query.partition)?, coordinator(query.producer)?),
-        TransactionMessage::AskEnd { .. } | TransactionMessage::End { .. } => return None,
     };
     (author == from && from != me && ![me, from].contains(&addressee)).then_some(addressee)
 }
