@@ -143,6 +143,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 ## How we know
 
 - [simulator](simulator.md): the real code from a seed, and the bugs that it found.
+- [ill-behaved-clients](ill-behaved-clients.md): the habits of stock clients that the simulator's have, and the bugs that they catch.
 - [fresh-seeds](fresh-seeds.md): what seeds beyond those of CI found, in the system and in the checks.
 - [scripted-failures](scripted-failures.md): the long, exact stories that seeds do not reach.
 - [planted-bugs](planted-bugs.md): whether the checks can fail.

@@ -15,6 +15,16 @@ pub struct BatchBuilder {
 
 impl BatchBuilder {
     pub fn push(&mut self, timestamp: i64, key: Option<&[u8]>, value: Option<&[u8]>) {
+        self.push_with_headers(timestamp, key, value, &[]);
+    }
+
+    pub fn push_with_headers(
+        &mut self,
+        timestamp: i64,
+        key: Option<&[u8]>,
+        value: Option<&[u8]>,
+        headers: &[(&str, &[u8])],
+    ) {
         if self.is_empty() {
             (self.first_timestamp, self.max_timestamp) = (timestamp, timestamp);
         }
@@ -26,7 +36,11 @@ impl BatchBuilder {
         varint::put(record, self.count.into());
         varint::put_bytes(record, key);
         varint::put_bytes(record, value);
-        varint::put(record, 0); // headers
+        varint::put(record, headers.len() as i64);
+        for (name, value) in headers {
+            varint::put_bytes(record, Some(name.as_bytes()));
+            varint::put_bytes(record, Some(value));
+        }
         varint::put_bytes(&mut self.records, Some(record));
         self.count += 1;
     }

@@ -39,8 +39,8 @@ mod world;
 pub use chaos::has_transactions;
 pub use check::Cleanup;
 pub use clients::{
-    Bookmark, CommittedReader, Connection, Consumer, Flood, Flow, Group, Junk, Lost, Member, NewTopic,
-    Position, Producer, Protocol, Subscriber, TopicPartition, TransactionalProducer, Trouble, Way,
+    Bookmark, CommittedReader, Connection, Consumer, Flood, Flow, Group, Habit, Junk, Lost, Member, NewTopic,
+    Position, Producer, Protocol, Subscriber, TopicPartition, TransactionalProducer, Trouble, Way, Work,
 };
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};

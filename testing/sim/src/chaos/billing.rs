@@ -15,8 +15,8 @@ use super::settings::keeping_all;
 use crate::check::TIME_TO_REPAIR;
 use crate::promise::broken;
 use crate::{
-    Cleanup, Dice, Flow, NewTopic, Position, Sim, Task, TopicPartition, TransactionalProducer, Trouble, ms,
-    secs,
+    Cleanup, Dice, Flow, Habit, NewTopic, Position, Sim, Task, TopicPartition, TransactionalProducer,
+    Trouble, Work, ms, secs,
 };
 
 const LONGEST_TRANSACTION: Duration = secs(20);
@@ -43,6 +43,8 @@ struct Application {
     /// How often it crashes at a step, and how often it is taken for dead.
     frailty: f64,
     lateness: f64,
+    /// How often its consumer commits between two transactions.
+    plain_share: f64,
     is_stopping: Cell<bool>,
     /// Only in a storm. The stories that follow one decide for themselves where copies are.
     moves_coordinators: Cell<bool>,
@@ -83,6 +85,7 @@ impl Billing {
                 pace: dice.span(ms(20), ms(400)),
                 frailty: dice.pick(&[0.0, 0.005, 0.03]),
                 lateness: dice.pick(&[0.0, 0.02, 0.2]),
+                plain_share: dice.pick(&[0.0, 0.3]),
                 is_stopping: Cell::new(false),
                 moves_coordinators: Cell::new(true),
                 runs: Cell::new(0),
@@ -106,6 +109,24 @@ impl Billing {
 
     pub fn any_output(&self) -> TopicPartition {
         self.sim.roll(|dice| dice.pick(&self.outputs))
+    }
+
+    /// Lost decisions may have let objects expire, which are then missing. Retention is paused, so the operator gives them up.
+    pub fn give_up_expired_objects(&self) -> Task {
+        let expiring =
+            Vec::from_iter(self.outputs.iter().filter(|it| it.topic.starts_with("brief")).cloned());
+        self.sim.spawn(async move |sim| {
+            while sim.world().checks.excuses.has_lost_decisions {
+                for partition in &expiring {
+                    let (image, id) = (sim.image(), sim.world().id_of(partition));
+                    let bad = id.into_iter().flat_map(|id| image.tiers.bad_objects_of(id));
+                    if let Some(end) = bad.filter(|it| it.is_missing).map(|it| it.offsets.end).max() {
+                        _ = sim.delete_records(sim.any_broker(), partition, end).await;
+                    }
+                }
+                sim.sleep(secs(1)).await;
+            }
+        })
     }
 
     /// After [`Self::finish`].
@@ -284,10 +305,23 @@ impl Application {
                 if application.is_member { format!("{name}-{}", dice.seed() as u32) } else { name.clone() };
             let mut producer = sim.transactional_producer(&id, name, flow);
             producer.transaction_timeout = dice.span(ms(300), LONGEST_TRANSACTION);
-            producer.record_bytes = dice.scale(8, 1000) as usize;
+            producer.writer.record_bytes = dice.scale(8, 1000) as usize;
+            if flow == Flow::Explicit {
+                // KafkaJS's offsets name no member.
+                let of_outsider = if application.is_member { Habit::None } else { Habit::WindsBack };
+                producer.writer.habit = dice.pick(&[Habit::None, Habit::InfersSuccess, of_outsider]);
+            }
             producer.set_network(dice.pick(&[ms(300), secs(1), secs(3)]), application.lateness);
-            let mut run =
-                Run { sim, dice, application, flow, producer, since: Duration::ZERO, is_replaced: false };
+            let mut run = Run {
+                sim,
+                dice,
+                application,
+                flow,
+                producer,
+                since: Duration::ZERO,
+                is_replaced: false,
+                undone: Vec::new(),
+            };
             let Err(end) = run.work().await;
             if !run.is_replaced && end != End::ForGood {
                 run.sim.sleep(run.dice.span(ms(10), secs(8))).await;
@@ -308,6 +342,8 @@ struct Run {
     /// When it got its first epoch.
     since: Duration,
     is_replaced: bool,
+    /// The work of its last transaction, unless that has committed.
+    undone: Vec<Work>,
 }
 
 #[derive(PartialEq)]
@@ -332,6 +368,14 @@ impl Run {
         loop {
             self.step().await?;
             position = self.transact(position).await?;
+            if self.dice.chance(self.application.plain_share) {
+                position = self.position().await?;
+            }
+            if let Some(input) =
+                self.application.input.as_ref().filter(|_| self.dice.chance(self.application.plain_share))
+            {
+                self.producer.commit_plainly(input, position).await;
+            }
             if self.dice.chance(0.7) {
                 self.sim.sleep(self.dice.up_to(self.application.pace)).await;
             }
@@ -347,26 +391,23 @@ impl Run {
 
     /// Returns where the next transaction begins.
     async fn transact(&mut self, position: Position) -> Result<Position, End> {
-        let (id, mut next, mut is_whole) = (self.producer.begin(), position, true);
-        let mut has_given_up = false;
-        for _ in 0..self.dice.between(1, 3) {
-            let partition = self.dice.pick(&self.application.outputs);
-            let tombstones = if partition.topic.starts_with("table") { 0.2 } else { 0.0 };
-            let count = self.dice.pick(&[1, 1, 2, 4]);
-            let keys = Vec::from_iter(
-                (0..count).map(|_| (self.dice.between(1, KEYS) as u8, self.dice.chance(tombstones))),
-            );
-            self.producer.delivery_timeout = if self.dice.chance(self.application.lateness / 2.0) {
-                self.dice.span(ms(1), ms(50))
-            } else {
-                secs(6)
-            };
-            if is_whole && let Err(trouble) = self.producer.write(&partition, &keys).await {
-                (is_whole, has_given_up) = (false, !matches!(trouble, Trouble::Refused(_)));
+        let (id, mut next) = (self.producer.begin(), position);
+        let written = self.write().await?;
+        let (mut is_whole, winds_back) = (written.is_ok(), self.producer.writer.habit == Habit::WindsBack);
+        let keeps_epoch = written.is_err_and(|trouble| winds_back || matches!(trouble, Trouble::Lost(_)));
+        if is_whole && self.dice.chance(0.1) {
+            if self.dice.chance(0.2) && self.application.moves_coordinators.get() {
+                move_a_coordinator(&self.sim, &self.application.name).await;
+                self.sim.sleep(self.dice.up_to(secs(1))).await;
             }
-            self.step().await?;
+            self.producer.check_description().await;
         }
         if let Some(input) = self.application.input.as_ref().filter(|_| is_whole) {
+            if winds_back && self.dice.chance(0.1) {
+                self.undone.clear();
+                self.producer.give_offset_up(input, position).await.map_err(|_| End::Fenced)?;
+                return self.position().await;
+            }
             let sent = self.producer.send_offset(input, position, self.dice.between(1, 5) as i64).await;
             if matches!(sent, Err(FencedInstanceId | UnknownMemberId | IllegalGeneration)) {
                 self.sim.world().tally.add("transactions: offsets that a group refuses from a zombie", 1);
@@ -385,11 +426,12 @@ impl Run {
                     .transactions
                     .aborted(id, || "its producer was fenced before it sent a commit".into());
             }
+            self.undone.clear();
             return self.producer.commit().await.map(|()| next).map_err(|_| End::Fenced);
         }
-        // In the older flow, a producer takes a new epoch after a refusal. If it has only lost patience, it uses its sequences again.
+        // In the older flow, most take a new epoch after a refusal. One that has only lost patience uses its sequences again.
         let is_aborted = (is_whole || self.dice.chance(0.7)) && self.producer.abort().await.is_ok();
-        if !is_aborted || !is_whole && !has_given_up && self.flow == Flow::Explicit {
+        if !is_aborted || !is_whole && !keeps_epoch && self.flow == Flow::Explicit {
             let id = self.producer.me().id;
             self.producer.init().await.map_err(|_| End::Fenced)?;
             // Its transactional id may have expired. It then begins anew, as any other run would.
@@ -399,6 +441,42 @@ impl Run {
             }
         }
         Ok(position)
+    }
+
+    /// After an abort it mostly does the same work again.
+    async fn write(&mut self) -> Result<Result<(), Trouble>, End> {
+        if self.undone.is_empty() || self.dice.chance(0.3) {
+            self.undone = (0..self.dice.between(1, 3)).map(|_| self.draw_work()).collect();
+        } else {
+            self.sim.world().tally.add("transactions: work that is done again", 1);
+        }
+        for at in 0..self.undone.len() {
+            let (dice, writer) = (&mut self.dice, &mut self.producer.writer);
+            let impatience =
+                if writer.habit == Habit::InfersSuccess { 0.15 } else { self.application.lateness / 2.0 };
+            writer.delivery_timeout =
+                if dice.chance(impatience) { dice.span(ms(1), ms(50)) } else { secs(6) };
+            let lingers = writer.habit == Habit::InfersSuccess && dice.chance(0.5);
+            writer.linger = if lingers { dice.span(ms(1), secs(3)) } else { Duration::ZERO };
+            self.undone[at].is_spoilt = writer.habit == Habit::WindsBack && dice.chance(0.1);
+            let written = self.producer.write(&mut self.undone[at]).await;
+            self.step().await?;
+            if written.is_err() {
+                return Ok(written);
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn draw_work(&mut self) -> Work {
+        let (dice, outputs) = (&mut self.dice, &self.application.outputs);
+        let mut partitions = Vec::from_iter((0..dice.pick(&[1, 1, 3])).map(|_| dice.pick(outputs)));
+        partitions.sort();
+        partitions.dedup();
+        let tombstones = if partitions.iter().all(|it| it.topic.starts_with("table")) { 0.2 } else { 0.0 };
+        let keys =
+            (0..dice.pick(&[1, 1, 2, 4])).map(|_| (dice.between(1, KEYS) as u8, dice.chance(tombstones)));
+        Work::new(&partitions, &Vec::from_iter(keys))
     }
 
     async fn step(&mut self) -> Result<(), End> {

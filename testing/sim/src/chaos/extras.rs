@@ -80,10 +80,12 @@ impl Extras {
             mirroring.finish().await;
         }
         if let Some(billing) = self.billing {
+            let operator = billing.give_up_expired_objects();
             if sim.roll(|dice| dice.chance(0.25)) {
                 super::lost_batches::strike(sim, &billing.any_output()).await;
             }
             billing.finish_for_good().await;
+            sim.cancel(operator);
         }
         sim.world().audit_alarms();
     }

@@ -238,6 +238,7 @@ impl Crowd {
             }
             producer.epoch = dice.pick(&[0, 0, 1, i16::MAX]);
             producer.backdates = dice.chance(0.1);
+            producer.adds_headers = dice.chance(0.1);
             producer.set_staleness(dice.pick(&[0.0, 0.1, 0.5]));
             while !self.stopping.get() && !producer.was_evicted && !dice.chance(0.01) {
                 for _ in 0..dice.pick(&[1, 1, 1, 1, 1, 1, 2, 5]) {

@@ -1,7 +1,7 @@
 //! Groups' committed offsets. A partition has one rightful committer at a time, and every attempt commits a higher
 //! offset than all before it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use shoal_base::Offset;
 
@@ -20,8 +20,6 @@ struct History {
     sent_ms: BTreeMap<Offset, i64>,
     /// The highest that was acknowledged or read.
     known: Option<Offset>,
-    /// Those that got no answer. One whose connection arrives as late as itself may overwrite a later one.
-    unanswered: BTreeSet<Offset>,
     /// When a member last sent a request that showed it to be in the group. Nothing expires while a group has members.
     attended_ms: i64,
     /// The highest that may have expired before that.
@@ -48,15 +46,13 @@ impl Bookmarks {
         let history = self.0.entry(bookmark.clone()).or_default();
         history.last_sent += 1;
         history.sent_ms.insert(history.last_sent, unix_ms);
-        history.unanswered.insert(history.last_sent);
         history.last_sent
     }
 
-    /// A commit that was refused may have taken effect, but not after any that was sent later.
-    pub fn answer(&mut self, bookmark: &Bookmark, offset: Offset, is_acknowledged: bool) {
+    /// A commit that was refused or given up may have taken effect too, but not after any that was sent later.
+    pub fn acknowledge(&mut self, bookmark: &Bookmark, offset: Offset) {
         let history = self.0.entry(bookmark.clone()).or_default();
-        history.unanswered.remove(&offset);
-        history.known = history.known.max(is_acknowledged.then_some(offset));
+        history.known = history.known.max(Some(offset));
     }
 
     /// The coordinator has just accepted a member's request, which was sent at that time.
@@ -98,10 +94,7 @@ impl Bookmarks {
             broken!(Deletion, "{bookmark} is at {offset:?}, although the group was deleted");
         }
         let may_have_expired = |known| history.may_have_expired(known, bookmark, ledger);
-        let is_excused = match offset {
-            Some(offset) => history.unanswered.contains(&offset),
-            None => history.is_doomed || before.is_some_and(may_have_expired),
-        };
+        let is_excused = offset.is_none() && (history.is_doomed || before.is_some_and(may_have_expired));
         if offset < before && !is_excused {
             broken!(Commits, "{bookmark} has gone back from {before:?} to {offset:?}");
         }

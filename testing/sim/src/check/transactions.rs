@@ -69,6 +69,8 @@ struct Write {
     key: u8,
     is_tombstone: bool,
     offset: Option<Offset>,
+    /// The last write that has done this one again, with the same value.
+    redone_as: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -119,8 +121,14 @@ impl Transactions {
             key,
             is_tombstone,
             offset: None,
+            redone_as: None,
         });
         self.writes.len() - 1
+    }
+
+    /// The write has the value of an earlier one, whose transaction its producer has aborted.
+    pub fn redo(&mut self, original: usize, number: usize) {
+        self.writes[original].redone_as = Some(number);
     }
 
     /// It was acknowledged or read there.
@@ -284,10 +292,29 @@ impl Transactions {
                         record.offset
                     )
                 };
+                let number = self.writes[number].redone_as.unwrap_or(number);
                 served.extend((record.offset >= from).then_some((record.offset, number)));
             }
         }
         served
+    }
+
+    /// All of the partition has been read. That has placed each committed record whose producer was never told its offset.
+    fn check_whole(&self, partition: &TopicPartition) {
+        let Output { cleanup, given_up, .. } = &self.outputs[partition];
+        if self.is_waived || *cleanup != Cleanup::None || !given_up.is_empty() {
+            return;
+        }
+        for (number, Write { transaction, partition: its, offset, .. }) in self.writes.iter().enumerate() {
+            if let (true, None, Outcome::Committed(how)) =
+                (its == partition, offset, &self.all[*transaction].outcome)
+            {
+                broken!(
+                    Atomicity,
+                    "{partition} lacks record {number}, but transaction {transaction} was committed: {how}"
+                );
+            }
+        }
     }
 
     /// These are all of a compacted log's batches, and no transaction is open. Each key must have its last committed value.
@@ -374,5 +401,6 @@ impl World {
             }
             self.tally.add("transactions: replicas checked", 1);
         }
+        self.checks.transactions.check_whole(partition);
     }
 }

@@ -75,16 +75,16 @@ impl Sim {
         let committed = outcome(answer.topics[0].partitions[0].error_code);
         debug!("{bookmark} to {offset} at b{}: {committed:?}", connection.broker);
         let world = &mut *self.world();
-        world.checks.bookmarks.answer(bookmark, offset, committed.is_ok());
-        world.tally.add("clients: offset commits acknowledged", committed.is_ok().into());
-        committed.map(|()| offset)
+        committed?;
+        world.checks.bookmarks.acknowledge(bookmark, offset);
+        world.tally.add("clients: offset commits acknowledged", 1);
+        Ok(offset)
     }
 
     /// An outsider gives up a commit and its connection now, but the network delivers the commit only after a delay,
     /// and the close as much later again. The connection must have been answered before, and the commit may then undo none.
     pub fn commit_late(&self, mut connection: Connection, bookmark: &Bookmark, delay: Duration) {
-        let (offset, request) = self.next_commit(bookmark, Committer::outsider());
-        self.world().checks.bookmarks.answer(bookmark, offset, false);
+        let (_, request) = self.next_commit(bookmark, Committer::outsider());
         connection.give_up();
         self.spawn(async move |sim| {
             sim.sleep(delay).await;

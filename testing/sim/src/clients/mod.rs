@@ -35,7 +35,7 @@ pub use producer::Producer;
 pub(crate) use routing::Route;
 pub(crate) use samples::GROUP as FLOODERS_GROUP;
 pub use subscriber::Subscriber;
-pub use transactions::{CommittedReader, Flow, Position, TransactionalProducer};
+pub use transactions::{CommittedReader, Flow, Habit, Position, TransactionalProducer, Work};
 
 /// A partition as clients name it. The ledger follows only the first topic of a name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

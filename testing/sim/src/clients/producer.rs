@@ -9,7 +9,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse};
 use shoal_base::{BrokerId, LeaderEpoch, Offset, Sequence};
-use shoal_records::{BatchBuilder, Codec};
+use shoal_records::{BatchBuilder, Codec, Records};
 use tracing::debug;
 
 use super::routing::Route;
@@ -24,6 +24,8 @@ const WINDOW: usize = 5;
 const REFRESH: Duration = ms(50);
 /// The first with hints to the new leader.
 const VERSION: i16 = 10;
+const MOST_HEADERS: u32 = 8;
+const HEADER_BYTES: usize = 12;
 const BACKDATED_BY_MS: i64 = 30 * 86_400_000;
 
 pub struct Producer {
@@ -38,6 +40,8 @@ pub struct Producer {
     pub tombstone_share: f64,
     /// Its timestamps are older than any retention.
     pub backdates: bool,
+    /// Each attempt adds a header to its records, as Sarama's interceptors do.
+    pub adds_headers: bool,
     /// Of the producer. It must not change once a batch has been sent.
     pub epoch: i16,
     sim: Sim,
@@ -76,6 +80,19 @@ struct Batch {
     acknowledged: bool,
 }
 
+impl Batch {
+    fn add_headers(&mut self, codec: Codec) {
+        let sent = shoal_base::Batch::copy_from(&self.bytes).expect("we have built it");
+        let (mut records, mut builder) =
+            (Records::of(&sent).expect("we have built it"), BatchBuilder::default());
+        let headers = vec![("trace", &b"span"[..]); self.attempts.min(MOST_HEADERS) as usize];
+        while let Some(record) = records.next_record().expect("we have built it") {
+            builder.push_with_headers(record.timestamp, record.key, record.value, &headers);
+        }
+        self.bytes = Bytes::copy_from_slice(&builder.finish(codec, sent.header().sequence()));
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Sent {
     at: Duration,
@@ -103,6 +120,7 @@ impl Sim {
             moves_on: false,
             tombstone_share: 0.0,
             backdates: false,
+            adds_headers: false,
             epoch: 0,
             skipped: 0,
             sim: self.clone(),
@@ -200,7 +218,8 @@ impl Producer {
         let reach = Reach { sequence, timestamp: batch.header().base_timestamp() };
         let number = self.sim.world().checks.evictions.note_batch(&self.partition, reach);
         let bytes = Bytes::copy_from_slice(&batch);
-        self.sim.world().checks.ledger.weigh(first, bytes.len());
+        let headers = if self.adds_headers { count * MOST_HEADERS } else { 0 };
+        self.sim.world().checks.ledger.weigh(first, bytes.len() + headers as usize * HEADER_BYTES);
         self.window.push_back(Batch { first, number, count, bytes, attempts: 0, acknowledged: false });
     }
 
@@ -305,6 +324,9 @@ impl Producer {
     fn prepare(&mut self, at: usize) -> (ProduceRequest, Sent) {
         let batch = &mut self.window[at];
         batch.attempts += 1;
+        if self.adds_headers {
+            batch.add_headers(self.codec);
+        }
         let data = PartitionProduceData::default()
             .with_index(self.partition.index)
             .with_records(Some(batch.bytes.clone()));
@@ -332,9 +354,10 @@ impl Producer {
             debug!("{first} of {partition} at b{broker}: {error:?}");
             world.tally.add("clients: writes refused", 1);
             let new = self.window.iter().find(|batch| batch.first == first && batch.attempts == 1);
+            // Its original may be gone, and then only a checksum is left to go by.
+            let may_differ = self.adds_headers || world.checks.ledger.has_left_a_codec(partition);
             if answer.error_message.as_deref() == Some(shoal_api::EVICTED_MESSAGE)
-                && (world.checks.ledger.allows_evictions
-                    || world.checks.ledger.has_left_a_codec(partition) && new.is_none())
+                && (world.checks.ledger.allows_evictions || may_differ && new.is_none())
             {
                 if new
                     .is_some_and(|it| !world.checks.evictions.may_be_mistaken(partition, self.id, it.number))

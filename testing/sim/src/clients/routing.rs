@@ -79,6 +79,10 @@ impl Route {
         (partition.leader_id.0 >= 0).then_some(BrokerId(partition.leader_id.0))
     }
 
+    pub fn connected_to(&self) -> Option<BrokerId> {
+        self.connection.as_ref().map(|connection| connection.broker)
+    }
+
     pub fn worked(&mut self) {
         self.backoff = Duration::ZERO;
     }

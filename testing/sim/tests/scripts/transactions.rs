@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use shoal_base::BrokerId;
 use shoal_metadata::BrokerState;
-use shoal_sim::{Cleanup, Drive, Flow, Setup, Sim, TopicPartition, TransactionalProducer, ms, script, secs};
+use shoal_sim::{
+    Cleanup, Drive, Flow, Habit, Setup, Sim, TopicPartition, TransactionalProducer, Work, ms, script, secs,
+};
 
 use crate::cast::*;
 
@@ -27,7 +29,7 @@ async fn producer(sim: &Sim, flow: Flow, timeout: Duration) -> TransactionalProd
 async fn write(producer: &mut TransactionalProducer, partitions: &[TopicPartition]) {
     producer.begin();
     for partition in partitions {
-        producer.write(partition, &[(0, false)]).await.unwrap();
+        producer.write(&mut Work::new(std::slice::from_ref(partition), &[(0, false)])).await.unwrap();
     }
 }
 
@@ -241,5 +243,59 @@ fn more_markers_are_repeated_than_a_log_remembers() {
         }
         let is_short = || sim.log_of(A, &partitions[0]).is_some_and(|log| log.end <= 8);
         sim.expect_throughout(secs(5), "each marker is stored once", is_short).await;
+    });
+}
+
+/// Begins a transaction with one request, which only its last partition refuses. All its sequences will be used again.
+async fn fail_in_part(producer: &mut TransactionalProducer, partitions: &[TopicPartition]) -> Work {
+    let mut work = Work::new(partitions, &[(0, false)]);
+    (producer.writer.habit, work.is_spoilt) = (Habit::WindsBack, true);
+    producer.begin();
+    producer.write(&mut work).await.unwrap_err();
+    work.is_spoilt = false;
+    work
+}
+
+#[test]
+fn work_that_is_redone_after_a_request_has_failed_in_part_is_read_once() {
+    apart(async |sim| {
+        let partitions = [output(sim, "one", &[A, B, C]).await, output(sim, "two", &[A, B, C]).await];
+        let mut producer = producer(sim, Flow::Explicit, secs(60)).await;
+        let mut work = fail_in_part(&mut producer, &partitions).await;
+        producer.abort().await.unwrap();
+        producer.begin();
+        producer.write(&mut work).await.unwrap();
+        producer.commit().await.unwrap();
+        for (partition, end) in partitions.iter().zip([4, 2]) {
+            sim.within(FAILOVER, "the record is read", read_to(sim, partition, end)).await;
+        }
+    });
+}
+
+#[test]
+fn a_batch_that_got_no_permit_is_not_confirmed_by_the_next() {
+    apart(async |sim| {
+        let mut producer = producer(sim, Flow::Explicit, secs(60)).await;
+        let stalled = coordinator(sim);
+        let replicas = Vec::from_iter([A, B, C].into_iter().filter(|&it| it != stalled));
+        let partitions = [output(sim, "one", &replicas).await, output(sim, "two", &replicas).await];
+        fail_in_part(&mut producer, &partitions).await;
+        producer.abort().await.unwrap();
+        // This only adds the partition.
+        fail_in_part(&mut producer, &partitions[..1]).await;
+        sim.pause(stalled);
+        sim.spawn(async move |sim| {
+            sim.sleep(ms(2050)).await;
+            sim.resume(stalled);
+        });
+        (producer.writer.habit, producer.writer.linger) = (Habit::InfersSuccess, ms(2100));
+        match producer.write(&mut Work::new(&partitions[..1], &[(1, false), (2, false)])).await {
+            Ok(()) => producer.commit().await.unwrap(),
+            Err(_) => producer.abort().await.unwrap(),
+        }
+        sim.sleep(secs(1)).await;
+        sim.settle().await;
+        let end = sim.committed_reader(&partitions[0]).high_watermark().await;
+        sim.audit_transactions(&partitions[0], end);
     });
 }

@@ -71,8 +71,16 @@ impl Coordinator {
         }
     }
 
+    /// It hangs up unless an answer comes in time.
+    pub async fn call_once<R: Request>(&mut self, request: &R, version: i16) -> Option<R::Response> {
+        let mut connection = self.connection().await;
+        let answer = connection.call(request, version, self.timeout).await.ok()?;
+        self.connection = Some(connection);
+        Some(answer)
+    }
+
     /// As every real client, it sends nothing else before the broker has answered once.
-    async fn connection(&mut self) -> Connection {
+    pub async fn connection(&mut self) -> Connection {
         while self.connection.is_none() {
             let found = self.sim.insist(&self.find, 3, |answer| answer.error_code == 0).await;
             let mut connection = self.sim.connect(BrokerId(found.node_id.0));
@@ -93,10 +101,10 @@ impl Sim {
         request: R,
         version: i16,
     ) {
-        let (delay, is_closed) = self.roll(|dice| (dice.span(ms(1), secs(5)), dice.chance(0.5)));
-        if is_closed {
+        if self.roll(|dice| dice.chance(0.5)) {
             connection.give_up();
         }
+        let delay = self.roll(|dice| dice.span(ms(1), secs(5)));
         self.world().tally.add("transactions: requests that come late", 1);
         self.spawn(async move |sim| {
             sim.sleep(delay).await;

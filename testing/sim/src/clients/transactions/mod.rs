@@ -3,6 +3,8 @@
 mod coordinator;
 mod producer;
 mod reader;
+mod writer;
 
 pub use producer::{Flow, Position, TransactionalProducer};
 pub use reader::CommittedReader;
+pub use writer::{Habit, Work};

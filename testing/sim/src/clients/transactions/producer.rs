@@ -1,32 +1,33 @@
 //! One run of a transactional producer, and of the consumer whose offsets it commits.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
-    AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, EndTxnRequest, GroupId, InitProducerIdRequest,
-    JoinGroupRequest, OffsetFetchRequest, ProduceRequest, SyncGroupRequest, TransactionalId,
-    TxnOffsetCommitRequest,
+    AddOffsetsToTxnRequest, AddPartitionsToTxnRequest, DescribeTransactionsRequest, EndTxnRequest, GroupId,
+    InitProducerIdRequest, JoinGroupRequest, OffsetCommitRequest, OffsetFetchRequest, SyncGroupRequest,
+    TransactionalId, TxnOffsetCommitRequest,
 };
 use kafka_protocol::protocol::StrBytes;
-use shoal_base::{Offset, ProducerEpoch, Sequence};
-use shoal_records::{BatchBuilder, Codec};
+use shoal_base::{Offset, ProducerEpoch, Version};
 use tracing::debug;
 
 use super::coordinator::{Coordinator, GROUP, TRANSACTION};
+use super::writer::{Habit, Work, Writer};
 use crate::check::{Inits, Progress, TransactionId};
-use crate::clients::routing::Route;
 use crate::clients::samples::{add, of};
-use crate::clients::{outcome, text};
+use crate::clients::text;
+use crate::promise::broken;
 use crate::world::Cue;
-use crate::{Lost, Sim, TopicPartition, Trouble, secs};
+use crate::{Sim, TopicPartition, Trouble, secs};
 
 const INSTANCE: &str = "only";
 /// Longer than a storm, so it needs no heartbeats.
 const SESSION_MS: i32 = 1_200_000;
+/// The retry of a commit is promised its answer until the id has had so many more producers.
+const SUCCESSORS: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flow {
@@ -41,9 +42,7 @@ pub type Position = Option<(TransactionId, Offset)>;
 
 pub struct TransactionalProducer {
     pub transaction_timeout: Duration,
-    /// Then a write has failed, though it may yet take effect.
-    pub delivery_timeout: Duration,
-    pub record_bytes: usize,
+    pub writer: Writer,
     sim: Sim,
     name: Rc<str>,
     group_name: Rc<str>,
@@ -53,8 +52,6 @@ pub struct TransactionalProducer {
     me: Option<ProducerEpoch>,
     coordinator: Coordinator,
     group: Coordinator,
-    routes: BTreeMap<TopicPartition, Route>,
-    sequences: BTreeMap<TopicPartition, i32>,
     transaction: TransactionId,
     /// How many had been sent with ours, if none could still take effect after it.
     last_init: Option<u32>,
@@ -63,11 +60,9 @@ pub struct TransactionalProducer {
 
 impl Sim {
     pub fn transactional_producer(&self, name: &str, group: &str, flow: Flow) -> TransactionalProducer {
-        let (routes, sequences, added) = Default::default();
         TransactionalProducer {
             transaction_timeout: secs(10),
-            delivery_timeout: secs(60),
-            record_bytes: 16,
+            writer: Writer::new(self, name, flow),
             sim: self.clone(),
             name: name.into(),
             group_name: group.into(),
@@ -76,11 +71,9 @@ impl Sim {
             me: None,
             coordinator: Coordinator::new(self, TRANSACTION, name),
             group: Coordinator::new(self, GROUP, group),
-            routes,
-            sequences,
             transaction: 0,
             last_init: None,
-            added,
+            added: BTreeSet::new(),
         }
     }
 }
@@ -91,6 +84,7 @@ impl TransactionalProducer {
         for coordinator in [&mut self.coordinator, &mut self.group] {
             (coordinator.timeout, coordinator.lateness) = (request_timeout, lateness);
         }
+        (self.writer.request_timeout, self.writer.lateness) = (request_timeout, lateness);
     }
 
     fn id(&self) -> TransactionalId {
@@ -104,7 +98,7 @@ impl TransactionalProducer {
     fn go_on_as(&mut self, id: i64, epoch: i16) {
         debug!("{} is producer {id} in epoch {epoch}", self.name);
         self.me = Some(ProducerEpoch { id, epoch });
-        self.sequences.clear();
+        self.writer.begin_epoch();
     }
 
     /// The first time, this fences every earlier producer. Later it aborts what is open, and raises the epoch.
@@ -183,38 +177,36 @@ impl TransactionalProducer {
         self.transaction
     }
 
-    /// One batch for each key, all in flight at once. A key comes with whether its record is a tombstone.
-    pub async fn write(&mut self, partition: &TopicPartition, keys: &[(u8, bool)]) -> Result<(), Trouble> {
-        if self.flow == Flow::Explicit && self.added.insert(partition.clone()) {
-            self.add_partition(partition).await.map_err(Trouble::Refused)?;
-        }
-        let mut unacknowledged = VecDeque::from_iter(
-            keys.iter().map(|&(key, is_tombstone)| self.request_for(partition, key, is_tombstone)),
-        );
-        let (sim, until) = (self.sim.clone(), self.sim.now() + self.delivery_timeout);
-        while !unacknowledged.is_empty() {
-            let attempt = self.attempt(partition, &mut unacknowledged);
-            match sim.timeout(until.saturating_sub(sim.now()), attempt).await {
-                Some(Ok(())) => {}
-                failure => {
-                    debug!("{} writing to {partition}: {failure:?}", self.name);
-                    self.routes.get_mut(partition).into_iter().for_each(|route| route.failed(None));
-                    match failure {
-                        None => {
-                            // As librdkafka does with what an abort takes from its queue.
-                            *self.sequences.entry(partition.clone()).or_default() -=
-                                unacknowledged.len() as i32;
-                            return Err(Lost::TimedOut.into());
-                        }
-                        Some(Err(Trouble::Refused(error))) if !error.is_retriable() => {
-                            return Err(Trouble::Refused(error));
-                        }
-                        Some(_) => {}
-                    }
-                }
+    /// See [`Writer::write`].
+    pub async fn write(&mut self, work: &mut Work) -> Result<(), Trouble> {
+        for partition in &work.partitions {
+            if self.flow == Flow::Explicit && self.added.insert(partition.clone()) {
+                self.add_partition(partition).await.map_err(Trouble::Refused)?;
             }
         }
-        Ok(())
+        let me = self.me();
+        self.writer.write(me, self.transaction, work).await
+    }
+
+    /// For a transaction with an acknowledged write. Only what raises the epoch can have ended it.
+    pub async fn check_description(&self) {
+        let request = DescribeTransactionsRequest::default().with_transactional_ids(vec![self.id()]);
+        let mut coordinator = Coordinator::new(&self.sim, TRANSACTION, &self.name);
+        let Some(mut answer) = coordinator.call_once(&request, 0).await else { return };
+        let (found, me, world) = (answer.transaction_states.remove(0), self.me(), &mut *self.sim.world());
+        if (found.error_code, found.producer_id.0, found.producer_epoch) == (0, me.id, me.epoch)
+            && !world.checks.transactions.is_waived
+        {
+            if &*found.transaction_state != "Ongoing" {
+                broken!(
+                    Atomicity,
+                    "transaction {} is open, but described as {}",
+                    self.transaction,
+                    found.transaction_state
+                );
+            }
+            world.tally.add("transactions: descriptions checked", 1);
+        }
     }
 
     async fn add_partition(&mut self, partition: &TopicPartition) -> Result<(), ResponseError> {
@@ -231,66 +223,6 @@ impl TransactionalProducer {
         added.await.map(|_| ())
     }
 
-    /// With the record's number.
-    fn request_for(
-        &mut self,
-        partition: &TopicPartition,
-        key: u8,
-        is_tombstone: bool,
-    ) -> (usize, ProduceRequest) {
-        let number =
-            self.sim.world().checks.transactions.write(self.transaction, partition, key, is_tombstone);
-        let mut value = number.to_le_bytes().to_vec();
-        value.resize(self.record_bytes.max(value.len()), key);
-        let mut builder = BatchBuilder::default();
-        builder.push(self.sim.world().unix_ms(), Some(&[key]), (!is_tombstone).then_some(&value));
-        let ProducerEpoch { id: producer, epoch } = self.me();
-        let next = self.sequences.entry(partition.clone()).or_default();
-        let mut batch =
-            builder.finish(Codec::None, Some(Sequence { producer, epoch, first: *next, last: *next }));
-        *next += 1;
-        batch.set_transactional();
-        let request = of(|it: &mut ProduceRequest| {
-            (it.transactional_id, it.acks, it.timeout_ms) = (Some(self.id()), -1, 30_000);
-            let topic = add(&mut it.topic_data);
-            topic.name = partition.topic_name();
-            let data = add(&mut topic.partition_data);
-            (data.index, data.records) = (partition.index, Some(Bytes::copy_from_slice(&batch)));
-        });
-        (number, request)
-    }
-
-    async fn attempt(
-        &mut self,
-        partition: &TopicPartition,
-        unacknowledged: &mut VecDeque<(usize, ProduceRequest)>,
-    ) -> Result<(), Trouble> {
-        let (sim, version) = (&self.sim, if self.flow == Flow::Implicit { 12 } else { 11 });
-        let route = self.routes.entry(partition.clone()).or_insert_with(|| Route::new(sim, partition));
-        route.staleness = self.coordinator.lateness;
-        let connection = route.connection().await;
-        for (_, request) in &*unacknowledged {
-            connection.send(request, version);
-            if sim.roll(|dice| dice.chance(self.coordinator.lateness)) {
-                sim.send_late(sim.connect(connection.broker), request.clone(), version);
-            }
-        }
-        sim.world().give_cue(Cue::WriteSent);
-        while let Some(&(number, _)) = unacknowledged.front() {
-            let answer = connection.receive::<ProduceRequest>(self.coordinator.timeout).await?;
-            let answer = &answer.responses[0].partition_responses[0];
-            outcome(answer.error_code)?;
-            debug!(
-                "record {number} of transaction {} is at {} of {partition}",
-                self.transaction, answer.base_offset
-            );
-            sim.world().checks.transactions.place(number, answer.base_offset);
-            unacknowledged.pop_front();
-        }
-        route.worked();
-        Ok(())
-    }
-
     /// The transaction has taken so many inputs after that position. Returns the next.
     pub async fn send_offset(
         &mut self,
@@ -298,19 +230,88 @@ impl TransactionalProducer {
         after: Position,
         inputs: Offset,
     ) -> Result<Position, ResponseError> {
+        let request = self.offsets(input, after, inputs);
+        self.add_group().await?;
+        self.group
+            .call(&request, self.version_of_offsets(), |it| it.topics[0].partitions[0].error_code)
+            .await?;
+        Ok(Some((self.transaction, request.topics[0].partitions[0].committed_offset)))
+    }
+
+    /// As KafkaJS: its offsets time out, it aborts, and leaves the socket open. They arrive in a transaction that has none of this input.
+    pub async fn give_offset_up(
+        &mut self,
+        input: &TopicPartition,
+        after: Position,
+    ) -> Result<(), ResponseError> {
+        let (request, mut connection) = (self.offsets(input, after, 1), self.group.connection().await);
+        self.add_group().await?;
+        self.abort().await?;
+        self.begin();
+        self.add_group().await?;
+        self.sim.world().tally.add("transactions: offsets that come late over an open socket", 1);
+        _ = connection.call(&request, self.version_of_offsets(), self.group.timeout).await;
+        self.commit().await
+    }
+
+    /// Between two transactions its consumer commits the position too. One that is no member gives that up, since nothing
+    /// would fence it while it waited.
+    pub async fn commit_plainly(&mut self, input: &TopicPartition, position: Position) {
+        let Some((transaction, offset)) = position else { return };
+        let request = of(|it: &mut OffsetCommitRequest| {
+            it.group_id = GroupId(text(&self.group_name));
+            if let Some(member) = self.member.clone() {
+                ((it.member_id, it.generation_id_or_member_epoch), it.group_instance_id) =
+                    (member, Some(text(INSTANCE)));
+            }
+            add(&mut it.topics).name = input.topic_name();
+            let position = add(&mut it.topics[0].partitions);
+            (position.partition_index, position.committed_offset) = (input.index, offset);
+            position.committed_metadata = Some(text(&transaction.to_string()));
+        });
+        if self.member.is_some() && self.sim.roll(|dice| dice.chance(0.5)) {
+            self.group.call_once(&request, 8).await;
+            return;
+        }
+        let mut connection = self.group.connection().await;
+        connection.give_up();
+        if self.member.is_some() || !self.may_have_successor() {
+            debug!("{} gives up a plain commit of {offset}", self.name);
+            self.sim.world().tally.add("transactions: plain commits that come late", 1);
+            self.sim.send_late(connection, request, 8);
+        }
+    }
+
+    fn may_have_successor(&self) -> bool {
+        self.last_init != Some(self.count_inits(0, 0).sent)
+    }
+
+    fn version_of_offsets(&self) -> i16 {
+        match self.flow {
+            Flow::Implicit => 5,
+            Flow::Explicit if self.writer.habit == Habit::WindsBack => 1,
+            Flow::Explicit => 3,
+        }
+    }
+
+    async fn add_group(&mut self) -> Result<(), ResponseError> {
+        if self.flow == Flow::Explicit {
+            let request = of(|it: &mut AddOffsetsToTxnRequest| {
+                (it.transactional_id, it.group_id) = (self.id(), GroupId(text(&self.group_name)));
+                (it.producer_id, it.producer_epoch) = (self.me().id.into(), self.me().epoch);
+            });
+            self.coordinator.call(&request, 0, |it| it.error_code).await?;
+        }
+        Ok(())
+    }
+
+    fn offsets(&self, input: &TopicPartition, after: Position, inputs: Offset) -> TxnOffsetCommitRequest {
         let (me, group) = (self.me(), GroupId(text(&self.group_name)));
         let (offset, sent_ms) = (after.map_or(0, |(_, offset)| offset) + inputs, self.sim.world().unix_ms());
         let progress =
             Progress { group: self.group_name.clone(), after: after.map(|(id, _)| id), offset, sent_ms };
         self.sim.world().checks.transactions.send_offset(self.transaction, progress);
-        if self.flow == Flow::Explicit {
-            let request = of(|it: &mut AddOffsetsToTxnRequest| {
-                (it.transactional_id, it.group_id) = (self.id(), group.clone());
-                (it.producer_id, it.producer_epoch) = (me.id.into(), me.epoch);
-            });
-            self.coordinator.call(&request, 0, |it| it.error_code).await?;
-        }
-        let request = of(|it: &mut TxnOffsetCommitRequest| {
+        of(|it: &mut TxnOffsetCommitRequest| {
             (it.transactional_id, it.group_id) = (self.id(), group);
             (it.producer_id, it.producer_epoch) = (me.id.into(), me.epoch);
             if let Some(member) = self.member.clone() {
@@ -322,18 +323,17 @@ impl TransactionalProducer {
             let position = add(&mut topic.partitions);
             (position.partition_index, position.committed_offset) = (input.index, offset);
             position.committed_metadata = Some(text(&self.transaction.to_string()));
-        });
-        let version = if self.flow == Flow::Implicit { 5 } else { 3 };
-        self.group.call(&request, version, |it| it.topics[0].partitions[0].error_code).await?;
-        Ok(Some((self.transaction, offset)))
+        })
     }
 
     /// Only once all that the transaction has sent is acknowledged.
     pub async fn commit(&mut self) -> Result<(), ResponseError> {
         let id = self.transaction;
         self.sim.world().checks.transactions.send_commit(id);
+        let (version, before) = (self.sim.image().version, self.count_inits(0, 0));
         let outcome = self.end(true).await;
-        let may_have_successor = self.last_init != Some(self.count_inits(0, 0).sent);
+        let may_be_forgotten = self.may_have_successor()
+            && (version < Version::THIRD || self.count_inits(0, 0).answered >= before.answered + SUCCESSORS);
         let world = &mut *self.sim.world();
         match outcome {
             Ok(()) => {
@@ -348,10 +348,10 @@ impl TransactionalProducer {
                 );
                 world.give_cue(Cue::WriteAcknowledged);
             }
-            // An earlier attempt may have committed it, and a successor or the id's expiry have taken that off the record.
+            // An earlier attempt may have committed it, and successors or the id's expiry have taken that off the record.
             Err(error)
                 if self.coordinator.attempts > 1
-                    && (may_have_successor || error == ResponseError::InvalidProducerIdMapping) => {}
+                    && (may_be_forgotten || error == ResponseError::InvalidProducerIdMapping) => {}
             Err(error) => {
                 world.checks.transactions.aborted(id, || format!("its commit is refused with {error:?}"))
             }
