@@ -16,9 +16,9 @@ Each bug was planted again (`testing/planted`), and the seeds were run in order 
 | Offsets are given up over a socket that stays open | KafkaJS | `kafkajs-need-not-repeat-its-offsets` | 9 |
 | Plain commits come between transactions, and some come late | Java | `late-plain-commit-drops-pending-offsets` | 24 |
 | An open transaction must be described as open | | `new-coordinator-describes-its-record` | 3 |
-| A batch's success counts for the earlier ones, and every committed record must be read | librdkafka | `later-batch-vouches-for-a-refused-one` | A script |
 
 Requests also name several partitions. One client winds back all of a request's sequences if any part fails, as KafkaJS does.
+Another takes a batch's success for that of earlier ones, as librdkafka does, and every committed record must be read.
 
 Two excuses are gone. An offset may no longer go back to a commit that got no answer. And from cluster version 11 the retry of a commit must succeed, unless eight producers have followed.
 
@@ -31,5 +31,7 @@ Neither failure was a bug of the brokers.
   The simulated operator now deletes such records, as the guide says. It does so only after lost decisions, and in topics that expire.
 
 ## What is missing
+
+Two bugs that were planted again passed 92 seeds each: [the batch that confirms a refused one](bugs/batch-behind-a-reused-sequence-confirms-it.md), and [the late write at a new coordinator](bugs/new-coordinator-lets-an-aborted-write-in.md). Both have tests in `crates/api`.
 
 No producer without transactions winds its sequences back, or names several partitions. The audit still excuses an offset that goes back to an unanswered commit.
