@@ -32,6 +32,6 @@ Neither failure was a bug of the brokers.
 
 ## What is missing
 
-Two bugs that were planted again passed 92 seeds each: [the batch that confirms a refused one](bugs/batch-behind-a-reused-sequence-confirms-it.md), and [the late write at a new coordinator](bugs/new-coordinator-lets-an-aborted-write-in.md). Both have tests in `crates/api`.
+Two bugs that were planted again passed 92 seeds each: [the batch that confirms a refused one](bugs/batch-behind-a-reused-sequence-confirms-it.md), and [the late write at a new coordinator](bugs/new-coordinator-lets-an-aborted-write-in.md). A script catches the first (`later-batch-vouches-for-a-refused-one`), and both have tests in `crates/api`.
 
 No producer without transactions winds its sequences back, or names several partitions. The audit still excuses an offset that goes back to an unanswered commit.
