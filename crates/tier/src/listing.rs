@@ -137,9 +137,14 @@ impl Listing {
         later.iter().filter(move |it| it.name.base <= offset)
     }
 
-    /// Those of the log's history that have records on both sides of this start.
+    /// Those of the log's history that have records on both sides of this start, or that a later erasure has repeated.
     pub fn cut_by(&self, start: Offset) -> impl Iterator<Item = Name> {
-        self.having(start).filter(move |it| it.name.base < start && it.until == it.name.end).map(|it| it.name)
+        let is_repeated = move |name: &Name| {
+            self.having(start).any(|it| it.name.is_form_of(name) && name.rewrite < it.name.rewrite)
+        };
+        self.having(start)
+            .filter(move |it| (it.name.base < start || is_repeated(&it.name)) && it.until == it.name.end)
+            .map(|it| it.name)
     }
 
     /// For an offset without a holder.

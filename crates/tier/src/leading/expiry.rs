@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{ClusterTime, Offset, Retention, mark};
+use shoal_base::{ClusterTime, LeaderEpoch, Offset, Retention, mark};
 use shoal_metadata::Tier;
 use shoal_storage::{Log, Vintage};
 
@@ -19,6 +19,8 @@ use crate::upkeep::SECOND_PASS_S;
 /// What a change of leader may add to the life of an idle partition's objects: this part of it, within these bounds.
 const UNRECORDED_SHARE: u32 = 32;
 const UNRECORDED: (Duration, Duration) = (Duration::from_secs(2), Duration::from_hours(6));
+/// The put of an erasure that failed may land late.
+const ERASURE_SETTLES: Duration = Duration::from_secs(30);
 
 type Count = (Offset, u64);
 
@@ -33,6 +35,8 @@ pub struct Expiry {
     oldest: Option<Listed>,
     /// Since when the start is known to lie within an object, and whether that is now to be erased.
     pub cut: Option<(ClusterTime, bool)>,
+    /// The erasure whose object a sweep last found, and when, until it has been looked at again.
+    erased: Option<((LeaderEpoch, u64), Option<ClusterTime>)>,
     /// The tier's end, and when this leader first saw it there. Every object is older.
     newest: Option<(Offset, ClusterTime)>,
     /// An offset, and the most of the tier's bytes that can lie before it.
@@ -66,9 +70,16 @@ impl Expiry {
         Some(time_left)
     }
 
-    /// Returns how long it is until the cut object is erased.
+    /// Returns how long it is until the cut object is erased, or looked at again.
     pub fn review_erasure(&mut self, time: ClusterTime, delay: Option<Duration>) -> Option<Duration> {
-        let (since, is_due) = self.cut.as_mut()?;
+        let Some((since, is_due)) = &mut self.cut else {
+            let (_, at) = self.erased.as_mut()?;
+            let time_left = ERASURE_SETTLES.saturating_sub(time.since((*at)?));
+            if at.take_if(|_| time_left.is_zero()).is_some() {
+                self.sweep_again();
+            }
+            return Some(time_left);
+        };
         let time_left = delay?.saturating_sub(time.since(*since));
         *is_due = time_left.is_zero();
         (!*is_due).then_some(time_left)
@@ -156,6 +167,10 @@ impl Led {
         }
         self.expiry.cut =
             listing.cut_by(recorded.start).next().map(|_| self.expiry.cut.unwrap_or((time, false)));
+        let erased = listing.holder_of(recorded.start).and_then(|it| it.name.rewrite);
+        if erased != self.expiry.erased.map(|it| it.0) {
+            self.expiry.erased = erased.map(|it| (it, Some(time)));
+        }
         let (mut offset, mut expired, mut count) =
             (self.wanted.start, self.wanted.start, self.expiry.counted);
         while offset < recorded.end.min(listing.reach()) {

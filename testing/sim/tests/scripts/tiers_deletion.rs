@@ -101,7 +101,7 @@ fn erasures_amid_failovers_and_a_troubled_store_cost_no_record_and_raise_no_alar
             let ((partition, mut producer), mut dice) = (tiered(sim, &[A, B, C]).await, sim.dice());
             sim.configure_at(A, None, &[("erasure.deadline.ms", Some("1000".to_owned()))]).await.unwrap();
             write_and_trim(sim, &partition, &mut producer, 200).await;
-            let well = StoreWeather::default();
+            let (objects, well) = (sim.objects().len(), StoreWeather::default());
             let weathers = [
                 well,
                 StoreWeather { failing: 0.1, ..well },
@@ -122,7 +122,8 @@ fn erasures_amid_failovers_and_a_troubled_store_cost_no_record_and_raise_no_alar
             }
             sim.heal_store();
             let start = tier_of(sim).start;
-            sim.expect(secs(90), "one object is left", || record_counts(sim) == [200 - start]).await;
+            let left = || (sim.objects().len(), record_counts(sim).iter().sum::<Offset>());
+            sim.expect(secs(90), "each record is left once", || left() == (objects, 200 - start)).await;
             let served =
                 sim.within(secs(5), "a replay", sim.fetch_remote_batches_from(&partition, start)).await;
             assert!(start > first + 70 && served.len() as Offset == 200 - start);
