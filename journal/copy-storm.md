@@ -36,6 +36,7 @@ The seed fixes the schedule, and not the interleaving.
 | 4 | `flawed-copy-only-warns` |
 
 Two of its first four seeds showed [promote-forgets-a-flaw-once-compaction-ends](bugs/promote-forgets-a-flaw-once-compaction-ends.md), and the fifth [single-copy-stalls-behind-a-deletion](bugs/single-copy-stalls-behind-a-deletion.md). A run takes 85 to 130 s on a busy machine.
+One run ended without a verdict, since its own DeleteRecords was told again and again that it had the wrong leader. Each attempt now has a new client.
 
 ## What it leaves out
 

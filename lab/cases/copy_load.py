@@ -24,7 +24,7 @@ PARTITIONS, LIFE = (0, 1), 5
 
 
 def insist(ask):
-    """The answer, through a failover."""
+    """The answer, through a failover. librdkafka goes on asking a former leader, so each attempt makes its own client."""
     for _ in range(20):
         try:
             return ask()
@@ -38,9 +38,12 @@ def consumer(settings, group="-", **more):
 
 
 def bounds(settings):
-    with consumer(settings, **{"isolation.level": "read_uncommitted"}) as asker:
-        places = list(itertools.product(TOPICS, PARTITIONS))
-        return insist(lambda: {it: asker.get_watermark_offsets(TopicPartition(*it), 10) for it in places})
+    def ask():
+        with consumer(settings, **{"isolation.level": "read_uncommitted"}) as asker:
+            places = itertools.product(TOPICS, PARTITIONS)
+            return {it: asker.get_watermark_offsets(TopicPartition(*it), 10) for it in places}
+
+    return insist(ask)
 
 
 def read(settings, topics, isolation="read_committed", ends=None):
@@ -63,9 +66,9 @@ def read(settings, topics, isolation="read_committed", ends=None):
 def commits(settings):
     def of(worker):
         with consumer(settings, worker) as asker:
-            return max(0, insist(lambda: asker.committed([TopicPartition("input", 0)], 30))[0].offset)
+            return max(0, asker.committed([TopicPartition("input", 0)], 30)[0].offset)
 
-    return {worker: of(worker) for worker in OUTPUTS}
+    return insist(lambda: {worker: of(worker) for worker in OUTPUTS})
 
 
 def partition_of(worker):

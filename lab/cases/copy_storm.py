@@ -130,11 +130,16 @@ class Storm:
         do(self.source, f"user set {self.user}"), order(self.source, f"acl allow {self.user} write --topic plain")
 
     def trim(self):
-        admin, found = AdminClient(client(SOURCE)), bounds(client(SOURCE))
+        found = bounds(client(SOURCE))
         for place in (("trimmed", index) for index in PARTITIONS):
             self.load.floors[place] = max(self.load.floors[place], found[place][1] - self.dice.choice([0, 10, 20]))
         asked = [TopicPartition("trimmed", index, self.load.floors["trimmed", index]) for index in PARTITIONS]
-        insist(lambda: [it.result() for it in admin.delete_records(asked).values()])
+
+        def delete():
+            admin = AdminClient(client(SOURCE))
+            [it.result() for it in admin.delete_records(asked).values()]
+
+        insist(delete)
 
     def run_mirrors(self, count):
         running = [it for it in self.mirrors if not it.has_ended()]
@@ -310,7 +315,7 @@ def storm(cluster, seed, promote):
     except Broken as broken:
         return str(broken)
     finally:
-        it.load.may_end.set(), it.load.stop()
+        it.load.may_end.set(), it.load.stop(), it.standby.end(*it.standby.running)
 
 
 @case
