@@ -32,7 +32,7 @@ At first the deleted topics were looked at before the cards in each poll. A cont
 - That deleting should wait for a run's cards as uploading does. [A full store](bugs/full-store-is-never-emptied-after-a-restart.md) takes none. A run may now delete in a copy of the store, for the 12 s until it reports that. What it deletes is dead in either.
 - That a lineage from before cluster version 11 needs no date. [A drill of the same backups](bugs/drill-of-older-backups-passes-for-the-owner.md) has the same one.
 
-- That a store without cards belongs to any cluster whose lineage has no date. A drill of a cluster below version 11 then deleted there. Now only one that has never branched gets it unasked, unless it has no records. The others go on uploading until the raise.
+- That a store without cards belongs to any cluster whose lineage has no date. A drill of a cluster below version 11 then deleted there. Now only one that has never branched gets it unasked, unless it has no records and the branching was dated. The others go on uploading until the raise.
 
 ## The pulse
 

@@ -4,7 +4,8 @@
 //! Both are shown by *cards* in the folder `CLUSTER/owner`. A card's name says that its author knows of one run of one broker.
 //!
 //! - **The store is ours** if it has a card of our [`Lineage`], or the *deed* by which an operator gives it to that. A store
-//!   without cards belongs to a cluster that has not branched, or to any if it has no records. Machines and addresses prove
+//!   without cards belongs to a cluster that has not branched, or, if it has no records, to one that did so
+//!   at version 11, whose original would have left cards. Machines and addresses prove
 //!   nothing: a drill may have the same. A clone has even the same lineage, so a run that is to delete must also [hold the store](crate::pulse).
 //! - **The store is shared** once a few *sponsors* have each put a card of this run in it. No copy of the store has those.
 
@@ -239,8 +240,9 @@ impl Place<'_> {
             |to: Lineage| Some(format!("{}/{}", self.folder, to.deed())).filter(|it| keys.contains(it));
         let undated = |leaps| deed(Lineage { leaps, unix_ms: 0 });
         let is_given = deed(lineage).is_some() || lineage.began_undated() && undated(lineage.leaps).is_some();
-        let is_first =
-            cards.is_empty() && (!lineage.has_branched() || !call.is_unknown && !self.has_records()?);
+        let is_first = cards.is_empty()
+            && (!lineage.has_branched()
+                || !lineage.began_undated() && !call.is_unknown && !self.has_records()?);
         if !is_first && !is_given && cards.iter().all(|it| it.lineage != lineage) {
             return Ok(if cards.is_empty() { Roll::Unknown } else { Roll::Theirs });
         }
