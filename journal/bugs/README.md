@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (547)
+## Fixed (548)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -31,6 +31,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [drill-of-backups-without-a-store-passes-for-the-owner](drill-of-backups-without-a-store-passes-for-the-owner.md),
   [drill-of-older-backups-passes-for-the-owner](drill-of-older-backups-passes-for-the-owner.md),
   [drill-takes-the-store-from-a-real-recovery](drill-takes-the-store-from-a-real-recovery.md),
+  [drill-that-starts-before-the-first-upload-deletes-production-objects](drill-that-starts-before-the-first-upload-deletes-production-objects.md),
   [early-consumer-skips-work-at-a-forced-promotion](early-consumer-skips-work-at-a-forced-promotion.md),
   [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md), [election-while-widening](election-while-widening.md),
   [failed-restore-spoils-a-standby](failed-restore-spoils-a-standby.md), [file-system-reports-corruption](file-system-reports-corruption.md),
