@@ -145,6 +145,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 
 - [simulator](simulator.md): the real code from a seed, and the bugs that it found.
 - [fresh-seeds](fresh-seeds.md): what seeds beyond those of CI found, in the system and in the checks.
+- [features-meet-in-the-seeds](features-meet-in-the-seeds.md): each feature is drawn by itself, and each excuse covers only its reason.
 - [scripted-failures](scripted-failures.md): the long, exact stories that seeds do not reach.
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
