@@ -8,7 +8,7 @@
 
 **The cause.** The aborted batch hid the gap, and librdkafka takes a batch's success for that of all before it.
 
-**The fix.** A connection remembers the earliest batch of the explicit flow that it was told to send again, for whatever reason (`api/src/data/transactions/owed.rs`). A later one is told of a gap, until that one or the later one comes again.
+**The fix.** A connection remembers the last batch of the explicit flow that it was told to send again, for whatever reason (`api/src/data/transactions/owed.rs`). A later one is told of a gap, until that one or the later one comes again.
 
 **The tests.** The case of this name, `stalled-coordinator-loses-a-redone-batch`, and `reuse::nothing_is_taken_behind_a_batch_that_is_to_be_sent_again`.
 

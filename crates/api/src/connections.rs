@@ -343,8 +343,11 @@ impl Connections {
         self.open.get_mut(&id).map(|connection| &mut connection.gaps)
     }
 
+    /// Nothing is kept for KafkaJS. It judges each batch by its own answer, and a needless refusal can cost it records.
     pub fn owed(&mut self, id: ConnectionId) -> Option<&mut Owed> {
-        self.open.get_mut(&id).map(|connection| &mut connection.owed)
+        let connection =
+            self.open.get_mut(&id).filter(|it| it.has_named_software || !it.has_asked_for_versions);
+        connection.map(|connection| &mut connection.owed)
     }
 
     /// That client takes a new epoch whenever it aborts with a write in doubt.

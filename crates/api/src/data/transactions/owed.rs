@@ -13,33 +13,22 @@ use crate::topics::TopicKey;
 
 const MOST: usize = 4096;
 
+/// The last batch that was refused. One that is not beyond it begins its client's retries, and so has none before it.
 #[derive(Default)]
-pub(crate) struct Owed(FxHashMap<u64, Refused>);
-
-struct Refused {
-    earliest: Sequence,
-    /// Of the first batch that was refused behind it.
-    next: Option<i32>,
-}
+pub(crate) struct Owed(FxHashMap<u64, Sequence>);
 
 impl Owed {
     /// False if there is no room to note it.
     #[must_use]
     pub fn note(&mut self, topic: &TopicKey, index: i32, batch: Sequence) -> bool {
-        let new = || Refused { earliest: batch, next: None };
-        let refused = self.0.entry(key(topic, index, batch)).or_insert_with(new);
-        match is_before(refused.earliest, batch) {
-            true => _ = refused.next.get_or_insert(batch.first),
-            false => *refused = new(),
-        }
+        self.0.insert(key(topic, index, batch), batch);
         self.0.len() <= MOST
     }
 
     /// Whether its client may owe an earlier batch.
     pub fn has_earlier(&self, topic: &TopicKey, index: i32, batch: Sequence) -> bool {
         let refused = || self.0.get(&key(topic, index, batch));
-        !self.0.is_empty()
-            && refused().is_some_and(|it| is_before(it.earliest, batch) && it.next != Some(batch.first))
+        !self.0.is_empty() && refused().is_some_and(|&last| is_before(last, batch))
     }
 
     pub fn forget(&mut self, topic: &TopicKey, index: i32, batch: Sequence) {
