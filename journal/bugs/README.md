@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (548)
+## Fixed (550)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -57,6 +57,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
   [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
+  [needless-refusal-tears-a-transaction-of-kafkajs](needless-refusal-tears-a-transaction-of-kafkajs.md),
   [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
   [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md), [old-replica-after-take-over](old-replica-after-take-over.md),
   [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
@@ -220,7 +221,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [recompression-takes-gigabytes](recompression-takes-gigabytes.md),
   [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md), [reset-handshake](reset-handshake.md),
   [retention-starves-compaction](retention-starves-compaction.md), [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
-  [routers-address](routers-address.md), [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
+  [returning-leader-refuses-every-batch](returning-leader-refuses-every-batch.md), [routers-address](routers-address.md),
+  [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
   [single-copy-stalls-behind-a-deletion](single-copy-stalls-behind-a-deletion.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md),
@@ -378,7 +380,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
 
-## No test shows these yet (39)
+## No test shows these yet (42)
 
 - **Lost data:** [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md),
   [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md),
@@ -387,8 +389,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md), [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
+  [forced-tier-tells-a-wrong-end-of-the-sources-epoch](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md),
   [given-up-transaction-state](given-up-transaction-state.md), [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
-  [other-false-alarms](other-false-alarms.md), [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md),
+  [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md), [other-false-alarms](other-false-alarms.md),
+  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [second-given-up-offsets-count](second-given-up-offsets-count.md),
   [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
 - **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [half-deaf-voter](half-deaf-voter.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
