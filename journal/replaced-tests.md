@@ -1091,3 +1091,16 @@ system learns to survive something, look at every test that relies on that thing
 
 The second check found another pattern. A new fault or command needs a new excuse, and the first one written is wider than the fault. Tie
 each excuse to what the run did, and not to what a broker says.
+
+## Of the fixes to writes, coordinators and the seeds
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `late-marker-makes-a-standby-skip-work` ([the bug](bugs/commit-stays-torn-below-the-minimum.md)) | It holds its marker back by stopping one of two copies. | As strict, by an independent check that ran it |
+| Two tests of `reuse`, and `a_transaction_that_no_coordinator_has_on_record_still_times_out` | One waits 1.6 s for its refusal. The last demanded a wrong state. | Acceptable, by an independent reading |
+| `a_gap_that_an_abort_has_left_…` | It now covers only librdkafka. | **Narrower**, by an independent reading |
+| The list of types without golden bytes | `Subject` moved into a crate that the list covers. It is only hashed. | Acceptable, by an independent reading |
+| The seeds' `give_up_expired_objects` | After lost decisions, their operator runs the guide's DeleteRecords. Seed 1233 had stood before objects whose expiry was forgotten. | Not yet checked |
+| The seeds' audits of erasure and of tiers, and three new checks ([the list](features-meet-in-the-seeds.md)) | Each was relaxed after it had failed, two on a cause that was only inferred. | Not yet checked |
+| [The copies' storm](copy-storm.md) | Each attempt has a new client, since one had failed to run. | Not yet checked |
+| The cases of drills, and the script of erasure under stress | They wait longer, and it is split in two. | Not yet checked |

@@ -39,7 +39,10 @@ impl Handler for MetadataRequest {
             writer.i32(0); // throttle time
         }
         let controller = api.controller(image, to.listener);
-        let cache = api.metadata.of(to.listener, replicas);
+        // KafkaJS, which names no software, would be content with no leader for minutes.
+        let hides_leaders =
+            !replicas.beyond_a_cut().is_empty() && api.connections.has_named_software(to.connection);
+        let cache = api.metadata.of(to.listener, hides_leaders, replicas);
         writer.share(&cache.brokers(header, image));
         if header.version >= 1 {
             writer.i32(controller.0);
@@ -126,7 +129,7 @@ fn asked(request: &MetadataRequest, version: i16) -> Option<BTreeSet<TopicKey>> 
 }
 
 #[derive(Default)]
-pub(crate) struct MetadataCache(FxHashMap<Option<&'static str>, Pieces>);
+pub(crate) struct MetadataCache(FxHashMap<(Option<&'static str>, bool), Pieces>);
 
 impl MetadataCache {
     pub fn invalidate(&mut self, delta: &Delta) {
@@ -142,11 +145,17 @@ impl MetadataCache {
         }
     }
 
-    fn of(&mut self, listener: Option<&'static str>, replicas: &Replicas) -> &mut Pieces {
+    fn of(
+        &mut self,
+        listener: Option<&'static str>,
+        hides_leaders: bool,
+        replicas: &Replicas,
+    ) -> &mut Pieces {
         let beyond_a_cut = replicas.beyond_a_cut();
         self.0.retain(|_, pieces| pieces.beyond_a_cut == beyond_a_cut);
-        let blank = || Pieces { listener, beyond_a_cut: beyond_a_cut.to_vec(), ..Pieces::default() };
-        self.0.entry(listener).or_insert_with(blank)
+        let blank =
+            || Pieces { listener, hides_leaders, beyond_a_cut: beyond_a_cut.to_vec(), ..Pieces::default() };
+        self.0.entry((listener, hides_leaders)).or_insert_with(blank)
     }
 }
 
@@ -154,6 +163,8 @@ impl MetadataCache {
 #[derive(Default)]
 struct Pieces {
     listener: Option<&'static str>,
+    /// Those of partitions that we lead in vain.
+    hides_leaders: bool,
     /// As when the pieces were made.
     beyond_a_cut: Vec<BrokerId>,
     /// Filled on first use.
@@ -217,7 +228,13 @@ impl Pieces {
             begin_topic(writer, None, Some(&topic.name), topic.uuid);
             writer.length(topic.partitions.len());
             topic.partitions.peek_at_each(|index, partition| {
-                write_partition(writer, index, partition, &self.live, replicas)
+                write_partition(
+                    writer,
+                    index,
+                    partition,
+                    &self.live,
+                    self.hides_leaders && replicas.leads_in_vain(partition),
+                )
             });
         })
     }
@@ -267,13 +284,13 @@ fn write_partition(
     index: u32,
     partition: &Partition,
     live: &FxHashSet<BrokerId>,
-    replicas: &Replicas,
+    hides_leader: bool,
 ) {
     let leader = partition.leader.filter(|leader| live.contains(leader));
     writer.error(leader.is_none().then_some(ErrorCode::LeaderNotAvailable));
     writer.i32(index as i32);
-    // Java would connect here again at once, and so never ask another broker. With an error, KafkaJS would drop the whole answer.
-    writer.i32(leader.filter(|_| !replicas.leads_in_vain(partition)).map_or(-1, |leader| leader.0));
+    // Java would connect here again at once, and so never ask another broker.
+    writer.i32(leader.filter(|_| !hides_leader).map_or(-1, |leader| leader.0));
     if writer.version() >= 7 {
         writer.i32(partition.epoch.0);
     }
