@@ -11,3 +11,5 @@
 It is what [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md) left. A promise to compact is only in the logs, a floor reaches back over eight unvouched elections, and a skip is only in the metadata.
 
 **A fix to try:** Keep skips in the logs, as a tier's start is.
+
+**What was tried.** One of three replicas, among five brokers, was stopped while DeleteRecords took 60 of 100 records. The other two were then stopped, or in a second run killed, and it was forced to lead. It served no deleted record. A missed compaction, many elections and metadata that goes back were not tried.

@@ -1,13 +1,17 @@
 # innocent-connections-are-closed
 
-**Status:** open, not reproduced. **Kind:** E.
+**Status:** open, no time. **Kind:** E.
 
 **What is left:** After a fault, up to five innocent connections from a transactional producer's address are closed.
 
 **Met:** in one fault.
 
-**Found by:** an independent check of 0.3.0. It read the journal and the code, and no test shows this yet.
+**Test:** `innocent-connections-are-closed`.
+
+**Found by:** an independent check of 0.3.0. It read the journal and the code.
 
 **Cause:** Up to five innocent connections are closed, which can end `kcat`. X11 is broken, and the entry says "fixed".
 
 **A fix to try:** As C4.
+
+**How it showed.** A producer with kcat's library left amid a transaction, and the only broker restarted. A `kcat` that then waited 4 s for its input ended with 1. It goes on if the producer names another library.

@@ -11,3 +11,5 @@
 **Cause:** After a whole cluster stops, librdkafka may know only the last broker, and needs that one back.
 
 **A fix to try:** A stopping broker answers no Metadata once most have stopped.
+
+**What was tried.** Three brokers stopped one by one, and 24 untuned producers of the cases' librdkafka were each told of only the last. The other two returned, and went on after `shoal gone`. Every producer wrote again, in both of two runs. Consumers and older versions were not tried.

@@ -163,3 +163,22 @@ def gone_needs_the_administrator(cluster):
     assert ran.returncode == 0, ran
     assert cluster.cli("produce t", "after\n").returncode == 0
     return cluster.read("t") != ["before", "after"] and f"it serves {cluster.read('t')}"
+
+
+@case
+def half_deaf_voter(cluster):
+    """After a blackout, two voters of five are heard by all, and each hears only one other. In the control they hear nobody."""
+    cluster.segment(5), cluster.grow(5)
+    assert until(30, lambda: len(voters(cluster, 1)) == 5)
+    time.sleep(2), cluster.end(*cluster.running)
+    for broker in 4, 5:
+        cluster.drop(broker, f"iif eth0 ip saddr {host(1)}-{host(5)}" + f" ip saddr != {host(broker - 3)}" * FAULT)
+    for broker in range(1, 6):
+        cluster.start(broker)
+
+    def goes_on():
+        cli_at(cluster, 1, "gone 4 5 --yes")
+        return any(cluster.metrics(broker).get("is_controller") for broker in (1, 2, 3))
+
+    if not until(30, goes_on):
+        return f"there is no controller, and `shoal gone` says: {cli_at(cluster, 1, 'gone 4 5 --yes').stderr.strip()}"

@@ -38,6 +38,26 @@ def stock_clients_wait_a_minute(cluster):
 
 
 @case
+def rebalance_stands_five_minutes(cluster):
+    """P56. A rebalance waits for a killed member, and its coordinator loses power. In the control only the process dies."""
+    from confluent_kafka import Consumer
+
+    cluster.segment(3), cluster.grow(3), cluster.create("t")
+    assert cluster.cli("produce t", "x\n").returncode == 0
+    line = f"kcat -u -b {host(1)} -X session.timeout.ms=15000 -X enable.auto.commit=false -o beginning -G g t"
+    first = subprocess.Popen(line.split(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    assert first.stdout.readline()
+    first.kill()
+    servers = ",".join(map(host, cluster.running))
+    second = Consumer({"bootstrap.servers": servers, "group.id": "g", "auto.offset.reset": "earliest", "log_level": 0})
+    second.subscribe(["t"])
+    assert second.poll(5) is None, "the rebalance did not wait"
+    coordinator = ask(1, 10, 0, string("g")).take("hi")[1]
+    cut_power(cluster, coordinator) if FAULT else cluster.end(coordinator)
+    return not until(100, lambda: (it := second.poll(1)) and not it.error()) and "the group reads nothing for 100 s"
+
+
+@case
 def other_clients_wait(cluster):
     """With floating addresses, the coordinator of a consumer of KafkaJS loses power."""
     return kafkajs_waits(cluster, 1)

@@ -27,10 +27,10 @@ def node(cluster, script, word, out):
     )
 
 
-def readers(cluster):
+def readers(cluster, script=READER):
     outs = [cluster.folder / group for group in "abcdef"]
     for out in outs:
-        node(cluster, READER, out.name + "r2" * FAULT, out.open("w"))
+        node(cluster, script, out.name + "r2" * FAULT, out.open("w"))
 
     def without(word):
         assert put(cluster, "t", batch(b"k", word.encode()))
@@ -52,6 +52,15 @@ def killed_follower_strands_kafkajs(cluster):
     """P109. Six KafkaJS groups read from the follower in their rack, which is killed. The controls name no rack."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3])
     stuck = readers(cluster)
+    cluster.end(2), time.sleep(2)
+    return stuck("killed")
+
+
+@case
+def uncommitted_kafkajs_keeps_a_dead_follower(cluster):
+    """P109. The same, with `readUncommitted`."""
+    cluster.grow(3), place(cluster, "t", [1, 2, 3])
+    stuck = readers(cluster, READER.replace("rackId:", "readUncommitted: true, rackId:"))
     cluster.end(2), time.sleep(2)
     return stuck("killed")
 

@@ -333,10 +333,21 @@ def offset_is_reset_under_a_transaction(cluster):
 @case
 def librdkafka_hangs_after_a_blackout(cluster):
     """P59. A stock producer commits offsets in each transaction, and every broker is killed, up to four times."""
+    return hangs_after_a_blackout(cluster, {} if FAULT else {"metadata.recovery.strategy": "none"})
+
+
+@case
+def transactional_producer_hangs_behind_proxies(cluster):
+    """P59. The same, under a wrapper that hides the library's name. The control does not hide it."""
+    hidden = {"client.software.name": "other", "client.software.version": "1"}
+    return hangs_after_a_blackout(cluster, hidden if FAULT else {})
+
+
+def hangs_after_a_blackout(cluster, settings):
     cluster.grow(3), cluster.create("t")
     stock = {"bootstrap.servers": servers(cluster)["bootstrap.servers"], "log_level": 0}
     membership, commits = Consumer({**stock, "group.id": "g"}).consumer_group_metadata(), []
-    writer = Producer({**stock, "transactional.id": "a", **({} if FAULT else {"metadata.recovery.strategy": "none"})})
+    writer = Producer({**stock, "transactional.id": "a", **settings})
     writer.init_transactions(20)
 
     def work():
