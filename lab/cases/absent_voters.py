@@ -177,7 +177,9 @@ def half_deaf_voter(cluster):
         cluster.start(broker)
 
     def goes_on():
-        cli_at(cluster, 1, "gone 4 5 --yes")
+        for broker in 1, 2, 3:
+            for names in "4 5", "4", "5":
+                cli_at(cluster, broker, f"gone {names} --yes")
         return any(cluster.metrics(broker).get("is_controller") for broker in (1, 2, 3))
 
     if not until(30, goes_on):
