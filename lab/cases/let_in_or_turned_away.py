@@ -133,7 +133,7 @@ def innocent_connections_are_closed(cluster):
 
 
 @case
-def wrong_advice(cluster):
+def carriage_returns_hide_a_files_settings(cluster):
     """A settings file begins with a comment, and demands logins. Its lines end in bare carriage returns."""
     lines = ["# Logins", "SHOAL_SASL=true", f"SHOAL_ADMIN_PASSWORD={PASSWORD}", ""]
     (file := cluster.folder / "shoal.env").write_text(("\r" if FAULT else "\n").join(lines))

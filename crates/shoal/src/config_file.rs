@@ -61,8 +61,9 @@ fn names(command: &clap::Command) -> BTreeSet<&str> {
 
 /// No error quotes a value, which may be a secret.
 fn parse<'a>(text: &'a str, known: &BTreeSet<&str>) -> Result<Vec<(&'a str, &'a str)>> {
-    let lines =
-        (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty() && !line.starts_with('#'));
+    let lines = (1..)
+        .zip(text.lines().flat_map(|line| line.split('\r')).map(str::trim))
+        .filter(|(_, line)| !line.is_empty() && !line.starts_with('#'));
     let setting = |(number, line): (u32, &'a str)| {
         let sides = line.split_once('=').map(|(name, value)| (name.trim(), value.trim()));
         let is_a_librarys = |name: &str| OF_LIBRARIES.iter().any(|start| name.starts_with(start));
