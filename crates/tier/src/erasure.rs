@@ -35,14 +35,19 @@ impl Place<'_> {
         let mut due = Vec::from_iter(names().filter(is_due));
         due.sort_by_key(|it| Reverse(it.rank()));
         for &old in &due {
+            // The one that counts goes last.
+            let forms = || due.iter().rev().filter(|it| it.is_form_of(&old));
+            // An attempt that only failed to delete is finished, and not repeated. So no form ever goes but for a later one.
+            let newest = forms().max_by_key(|it| it.rewrite).expect("it is a form of itself");
+            if forms().count() > 1 && self.is_sound(newest)? {
+                for other in forms().filter(|&it| it != newest) {
+                    self.store.delete(&[other.key(self.folder)])?;
+                }
+                return Ok(Outcome::Unfinished);
+            }
             let Some(object) = self.get_if_there(&old.key(self.folder), None)? else { continue };
             if let Some(contents) = contents_from(start, &old, object) {
-                let bytes = contents.pieces.iter().map(|it| it.len() as u64).sum();
-                let bytes_before = old.totals().0.saturating_sub(bytes);
-                self.upload(
-                    Name { base: start, bytes, bytes_before, rewrite: Some(attempt), ..old },
-                    contents,
-                )?;
+                self.upload(Name { base: start, rewrite: Some(attempt), ..old }, contents)?;
                 for other in due.iter().filter(|&&it| it.is_form_of(&old) && it != old) {
                     self.store.delete(&[other.key(self.folder)])?;
                 }
@@ -54,6 +59,12 @@ impl Place<'_> {
             return Ok(Outcome::Unfinished);
         }
         Ok(Outcome::Finished)
+    }
+
+    fn is_sound(&self, name: &Name) -> Result<bool, Failure> {
+        self.find_marker()?;
+        let object = self.get_if_there(&name.key(self.folder), None)?;
+        Ok(object.is_some_and(|it| open(name, it).all(|(_, batches)| batches.is_some())))
     }
 
     /// For an object that a reader has found missing.
@@ -72,11 +83,19 @@ fn contents_from(start: Offset, name: &Name, object: Bytes) -> Option<Contents> 
     let (aborted, past) = (Index::read(name, index)?.aborted, past_in(index));
     let blocks = open(name, object).filter(|it| start < it.0).map(|it| it.1).collect::<Option<Vec<_>>>()?;
     let batches = blocks.into_iter().flatten().flat_map(Batches::split);
-    let thin = |batch: Batch| match batch.header().base_offset() < start {
+    let pieces = batches.filter(|it| start < it.header().end_offset()).map(Batches::from).collect();
+    Some(Contents { pieces, aborted, past })
+}
+
+/// Takes the records before an object's base out of its first batch. The name's totals stay.
+pub fn thin(name: &mut Name, pieces: &mut Vec<Batches>) {
+    let thinned = |batch: Batch| match batch.header().base_offset() < name.base {
         // Records that cannot be decoded stay, as they do in a segment.
-        true => retain(&batch, |record| start <= record.offset).unwrap_or(batch).into(),
+        true => retain(&batch, |record| name.base <= record.offset).unwrap_or(batch).into(),
         false => Batches::from(batch),
     };
-    let pieces = batches.filter(|it| start < it.header().end_offset()).map(thin).collect();
-    Some(Contents { pieces, aborted, past })
+    let first = pieces.remove(0);
+    pieces.splice(..0, first.split().map(thinned));
+    let bytes = pieces.iter().map(|it| it.len() as u64).sum();
+    (name.bytes, name.bytes_before) = (bytes, name.totals().0.saturating_sub(bytes));
 }

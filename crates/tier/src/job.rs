@@ -10,6 +10,7 @@ use shoal_base::{Batches, LeaderEpoch, Offset, mark};
 use shoal_metadata::BadObject;
 use shoal_storage::History;
 
+use crate::erasure::thin;
 use crate::leading::Step;
 use crate::listing::{Listed, Listing, PAGE, Past};
 use crate::name::{Name, key_after};
@@ -267,7 +268,8 @@ impl Place<'_> {
 
     /// It checks the object the way that a reader will come to it. The marker is found between two sights of the object, so
     /// the two are in one store even if a folder was unmounted or mounted meanwhile.
-    pub fn upload(&self, mut name: Name, contents: Contents) -> Result<(), Failure> {
+    pub fn upload(&self, mut name: Name, mut contents: Contents) -> Result<(), Failure> {
+        thin(&mut name, &mut contents.pieces);
         let object = seal(&mut name, contents);
         let key = name.key(self.folder);
         self.store.put(&key, object.clone())?;

@@ -53,6 +53,21 @@ fn deleted_records_leave_their_object_and_their_batch_although_the_store_garbles
     }
 }
 
+#[test]
+fn a_record_that_is_deleted_before_its_batch_is_uploaded_never_reaches_the_store() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, _) = tiered(sim, &[A, B, C]).await;
+        sim.waive("t");
+        sim.set_store_weather(StoreWeather { failing: 1.0, ..StoreWeather::default() });
+        sim.scribble(&partition, 10).await;
+        sim.delete_records(A, &partition, 3).await.unwrap();
+        sim.sleep(secs(2)).await;
+        sim.heal_store();
+        sim.expect(secs(60), "it is uploaded", || !sim.objects().is_empty()).await;
+        assert_eq!(record_counts(sim), [7]);
+    });
+}
+
 fn forget_a_deletion(has_old_disk: bool, excuses_a_moment: bool) {
     apart_on(with_store(8), async move |sim| {
         let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
