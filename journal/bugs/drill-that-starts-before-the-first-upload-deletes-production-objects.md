@@ -10,4 +10,4 @@
 
 **The fix.** A cluster that branched below version 11 always needs a deed.
 
-**The tests.** The case of this name.
+**The tests.** The case of this name, which failed twice before the fix, and holds with it.

@@ -110,11 +110,12 @@ impl Owner {
     /// While two brokers have different stores, nothing tells which is the right one.
     pub fn rights(&self, image: &Image) -> Rights {
         let is_ours = self.authors.is_some() && !is_reported(image, &StoreTrouble::Unshared);
+        let is_undoubted = is_ours && !self.pulse.is_doubted();
         let upload = match image.version < Version::THIRD {
-            true => is_ours || self.is_unknown,
-            false => is_ours && self.is_shared,
+            true => is_undoubted || self.is_unknown,
+            false => is_undoubted && self.is_shared,
         };
-        Rights { delete: is_ours && self.pulse.holds_store, upload: upload && !self.pulse.is_doubted() }
+        Rights { delete: is_ours && self.pulse.holds_store, upload }
     }
 
     /// Until the metadata shows it.

@@ -47,6 +47,8 @@ pub struct Pulse {
     seen: Option<(Bytes, Moment)>,
     /// For each author that had ended, or never been, by our metadata: its latest number, and how many were seen.
     strangers: BTreeMap<Incarnation, (u64, usize)>,
+    /// It has felt the pulse, and that does not show it to be at a new address.
+    is_at_home: bool,
     /// It has taken the store on nobody's word, so that others may be about to.
     owes_beat: bool,
     beats: u64,
@@ -54,9 +56,9 @@ pub struct Pulse {
 }
 
 impl Pulse {
-    /// Whether some sign speaks against this run.
+    /// Whether some sign speaks against this run, or it has yet to look.
     pub fn is_doubted(&self) -> bool {
-        !self.holds_store && self.strangers.values().any(|it| it.1 > 1)
+        !self.holds_store && (!self.is_at_home || self.strangers.values().any(|it| it.1 > 1))
     }
 
     pub fn take_store(&mut self) {
@@ -107,6 +109,7 @@ impl Pulse {
         let beat = Beat::read(&object);
         let has_moved = beat.as_ref().is_none_or(|it| it.runs.iter().all(|it| it.1 != me.address));
         let silence = if has_moved { 2 * SILENCE } else { SILENCE };
+        self.is_at_home = beat.is_none() || !has_moved;
         match beat {
             Some(beat) if beat.runs.iter().any(|it| it.0 == me.incarnation) => {
                 return self.holds_store = true;
