@@ -1084,6 +1084,12 @@ An independent check read each change since `34771c17`.
 | A drained broker holds no name ([the bug](bugs/draining-frees-a-name-that-still-takes-writes.md)) | It demanded the bug of a crashed broker. That broker now stops cleanly, and a second script demands the hold behind a cut. | Not yet checked |
 | The mark "a forgotten topic's id was given out again" ([the bug](bugs/new-topic-inherits-forgotten-offsets.md)) | Removed. From cluster version 11, topics' ids leap past lost decisions, which takes away the usual way to it. | **Weaker:** the code remains for lower versions and for metadata that goes back unnoticed, and the seeds need no longer reach it. |
 
+## Erased objects
+
+| Test | Change, and why | Verdict |
+|---|---|---|
+| The simulator's `check_deleted_object` | An erasure deletes an object whose later records must stay, so `0e2256f1` excused what another object holds. | An independent check found it **weaker than it need be**: any name was an excuse. Now the other object must have the bytes that were sent, and the same epoch at the deleted one's last offset. That is not yet checked |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

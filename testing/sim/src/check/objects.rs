@@ -98,14 +98,24 @@ impl World {
             return;
         }
         let folder = &key[..key.rfind('/').expect("every key has a folder") + 1];
-        let key = Key::parse(key).expect("no marker is deleted, and nothing that was set aside");
+        let (deleted, key) =
+            (key, Key::parse(key).expect("no marker is deleted, and nothing that was set aside"));
         if let Some(topic) = self.checks.order.newest.topic_with_uuid(key.topic) {
             let partition = TopicPartition { topic: topic.name.as_str().into(), index: key.index };
             self.checks.ledger.clocks.unix_ms = self.unix_ms();
-            // What another object holds may go early.
+            // What a sound object of the same history holds may go early.
+            let last_epoch = |object: &str| {
+                let mut bytes = self.bucket.sent.get(object)?.clone();
+                let mut batches = std::iter::from_fn(|| Batch::split_from(&mut bytes).ok());
+                batches.find(|it| key.end <= it.header().end_offset()).map(|it| it.header().leader_epoch())
+            };
+            let stands_in =
+                |other: &str| self.bucket.is_as_sent(other) && last_epoch(other) == last_epoch(deleted);
             let others =
                 self.bucket.objects.range(folder.to_owned()..).take_while(|it| it.0.starts_with(folder));
-            let held = others.filter_map(|it| Key::parse(it.0)).filter(|it| key.end <= it.end);
+            let held = others.filter_map(|(other, _)| {
+                Key::parse(other).filter(|it| (it.base + 1..=it.end).contains(&key.end) && stands_in(other))
+            });
             self.checks.ledger.check_start(&partition, held.map(|it| it.base).fold(key.end, Offset::min));
         }
     }

@@ -32,6 +32,8 @@ pub struct StoreWeather {
 #[derive(Default)]
 pub(crate) struct Bucket {
     pub objects: BTreeMap<String, Bytes>,
+    /// What brokers meant each object to hold.
+    pub sent: BTreeMap<String, Bytes>,
     pub weather: StoreWeather,
     /// These have been given another one, which stays empty.
     pub misled: Vec<BrokerId>,
@@ -47,6 +49,13 @@ pub(crate) struct Bucket {
     pub given_to: Option<Lineage>,
 }
 
+impl Bucket {
+    /// One that was harmed counts, since it will be put back.
+    pub fn is_as_sent(&self, key: &str) -> bool {
+        self.sent.get(key).is_some_and(|it| self.harmed.get(key).or(self.objects.get(key)) == Some(it))
+    }
+}
+
 pub(super) enum Step {
     Run(Job),
     Answer(Done),
@@ -59,6 +68,7 @@ struct Visit<'a> {
     weather: StoreWeather,
     dice: RefCell<&'a mut Dice>,
     late: RefCell<Vec<Step>>,
+    sent: RefCell<&'a mut BTreeMap<String, Bytes>>,
     deleted: RefCell<Vec<String>>,
 }
 
@@ -74,6 +84,7 @@ impl Visit<'_> {
 
 impl ObjectStore for Visit<'_> {
     fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        self.sent.borrow_mut().insert(key.to_owned(), bytes.clone());
         let (answer, mut bytes) = (self.answer(), Vec::from(bytes));
         if self.chance(self.weather.garbling) {
             let at = self.dice.borrow_mut().between(1, bytes.len() as u64) - 1;
@@ -152,8 +163,15 @@ impl World {
                 let (other, is_misled) = (&mut BTreeMap::new(), self.bucket.misled.contains(&broker));
                 let objects = RefCell::new(if is_misled { other } else { &mut self.bucket.objects });
                 let (weather, dice) = (self.bucket.weather, RefCell::new(&mut self.dice));
-                let visit =
-                    Visit { objects, weather, dice, late: RefCell::default(), deleted: RefCell::default() };
+                let sent = RefCell::new(&mut self.bucket.sent);
+                let visit = Visit {
+                    objects,
+                    weather,
+                    dice,
+                    sent,
+                    late: RefCell::default(),
+                    deleted: RefCell::default(),
+                };
                 let (kind, answer) = (job.kind(), Step::Answer(job.run(&visit)));
                 let Visit { late, deleted, .. } = visit;
                 for key in deleted.take() {
