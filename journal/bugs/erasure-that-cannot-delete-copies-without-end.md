@@ -1,6 +1,6 @@
 # erasure-that-cannot-delete-copies-without-end
 
-**Status:** fixed. **Kind:** D.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the erasure of objects, before its release.
 

@@ -1,6 +1,6 @@
 # older-object-keeps-records-before-its-base
 
-**Status:** open, not reproduced. **Kind:** D.
+**Status:** open, not reproduced. **Kind:** E.
 
 **What is left:** If DeleteRecords cut a batch before 0.3.0 uploaded it, the deleted records of that batch stay in the object until the start moves again.
 

@@ -1,6 +1,6 @@
 # record-deleted-before-its-upload-is-never-erased
 
-**Status:** fixed. **Kind:** D.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the erasure of objects, before its release.
 
