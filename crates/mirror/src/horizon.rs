@@ -54,7 +54,7 @@ impl Horizon {
         for ((_, end), open) in self.stable.iter().zip(open) {
             producers.extend(open.ok()?.iter().filter(|it| it.offsets.start < *end).map(|it| it.producer.id));
         }
-        (source.settled_producers(&producers).await == producers).then_some(())?;
+        (source.ask_coordinators(&producers).await.settled == producers).then_some(())?;
         let ends = source.all_ends_now(&keys).await?;
         self.reached.extend(ends);
         self.stable.clear();

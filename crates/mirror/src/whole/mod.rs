@@ -5,7 +5,8 @@
 //! been read that far, and writes in an [order] in which no marker precedes a record of its transaction. Those with several
 //! markers are [noted](ties) first, and a forced promotion [completes](completing) them.
 //!
-//! A backlog that is too long for this is written as it comes, after the target has noted that.
+//! A backlog that is too long for this is written as it comes, after the target has noted that. So is a commit of which
+//! the source cannot tell whether it has all its markers.
 
 mod completing;
 mod gate;
@@ -30,6 +31,7 @@ use uuid::Uuid;
 
 use self::gate::Gate;
 use self::order::{Order, order};
+use self::queue::Queue;
 use self::ties::{Tie, place_of};
 use self::unchecked::Unchecked;
 use crate::catalog::{Outline, Selection};
@@ -50,6 +52,8 @@ const LASTING: Duration = Duration::from_secs(10);
 const CAUGHT_UP: Duration = Duration::from_secs(1);
 const TIES_A_NOTE: usize = 100;
 const TORN: &str = "a backlog was being copied, so transactions may be here in part";
+const UNSURE: &str =
+    "the source could not tell an open transaction from a committed one, which may be here in part";
 const AWAITED: &str = "no transaction is committed here until its copy has caught up";
 
 pub struct WholeFlow {
@@ -202,21 +206,27 @@ impl WholeFlow {
         while let Err(error) = self.adopt_notes().await {
             self.suffer(self.holding(), format!("{error:#}")).await;
         }
-        let mut doubted = BTreeSet::new();
+        let (mut doubted, mut unknowable) = Default::default();
         loop {
             if self.holding().is_empty() && self.noted.borrow().is_whole() {
                 self.note(self.take_finished_ties()).await;
             } else {
-                doubted = self.round(&doubted).await;
+                doubted = self.round(&doubted, &mut unknowable).await;
             }
             sleep(BETWEEN_ROUNDS).await;
         }
     }
 
-    /// Takes and gives the [doubted](Order::doubted) producers.
-    async fn round(&self, doubted: &BTreeSet<i64>) -> BTreeSet<i64> {
+    /// Takes and gives the [doubted](Order::doubted) producers, and keeps since when each has been `unknowable`.
+    async fn round(&self, doubted: &BTreeSet<i64>, unknowable: &mut BTreeMap<i64, Instant>) -> BTreeSet<i64> {
         self.gate.held().round += 1;
-        let settled = self.source.settled_producers(doubted).await;
+        let told = self.source.ask_coordinators(doubted).await;
+        let since = |id| unknowable.get(&id).copied().unwrap_or_else(Instant::now);
+        *unknowable = told.unknowable.iter().map(|&id| (id, since(id))).collect();
+        let overdue =
+            unknowable.extract_if(.., |_, since| since.elapsed() > LASTING).map(|(id, _)| id).collect();
+        self.note_unsure(&overdue).await;
+        let settled = &told.settled | &overdue;
         let ends = self.source_ends().await;
         let planned = self.await_reading(ends.clone(), false).await.then(|| {
             let held = self.gate.held();
@@ -242,6 +252,23 @@ impl WholeFlow {
         }
         self.review_torn(ends).await;
         doubted
+    }
+
+    /// Their commits wait no longer. The topics count as torn until what these producers have open has ended.
+    async fn note_unsure(&self, producers: &BTreeSet<i64>) {
+        if producers.is_empty() {
+            return;
+        }
+        let is_touched = |queue: &Queue| {
+            let committed = queue.commits().map(|it| it.marker.producer.id);
+            committed.chain(queue.open.keys().copied()).any(|id| producers.contains(&id))
+        };
+        let topics = BTreeSet::from_iter(
+            self.gate.held().queues.iter().filter(|(_, it)| is_touched(it)).map(|(key, _)| key.topic.copy_id),
+        );
+        self.noted.borrow_mut().whole_at = None;
+        self.noted.borrow_mut().torn.extend(&topics);
+        self.note(topics.into_iter().map(|topic| torn(topic, Some(UNSURE))).collect()).await;
     }
 
     /// Of every partition that the source had when this was called.

@@ -9,7 +9,6 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::{Batch, LeaderEpoch, Marker, NewBatch, ProducerEpoch, Sequence};
 use shoal_records::{BatchBuilder, Codec, marker_batch, marker_of};
 
-use super::queue::Queue;
 use super::*;
 use crate::ends::{Name, Tail};
 
