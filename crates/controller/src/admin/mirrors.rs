@@ -2,7 +2,9 @@
 
 use rand::rngs::SmallRng;
 use shoal_base::{LeaderEpoch, TopicId, mark};
-use shoal_metadata::{Image, Mirror, MirrorChange, NewPartitions, Partition, Record, RefusalKind, Topic};
+use shoal_metadata::{
+    CopyNote, Image, Mirror, MirrorChange, NewPartitions, Partition, Record, RefusalKind, Topic,
+};
 use uuid::Uuid;
 
 use super::topics::{self, NewTopic};
@@ -58,10 +60,20 @@ pub fn change(
         }
         MirrorChange::Note(mut notes) => {
             notes.retain(|it| it.topic.is_none_or(|topic| draft.image().topic_with_uuid(topic).is_some()));
-            notes.into_iter().for_each(|note| draft.push(Record::CopyNoted(note.into())));
+            notes.into_iter().for_each(|it| note(draft, it));
         }
     }
     Ok(())
+}
+
+/// A topic that it closes begins new epochs, in which no leader tells an end before the writes under way are settled.
+fn note(draft: &mut Draft, note: CopyNote) {
+    let closed = note.topic.filter(|_| note.name == CopyNote::CLOSED && note.text.is_some());
+    let closed = closed.and_then(|it| draft.image().topic_with_uuid(it)).filter(|it| !it.is_closed).cloned();
+    draft.push(Record::CopyNoted(note.into()));
+    for (partition, before) in closed.iter().flat_map(Topic::partitions) {
+        draft.change(partition, before, Partition { epoch: before.epoch.next(), ..before.clone() });
+    }
 }
 
 /// Partitions that the source lacks would put keys in other places than it does.
