@@ -141,9 +141,10 @@ impl Mirror {
         keys: &[Key],
         report: impl FnMut(Progress),
     ) -> Result<(Vec<Offset>, WholeFlow)> {
+        let starts = Vec::from_iter(self.source.locate_all(keys).await?.iter().map(|it| it.bounds.start));
         let ends = self.source.ends(keys).await?;
         let flow = WholeFlow::start(self.source.clone(), self.target.clone());
-        flow.catch_up(keys, &ends, report).await.map(|()| (ends, flow))
+        flow.catch_up(keys, &starts, &ends, report).await.map(|()| (ends, flow))
     }
 
     /// Ends once every topic has been promoted. From its first copy on, no failure ends it.

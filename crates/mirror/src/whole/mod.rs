@@ -115,9 +115,11 @@ impl WholeFlow {
     }
 
     /// Copies at least up to these ends, and further if a transaction that has a marker before them needs that.
+    /// It deletes only up to the `starts`, which were all read before any of the ends.
     pub async fn catch_up(
         &self,
         keys: &[Key],
+        starts: &[Offset],
         ends: &[Offset],
         mut report: impl FnMut(Progress),
     ) -> Result<()> {
@@ -165,7 +167,7 @@ impl WholeFlow {
         }
         self.copy(keys, ends.iter().copied().map(Some));
         // Only now has it all that was made of the records which the source has deleted.
-        self.flow.allow_starts(|_| Offset::MAX);
+        self.flow.allow_starts(|key| keys.binary_search(key).map_or(0, |at| starts[at]));
         self.flow.finish(report).await?;
         self.gate.target.note_if_kept(self.take_finished_ties()).await
     }
