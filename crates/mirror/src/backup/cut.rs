@@ -38,7 +38,7 @@ impl Cluster {
         let mirrored = BTreeSet::from_iter(mirrored.map(|it| it.name));
         let mirrored = Vec::from_iter(keys.iter().filter(|key| mirrored.contains(&key.topic.text)).cloned());
         // A first reading makes the connections, and waits out a failover, before anybody has to wait for us.
-        self.read_cut(keys).await?;
+        let (first, _) = self.read_cut(keys).await?;
         // A standby may lack the output of the newest commits.
         let safe = if mirrored.is_empty() { Groups::new() } else { self.safe_groups().await? };
         let read = async {
@@ -54,7 +54,7 @@ impl Cluster {
         let (before, (mut groups, ends)) = read?;
         let starts = ends_of(&mirrored, self.locate_all(&mirrored).await?.iter().map(|it| it.bounds.start));
         let is_whole = before.is_some() && before == after;
-        take_back(&mut groups, &safe, &starts);
+        take_back(&mut groups, &first, &safe, &starts);
         Ok(Cut { groups, ends, is_whole })
     }
 
@@ -95,13 +95,18 @@ impl Cluster {
     }
 }
 
-/// As a forced promotion would, in the partitions whose `starts` are given.
-fn take_back(groups: &mut Groups, safe: &Groups, starts: &Ends) {
+/// As a forced promotion would, in the partitions whose `starts` are given. The `first` were read before the `safe`.
+fn take_back(groups: &mut Groups, first: &Groups, safe: &Groups, starts: &Ends) {
     for (name, group) in groups {
         for (topic, commits) in &mut group.commits {
-            for (&index, commit) in commits.iter_mut().filter(|(_, it)| it.is_copied) {
+            for (&index, commit) in commits {
                 let Some(start) = end_in(starts, topic, index) else { continue };
                 let safe = find(safe, name, topic, index);
+                // A group that runs here, and awaits no output from the source, has only gone on meanwhile.
+                let first = find(first, name, topic, index).unwrap_or(commit).offset;
+                if !commit.is_copied && safe.is_none_or(|it| !it.is_copied && first <= it.offset) {
+                    continue;
+                }
                 let offset = safe.map_or(start, |it| it.offset.max(start));
                 if offset < commit.offset {
                     (commit.offset, commit.note) =
