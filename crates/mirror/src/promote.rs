@@ -67,9 +67,7 @@ impl Mirror {
         let promoted = target.promote(copies.map(|(topic, copy)| (copy, topic.epoch)), &keys).await;
         match stays_open {
             None => promoted.context(MAY_BE_CLOSED)?,
-            Some(why) => {
-                promoted.map(|()| warn(format!("the source cannot be closed, since {why}. {LEFT_BEHIND}")))?
-            }
+            Some(why) => promoted.map(|()| warn(cannot_close(why)))?,
         }
 
         // A mirror that was running may have put an older commit over ours, until the promotion stopped it. And a
@@ -79,6 +77,11 @@ impl Mirror {
         let all = plan.keys(|_, copy| {
             !copy.mirror.is_promoted || has_all && !notes.has(Some(copy.id), CopyNote::SEALED)
         });
+        if stays_open.is_none()
+            && let Some(why) = self.close_promoted(earlier, &all).await?
+        {
+            warn(cannot_close(why));
+        }
         let (reached, present) =
             (ends_of(&all, target.ends_at_promotion(&all).await?), target.safe_groups().await?);
         let occupied =
@@ -99,6 +102,23 @@ impl Mirror {
         Ok(plan.copies.into_keys().collect())
     }
 
+    /// Closes what earlier promotions have left open, or gives the reason. Those that are not `whole` here may be in use there.
+    async fn close_promoted(&self, mut keys: Vec<Key>, whole: &[Key]) -> Result<Option<&'static str>> {
+        if keys.is_empty() {
+            return Ok(None);
+        }
+        if let Ok(notes) = self.source.notes().await {
+            keys.retain(|key| !notes.has(Some(key.topic.source_id), CopyNote::CLOSED));
+        }
+        let (keys, others): (Vec<_>, Vec<_>) =
+            keys.into_iter().partition(|key| whole.binary_search(key).is_ok());
+        let stays_open = self.source.close(&keys).await?;
+        let has_parted = !others.is_empty() || !self.left_behind(&keys).await?.is_empty();
+        Ok(stays_open.or(has_parted.then_some(
+            "some topics were promoted by force, or have been written to there since their promotion",
+        )))
+    }
+
     /// Gives the ends that it has reached.
     async fn copy_flawless(&self, keys: &[Key], doubted: Vec<Key>) -> Result<Vec<Offset>> {
         let (ends, flow) = self.catch_up(keys, drop).await?;
@@ -110,7 +130,9 @@ impl Mirror {
     /// Copies the commits, unless there is a reason not to promote. The copies have these ends, and the source had the
     /// `earlier` groups when it had them.
     async fn objection(&self, plan: &Plan, ends: &[Offset], earlier: &Groups) -> Result<Option<String>> {
-        let (keys, groups) = (&plan.mirrored(), self.source.groups().await?);
+        let keys = &plan.mirrored();
+        // In this order, a transaction that commits meanwhile shows in one of them.
+        let (pending, groups) = (self.source.group_in_transaction(keys).await?, self.source.groups().await?);
         let (stable, located) =
             (self.source.last_stable_offsets(keys).await?, self.source.locate_all(keys).await?);
         let (starts, by_name) =
@@ -122,6 +144,10 @@ impl Mirror {
             Some("the source is still gaining topics or partitions".into())
         } else if let Some(key) = moved(keys, ends, &stable) {
             Some(format!("{key} has an open transaction at the source; end it, or let it time out"))
+        } else if let Some(group) = pending {
+            Some(format!(
+                "group {group:?} has offsets in an open transaction at the source; end it, or let it time out"
+            ))
         } else if let Some(group) = still_reading(&groups, &starts, &by_name) {
             Some(format!(
                 "group {group:?} has members at the source, and records left to read; stop them, or let them finish"
@@ -137,6 +163,10 @@ impl Mirror {
             occupied.first().map(|group| has_members_here(group) + "; stop those here for a moment")
         })
     }
+}
+
+fn cannot_close(why: &str) -> String {
+    format!("the source cannot be closed, since {why}. {LEFT_BEHIND}")
 }
 
 fn moved(keys: &[Key], before: &[Offset], after: &[Offset]) -> Option<String> {

@@ -12,7 +12,7 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
 use kafka_protocol::messages::{GroupId, OffsetCommitRequest, OffsetFetchRequest};
 use shoal_base::Moment;
-use shoal_client::{BrokerId, Target, check, topic_name};
+use shoal_client::{BrokerId, Error, Target, check, topic_name};
 use shoal_metadata::{MIRROR_TAG, Mirror};
 use shoal_status::Question;
 use tokio::time::{Instant, sleep, timeout};
@@ -74,6 +74,43 @@ impl Cluster {
             });
             return Ok(groups.collect());
         }
+    }
+
+    /// Any group for which a transaction that has not ended has sent an offset of these partitions.
+    pub(crate) async fn group_in_transaction(&self, keys: &[Key]) -> Result<Option<String>> {
+        let (groups, meant) = (self.groups().await?, without_ends(keys));
+        let ask = async |name: &String| {
+            let asked = OffsetFetchRequestGroup::default()
+                .with_group_id(GroupId(name.clone().into()))
+                .with_topics(None);
+            let request = OffsetFetchRequest::default()
+                .with_groups(vec![asked])
+                .with_require_stable(true)
+                .with_unknown_tagged_field(MIRROR_TAG, vec![0].into());
+            let told = self.client.call_once(self.client.coordinator(name).await?, &request).await?.groups;
+            let mut existing =
+                told.iter().filter(|it| it.error_code != ResponseError::GroupIdNotFound.code());
+            existing.try_for_each(|it| check(it.error_code, None))?;
+            Ok::<_, Error>(told.iter().flat_map(|it| &it.topics).any(|topic| {
+                topic.partitions.iter().any(|it| {
+                    it.error_code == ResponseError::UnstableOffsetCommit.code()
+                        && commits::end_in(&meant, &topic.name, it.partition_index).is_some()
+                })
+            }))
+        };
+        let insist = async |name: &String| {
+            let give_up = Instant::now() + self.client.config().patience;
+            loop {
+                match ask(name).await {
+                    Err(error) if error.is_retriable() && Instant::now() < give_up => {
+                        sleep(self.client.config().retry_backoff).await;
+                    }
+                    outcome => return outcome.map(|is_pending| is_pending.then(|| name.clone())),
+                }
+            }
+        };
+        let found = crate::at_once(groups.keys(), insist).await.into_iter().find_map(Result::transpose);
+        self.needed("ask for the offsets of open transactions", found.transpose())
     }
 
     /// Gives the groups that it could not write to, because they have members here. Only release 0.3.0 refuses a mirror for that.
