@@ -1084,6 +1084,15 @@ An independent check read each change since `34771c17`.
 | A drained broker holds no name ([the bug](bugs/draining-frees-a-name-that-still-takes-writes.md)) | It demanded the bug of a crashed broker. That broker now stops cleanly, and a second script demands the hold behind a cut. | Not yet checked |
 | The mark "a forgotten topic's id was given out again" ([the bug](bugs/new-topic-inherits-forgotten-offsets.md)) | Removed. From cluster version 11, topics' ids leap past lost decisions, which takes away the usual way to it. | **Weaker:** the code remains for lower versions and for metadata that goes back unnoticed, and the seeds need no longer reach it. |
 
+## Copies
+
+| Test | Change, and why | Verdict of an independent check |
+|---|---|---|
+| `verify-misses-a-forgotten-producer` | A promoted source [is closed](bugs/promote-misses-a-slow-writer.md), so it reopens that first. | As strict |
+| The simulator's check of producer ids | It has an excuse for repeated ids. | As strict |
+| The flow's `overtaken.rs` | It changed with the rules for [overtaken copies](overtaken-copies.md). | Stricter |
+| `safe-commit-falls-behind-the-start` ([the bug](bugs/safe-commit-falls-behind-the-start.md)) | It no longer asserts that the standby deletes at once, which its sibling forbids. | It demands the same outcome, but by reading has **lost its trigger**. |
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the
