@@ -55,6 +55,10 @@ impl Participant {
     pub fn watch(&mut self, now: Now, id: PartitionId, replicas: &Replicas) {
         if replicas.log(id).is_some_and(|log| !log.transactions().open().is_empty()) {
             self.overdue.watch(now.at, id);
+            // Readers get committed transactions in part until those that the source has left open are aborted.
+            if replicas.image().topic(id.topic).is_some_and(|it| it.mirror.is_some()) {
+                self.overdue.hasten(id);
+            }
         }
     }
 }

@@ -72,6 +72,11 @@ impl Overdue {
         self.due.get_or_insert(now + BETWEEN_REVIEWS);
     }
 
+    /// What is open in this watched log is asked about at the next review, though that be the first to find it.
+    pub fn hasten(&mut self, id: PartitionId) {
+        self.watched.entry(id).and_modify(|end_then| *end_then = Offset::MAX);
+    }
+
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas) {
         if self.due.is_none_or(|due| now.at < due) {
             return;
