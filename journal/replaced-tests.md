@@ -1089,6 +1089,14 @@ An independent check read each change since `34771c17`.
 | Test | Change, and why | Verdict |
 |---|---|---|
 | The simulator's `check_deleted_object` | An erasure deletes an object whose later records must stay, so `0e2256f1` excused what another object holds. | An independent check found it **weaker than it need be**: any name was an excuse. Now the other object must have the bytes that were sent, and the same epoch at the deleted one's last offset. That is not yet checked |
+## Copies
+
+| Test | Change, and why | Verdict of an independent check |
+|---|---|---|
+| `verify-misses-a-forgotten-producer` | A promoted source [is closed](bugs/promote-misses-a-slow-writer.md), so it reopens that first. | As strict |
+| The simulator's check of producer ids | It has an excuse for repeated ids. | As strict |
+| The flow's `overtaken.rs` | It changed with the rules for [overtaken copies](overtaken-copies.md). | Stricter |
+| `safe-commit-falls-behind-the-start` ([the bug](bugs/safe-commit-falls-behind-the-start.md)) | It no longer asserts that the standby deletes at once, which its sibling forbids. | It demands the same outcome, but by reading has **lost its trigger**. |
 
 ## What we learnt
 
