@@ -3,19 +3,21 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (550)
+## Fixed (562)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
   [backup-from-when-alone](backup-from-when-alone.md), [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md),
   [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
+  [backup-of-a-standby-keeps-a-moved-groups-place](backup-of-a-standby-keeps-a-moved-groups-place.md),
   [backup-of-a-standby-takes-the-unsafe-commit](backup-of-a-standby-takes-the-unsafe-commit.md),
   [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
   [backup-overlooks-a-lost-partition](backup-overlooks-a-lost-partition.md), [backup-overlooks-a-lost-topic](backup-overlooks-a-lost-topic.md),
   [batch-behind-a-reused-sequence-confirms-it](batch-behind-a-reused-sequence-confirms-it.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
   [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
-  [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md), [comma-shortens-retention](comma-shortens-retention.md),
+  [closed-socket-repeats-its-acknowledgement](closed-socket-repeats-its-acknowledgement.md),
+  [closed-source-confirms-a-write-under-way](closed-source-confirms-a-write-under-way.md), [comma-shortens-retention](comma-shortens-retention.md),
   [commit-after-a-transaction-is-confirmed-and-dropped](commit-after-a-transaction-is-confirmed-and-dropped.md),
   [commit-beside-pending-offsets-is-confirmed-and-dropped](commit-beside-pending-offsets-is-confirmed-and-dropped.md),
   [commit-of-a-running-group-expires-at-the-standby](commit-of-a-running-group-expires-at-the-standby.md), [commit-to-old-topic](commit-to-old-topic.md),
@@ -82,8 +84,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md),
   [send-after-a-refusal-commits-half-a-transaction](send-after-a-refusal-commits-half-a-transaction.md),
   [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
-  [single-copy-unmounted](single-copy-unmounted.md), [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md),
-  [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
+  [single-copy-deletes-input-whose-output-it-lacks](single-copy-deletes-input-whose-output-it-lacks.md), [single-copy-unmounted](single-copy-unmounted.md),
+  [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md), [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md),
+  [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
   [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md),
   [standby-deletes-input-whose-output-it-lacks](standby-deletes-input-whose-output-it-lacks.md),
   [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [start-deletes-an-operators-file](start-deletes-an-operators-file.md),
@@ -101,7 +104,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
   [alarm-before-the-next-read](alarm-before-the-next-read.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
-  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
+  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md),
+  [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
+  [closed-source-commits-a-transactions-offsets](closed-source-commits-a-transactions-offsets.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
   [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),
@@ -199,7 +204,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
-  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
+  [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md), [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
   [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
   [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
@@ -214,7 +219,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
   [odd-session-hangs-broker](odd-session-hangs-broker.md), [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
-  [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md), [own-name-is-loopback](own-name-is-loopback.md),
+  [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md),
+  [open-transaction-stops-a-copy-of-the-last-release](open-transaction-stops-a-copy-of-the-last-release.md), [own-name-is-loopback](own-name-is-loopback.md),
   [pair-swaps-addresses](pair-swaps-addresses.md), [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md),
   [promise-displaces-follow](promise-displaces-follow.md), [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md),
   [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md), [rebuild-fills-all](rebuild-fills-all.md),
@@ -235,6 +241,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [why-refuses-for-a-partition-without-a-commit](why-refuses-for-a-partition-without-a-commit.md),
   [young-store-without-checkpoints-cannot-start](young-store-without-checkpoints-cannot-start.md).
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md),
+  [carriage-returns-hide-a-files-settings](carriage-returns-hide-a-files-settings.md),
   [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md), [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md),
   [crowded-dashboard](crowded-dashboard.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
   [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-onlooker](deleted-onlooker.md),
@@ -256,19 +263,20 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md), [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md),
   [blind-witness](blind-witness.md), [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
   [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
-  [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [candidate-helps-its-rival](candidate-helps-its-rival.md),
-  [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md), [closed-window-resets](closed-window-resets.md),
-  [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md), [compaction-never-fits](compaction-never-fits.md),
-  [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
-  [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [damage-not-read-again](damage-not-read-again.md),
-  [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
-  [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
-  [deleted-value-never-compacted](deleted-value-never-compacted.md), [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md),
-  [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
+  [busy-partition-never-catches-up](busy-partition-never-catches-up.md), [busy-standby-has-whole-transactions](busy-standby-has-whole-transactions.md),
+  [candidate-helps-its-rival](candidate-helps-its-rival.md), [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
+  [closed-window-resets](closed-window-resets.md), [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md),
+  [compaction-never-fits](compaction-never-fits.md), [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
+  [crash-beside-silent-voter](crash-beside-silent-voter.md), [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md),
+  [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
+  [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
+  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
+  [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
+  [demoted-leader-comes-back](demoted-leader-comes-back.md),
   [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md), [drained-broker-rejoins](drained-broker-rejoins.md),
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
   [emptied-log-stays-cramped](emptied-log-stays-cramped.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
-  [erasure-skips-objects](erasure-skips-objects.md),
+  [erasure-skips-objects](erasure-skips-objects.md), [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
   [fatal-error-is-no-json](fatal-error-is-no-json.md),
@@ -301,20 +309,22 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md),
   [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md),
   [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
+  [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
   [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
   [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
-  [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md),
-  [restarts-starve-scrub](restarts-starve-scrub.md), [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md),
-  [retired-address-admitted](retired-address-admitted.md), [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md),
-  [revoked-fetch](revoked-fetch.md), [rivals-both-make-way](rivals-both-make-way.md), [runbook-waits-for-ever](runbook-waits-for-ever.md),
-  [seed-name-is-gone](seed-name-is-gone.md), [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md),
-  [slow-and-lossy-leader](slow-and-lossy-leader.md), [slow-broker-fails-readiness](slow-broker-fails-readiness.md),
-  [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [slow-network-drops-followers](slow-network-drops-followers.md),
-  [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
-  [small-mismatches-with-kafka](small-mismatches-with-kafka.md), [start-blames-the-write](start-blames-the-write.md),
-  [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md), [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md),
-  [tickles-starve](tickles-starve.md), [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md),
-  [two-clean-stops](two-clean-stops.md), [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
+  [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
+  [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
+  [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [retired-address-admitted](retired-address-admitted.md),
+  [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md), [revoked-fetch](revoked-fetch.md),
+  [rivals-both-make-way](rivals-both-make-way.md), [runbook-waits-for-ever](runbook-waits-for-ever.md), [seed-name-is-gone](seed-name-is-gone.md),
+  [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
+  [slow-broker-fails-readiness](slow-broker-fails-readiness.md), [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md),
+  [slow-network-drops-followers](slow-network-drops-followers.md), [slower-disk-carousel](slower-disk-carousel.md),
+  [slower-disk-then-blackout](slower-disk-then-blackout.md), [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
+  [start-blames-the-write](start-blames-the-write.md), [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md),
+  [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md), [tickles-starve](tickles-starve.md),
+  [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md), [two-clean-stops](two-clean-stops.md),
+  [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-ends-anonymous-producers](upgrade-ends-anonymous-producers.md),
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
@@ -359,55 +369,62 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (26)
+## There was no time for these (47)
 
 - **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
-  [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md).
-- **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md).
+  [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
+  [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md),
+  [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md),
+  [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md), [seal-can-be-forged](seal-can-be-forged.md),
+  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md).
+- **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
+  [given-up-transaction-state](given-up-transaction-state.md), [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md),
+  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
 - **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
-  [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
+  [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [half-deaf-voter](half-deaf-voter.md),
+  [hang-up-ends-the-admin-of-an-older-sarama](hang-up-ends-the-admin-of-an-older-sarama.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-must-compact-first](leader-must-compact-first.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [no-controller-unexplained](no-controller-unexplained.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [paused-broker-does-not-follow-voters-that-went-back](paused-broker-does-not-follow-voters-that-went-back.md),
-  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md).
-- **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
-  [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md).
-- **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
-  [demoted-leader-keeps-it](demoted-leader-keeps-it.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
-  [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
-  [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
-
-## No test shows these yet (42)
-
-- **Lost data:** [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md),
-  [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md),
-  [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md),
-  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md),
-  [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md), [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
-  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
-- **Wrong answers:** [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
-  [forced-tier-tells-a-wrong-end-of-the-sources-epoch](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md),
-  [given-up-transaction-state](given-up-transaction-state.md), [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
-  [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md), [other-false-alarms](other-false-alarms.md),
-  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [second-given-up-offsets-count](second-given-up-offsets-count.md),
-  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
-- **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [half-deaf-voter](half-deaf-voter.md),
-  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
-  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
-  [starved-writes-expire](starved-writes-expire.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md),
+  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
+  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
+  [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md),
   [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
-- **Security holes:** [audit-lines-are-lost](audit-lines-are-lost.md), [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md),
-  [certificates-go-by-one-clock](certificates-go-by-one-clock.md), [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
-  [old-password-after-a-crash](old-password-after-a-crash.md), [seal-can-be-forged](seal-can-be-forged.md).
+- **Security holes:** [audit-lines-are-lost](audit-lines-are-lost.md), [bounds-can-be-passed](bounds-can-be-passed.md),
+  [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md), [certificates-go-by-one-clock](certificates-go-by-one-clock.md),
+  [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md), [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md),
+  [old-password-after-a-crash](old-password-after-a-crash.md).
+- **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
+  [demoted-leader-keeps-it](demoted-leader-keeps-it.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
+  [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
+  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
+  [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
+  [right-timestamps-are-refused](right-timestamps-are-refused.md), [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
+
+## No test shows these yet (25)
+
+- **Lost data:** [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md), [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
+  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
+- **Wrong answers:** [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
+  [coordinator-has-not-heard-of-a-closing](coordinator-has-not-heard-of-a-closing.md),
+  [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
+  [forced-tier-tells-a-wrong-end-of-the-sources-epoch](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md),
+  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
+  [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md), [other-false-alarms](other-false-alarms.md),
+  [second-given-up-offsets-count](second-given-up-offsets-count.md).
+- **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
+  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
+  [start-is-refused-for-good](start-is-refused-for-good.md), [starved-writes-expire](starved-writes-expire.md).
+- **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
   [follower-with-slow-syncs-leaves-at-once](follower-with-slow-syncs-leaves-at-once.md),
-  [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
-  [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
-  [rare-seeds-stall](rare-seeds-stall.md), [right-timestamps-are-refused](right-timestamps-are-refused.md), [sometimes-in-time](sometimes-in-time.md),
-  [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md), [wrong-advice](wrong-advice.md).
+  [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md),
+  [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md), [rare-seeds-stall](rare-seeds-stall.md),
+  [sometimes-in-time](sometimes-in-time.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
+  [wrong-advice](wrong-advice.md).
 
 ## Limits that no broker can lift (7)
 

@@ -4,7 +4,7 @@
 
 **What is left:** A clone with its original's addresses can upload to the original's store for its first 8 s. The original then raises a false loss alarm.
 
-**Met:** in a drill from cloned volumes, in a network of its own, that is written to at once.
+**Met:** in rare faults.
 
 **Found by:** reading [the fix for other addresses](clone-uploads-into-productions-store.md). No test shows this yet.
 

@@ -4,7 +4,7 @@
 
 **What is left:** If DeleteRecords cut a batch before 0.3.0 uploaded it, the deleted records of that batch stay in the object until the start moves again.
 
-**Met:** after an upgrade from 0.3.0.
+**Met:** in rare faults.
 
 **Found by:** reading the code, along with [the same bug of new objects](record-deleted-before-its-upload-is-never-erased.md). No test shows this yet.
 

@@ -1,8 +1,8 @@
 # seal-can-be-forged
 
-**Status:** open, no time. **Kind:** D.
+**Status:** open, no time. **Kind:** A.
 
-**What is left:** A writer can hide a batch inside a record, which is served if the outer header is then damaged.
+**What is left:** A writer can hide a batch inside a record, which is served if the outer header is then damaged, and the sound batch behind it is given up.
 
 **Met:** under attack.
 
