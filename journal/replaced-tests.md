@@ -1080,8 +1080,8 @@ An independent check read each change since `34771c17`.
 | `a_leader_that_never_reached_its_restarted_followers_…` ([the bug](bugs/leader-dies-just-after-a-blackout.md)) | Its followers must be suspects, so it runs at cluster version 10. A second script tells the story at 11. | As strict at version 10, by an independent check |
 | The seeds' one order ([the rule](hearing-every-broker.md)) | After decisions were lost, a broker may show the very image that the lost history had at its index. | **Weaker** by that. An independent check found it too wide, so it now holds only for the first image of a run |
 | The seeds' 15 s ([the rule](hearing-every-broker.md)) | They do not hold while the metadata is known to have gone back, and a broker without a replica on record is down or has the log. | **Weaker** by that. An independent check found it **weaker than it need be**: it also excuses brokers that were heard or are gone. Not narrowed yet |
-| The seeds' last audit ([the bug](bugs/forgotten-retention-destroys-records.md)) | It acknowledges an alarm about lost decisions before it demands that records expire. It has checked the alarms by then. | Not yet checked |
-| A drained broker holds no name ([the bug](bugs/draining-frees-a-name-that-still-takes-writes.md)) | It demanded the bug of a crashed broker. That broker now stops cleanly, and a second script demands the hold behind a cut. | Not yet checked |
+| The seeds' last audit ([the bug](bugs/forgotten-retention-destroys-records.md)) | It acknowledges an alarm about lost decisions before it demands that records expire. It has checked the alarms by then. | By an independent reading: As strict |
+| A drained broker holds no name ([the bug](bugs/draining-frees-a-name-that-still-takes-writes.md)) | It demanded the bug of a crashed broker. That broker now stops cleanly, and a second script demands the hold behind a cut. | By an independent reading: As strict |
 | The mark "a forgotten topic's id was given out again" ([the bug](bugs/new-topic-inherits-forgotten-offsets.md)) | Removed. From cluster version 11, topics' ids leap past lost decisions, which takes away the usual way to it. | **Weaker:** the code remains for lower versions and for metadata that goes back unnoticed, and the seeds need no longer reach it. |
 
 ## Erased objects
@@ -1114,7 +1114,7 @@ each excuse to what the run did, and not to what a broker says.
 | Two tests of `reuse`, and `a_transaction_that_no_coordinator_has_on_record_still_times_out` | One waits 1.6 s for its refusal. The last demanded a wrong state. | Acceptable, by an independent reading |
 | `a_gap_that_an_abort_has_left_…` | It now covers only librdkafka. | **Narrower**, by an independent reading |
 | The list of types without golden bytes | `Subject` moved into a crate that the list covers. It is only hashed. | Acceptable, by an independent reading |
-| The seeds' `give_up_expired_objects` | After lost decisions, their operator runs the guide's DeleteRecords. Seed 1233 had stood before objects whose expiry was forgotten. | Not yet checked |
-| The seeds' audits of erasure and of tiers, and three new checks ([the list](features-meet-in-the-seeds.md)) | Each was relaxed after it had failed, two on a cause that was only inferred. | Not yet checked |
-| [The copies' storm](copy-storm.md) | Each attempt has a new client, since one had failed to run. | Not yet checked |
-| The cases of drills, and the script of erasure under stress | They wait longer, and it is split in two. | Not yet checked |
+| The seeds' `give_up_expired_objects` | After lost decisions, their operator runs the guide's DeleteRecords. Seed 1233 had stood before objects whose expiry was forgotten. | By an independent reading: **Slightly weaker**, since it gives up any missing object of such a topic |
+| The seeds' audits of erasure and of tiers, and three new checks ([the list](features-meet-in-the-seeds.md)) | Each was relaxed after it had failed, two on a cause that was only inferred. | By an independent reading: **Weaker than they need be**, and the old audits were not shown wrong. That of tiers now waits only for an untrimmed partition's own uploads. That of erasure still excuses what is deleted in its idle 15 s |
+| [The copies' storm](copy-storm.md) | Each attempt has a new client, since one had failed to run. | By an independent reading: As strict |
+| The cases of drills, and the script of erasure under stress | They wait longer, and it is split in two. | By an independent reading: Stricter, but one recovery gets 30 s for 15. The script is about as strict, and also no longer assumes one object |

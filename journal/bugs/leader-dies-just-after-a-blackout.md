@@ -17,3 +17,5 @@
 **The fix.** From cluster version 11 the election trusts every sound in-sync log that equals the winner's. The case holds, and so does `absentees::equal_logs_succeed_a_leader_that_dies_just_after_a_blackout`.
 
 **Why not shorter logs.** A record can be read before any disk says that it is committed. So a shorter log cannot be told from an old one that lacks such a record.
+
+The case has since failed once, in a run of all the cases on a loaded machine. Whether a log was shorter there was not traced.

@@ -39,6 +39,7 @@ impl Api {
         let is_librdkafka = self.transactions.hang_ups.fingerprint(call.to.connection).is_some();
         let may_stay = in_doubt <= MOST_ANSWERS_IN_DOUBT
             || is_librdkafka
+                && self.connections.has_shown_purpose(call.to.connection)
                 && self
                     .connections
                     .fence(call.to.connection)

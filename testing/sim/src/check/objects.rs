@@ -139,14 +139,16 @@ impl Sim {
             holders.into_iter().find(keeps).filter(|_| uploads && is_brief && is_dated_right)
         };
         let since = self.now();
-        let (mut limit, mut uploads) = (since + secs(10) + self.world().time_for_tiers(since), 0);
+        let mut limit = since + secs(10) + self.world().time_for_tiers(since);
+        let mut ends = std::collections::BTreeMap::new();
         loop {
             let tiers = self.image().tiers;
             // A long log on a slow disk takes the time that it needs.
-            if std::mem::replace(&mut uploads, self.tally_of("tier: decisions that record an upload"))
-                < uploads
-            {
-                limit = limit.max(self.now() + TIME_TO_EXPIRE);
+            for partition in partitions.iter().filter(|it| is_untrimmed(it).is_some()) {
+                let end = self.world().id_of(partition).and_then(|id| tiers.get(id)).map(|tier| tier.end);
+                if ends.insert(partition, end).is_none_or(|before| before < end) {
+                    limit = limit.max(self.now() + TIME_TO_EXPIRE);
+                }
             }
             let untrimmed = partitions.iter().find_map(|it| Some((it, is_untrimmed(it)?)));
             if untrimmed.is_none() && tiers.troubles.is_empty() && self.world().object_alarm().is_none() {
