@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (562)
+## Fixed (563)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -230,7 +230,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [returning-leader-refuses-every-batch](returning-leader-refuses-every-batch.md), [routers-address](routers-address.md),
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
-  [single-copy-stalls-behind-a-deletion](single-copy-stalls-behind-a-deletion.md), [skip-never-fills](skip-never-fills.md),
+  [single-copy-stalls-behind-a-deletion](single-copy-stalls-behind-a-deletion.md),
+  [single-copy-stalls-while-the-source-deletes](single-copy-stalls-while-the-source-deletes.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md),
   [stop-before-the-raise-is-not-believed](stop-before-the-raise-is-not-believed.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
   [sync-while-loading](sync-while-loading.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
@@ -329,7 +330,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (36)
+## Partly fixed (37)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -342,8 +343,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
-- **Crashes and hangs:** [full-cluster-stays-full](full-cluster-stays-full.md), [full-restart-hides-the-tail](full-restart-hides-the-tail.md),
-  [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
+- **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md), [full-cluster-stays-full](full-cluster-stays-full.md),
+  [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
