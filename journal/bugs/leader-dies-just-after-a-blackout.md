@@ -2,11 +2,11 @@
 
 **Status:** partly fixed. **Kind:** C.
 
-**What is left:** If the new leader dies just after a blackout, copies that lack its last unacknowledged records wait for it, or for `shoal gone`.
+**What is left:** If the new leader dies just after a blackout, copies that lack its last unacknowledged records, and at times equal ones too, wait for it, or for `shoal gone`.
 
 **Met:** in rare faults.
 
-**Test:** `shorter_logs_succeed_a_leader_that_dies_just_after_a_blackout`.
+**Test:** `shorter_logs_succeed_a_leader_that_dies_just_after_a_blackout`, `leader-dies-just-after-a-blackout`.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -18,4 +18,4 @@
 
 **Why not shorter logs.** A record can be read before any disk says that it is committed. So a shorter log cannot be told from an old one that lacks such a record.
 
-The case has since failed once, in a run of all the cases on a loaded machine. Whether a log was shorter there was not traced.
+The case has since failed in two runs of all the cases, on a loaded machine. Its logs should be equal, so there is another cause, which was not traced.
