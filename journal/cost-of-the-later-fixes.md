@@ -19,3 +19,16 @@ cargo xtask capacity target/release/shoal --rows one-record:1@400000 --repeat 1 
 
 No write failed in the first two loads. Every pair of ranges overlaps, but the host was busy: the cores waited for it for 600 to 960 s in each run of two minutes.
 So these runs rule out only a large cost. The last two rows may hide a real one, and need a quiet machine. None compares with the published figures.
+
+## At bcb67db6
+
+The same commands, again three runs each in turn with 55896bb3.
+
+| Median, and range | 0.3.0 | With the fixes |
+|---|--:|--:|
+| `steady`: CPU for a record, in µs | 110 (108 to 114) | 115 (111 to 125) |
+| `rack-loss-stock`: new leaders, in s | 0.23 (0.23 to 0.26) | 0.26 (0.26 to 0.27) |
+| `rack-loss-stock`: longest write, in ms | 561 (503 to 562) | 519 (384 to 561) |
+| One-record writes a second, in thousands | 309 (277 to 324) | 250 (206 to 330) |
+
+The last row's ranges overlap, but its median is the lower one for the second time.
