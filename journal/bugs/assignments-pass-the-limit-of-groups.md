@@ -1,19 +1,18 @@
 # assignments-pass-the-limit-of-groups
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** If a topic grows under many groups, their assignments can take gigabytes.
-
-**Met:** under attack.
-
-**Test:** `assignments-pass-the-limit-of-groups`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `assignments-pass-the-limit-of-groups`: 1,500 groups of the consumer protocol subscribe to a topic of one partition. It grows to 20,000, and each sends one more heartbeat. On 0.3.0 it says: "the broker grew by 2179 MB, and refused nothing"
+**How it showed.** 1,500 groups of the consumer protocol subscribed to a topic of one partition, which grew to 20,000. The broker grew by 2,179 MB, and refused nothing.
 
-- **Cause.** `Consumer::assign` and `Member::reconcile` never look at `cx.room`. Only a profile's growth is checked. The assignments are saved, so the next coordinator would load them.
-- **Fix.** Let no target grow beyond the room.
-- **Elsewhere, by reading.** A member can also swap a missing topic for a large one whose name is as long. `Patterns` keeps a list of matches for each pattern, which `Consumer::bytes` leaves out.
+**The cause.** Only a member's own words were checked against the room, and not its assignment. A partition was counted as 48 bytes and took 80, and a pattern's matches were not counted.
 
-No fix has been tried.
+**The fix.** A partition gets all its room when it first enters a target, so a rebalance, a member's death or a new coordinator needs none. New partitions that do not fit are left out. The members who want them are told GROUP_MAX_SIZE_REACHED, and not left
+to miss records in silence. Matches are counted, and are found again each time if there is no room to keep them.
+
+A broker now takes 167 groups of 20,000 partitions, and has then grown by 267 MB.
+
+**The tests.** The case, `a_topic_that_outgrows_the_room_…` and `a_group_without_any_room_outlives_…` in `api/tests/api/groups/bounds.rs`.
+
+**The cost.** A broker has room for 3.3 million assigned partitions, and a group for 800,000.

@@ -1,6 +1,6 @@
 # bounds-can-be-passed
 
-**Status:** open, no time. **Kind:** D.
+**Status:** partly fixed. **Kind:** D.
 
 **What is left:** The bounds on a broker's memory add up to over 1 GB, and a new coordinator loads groups past its limit, by up to 128 MiB and the reserves for each partition of `__consumer_offsets` that it takes over. Give a broker 2 GB if its clients may be hostile, and give rights on groups by name. `limits::a_coordinator_takes_over_no_more_groups_than_it_has_room_for` is expected to fail.
 
@@ -18,3 +18,11 @@
 | Give each of the 50 partitions a fiftieth of the limit | That bounds any take-over, but leaves a group 5 MiB. One that reads 40,000 partitions has 4 MB of offsets alone. |
 | Lower a broker's limit by what it may inherit | Leaders move. A client fills some partitions, waits until they have moved, and fills others. |
 | Leave the largest owner's groups on disk | It would close the hole, and records now name the owner. But a group that is not in memory must never be taken for one that does not exist, and must still expire, be listed and be deleted. That is a second kind of group, with a wrong answer as the price of any mistake. |
+
+**Groups took more than they were counted for.** An offset was counted as 96 bytes and took 260, since half of a tree's places are empty. Offsets are now boxed, and counted as 168. A group's first node of members is counted too,
+and so are [assignments](assignments-pass-the-limit-of-groups.md). One broker was filled until it refused:
+
+| | Before: taken, and growth | After |
+|---|--:|--:|
+| Groups of 2,000 offsets | 1,390, and 729 MB | 796, and 286 MB |
+| Groups of one offset | 239,675, and 598 MB | 206,887, and 269 MB |

@@ -1,18 +1,19 @@
 # new-topics-stall-a-group-with-patterns
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** Thousands of members with patterns, and as many new topics, stall each coordinator in turn.
-
-**Met:** under attack.
-
-**Test:** `new-topics-stall-a-group-with-patterns`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `new-topics-stall-a-group-with-patterns`: 2,000 members of one group subscribe by a pattern that matches nothing yet. Then 20,000 such topics are made, and one member sends a heartbeat. In the control the topics come first. On 0.3.0 it says: "the broker was silent for 20 s, and used 21 s of processor; no event"
+**How it showed.** 2,000 members subscribed by a pattern that matched nothing. Then 20,000 such topics were made, and the next heartbeat silenced the broker for 20 s.
 
-- **Cause.** `set_profile` in `groups/src/consumer/beat.rs` checks `MOST_SUBSCRIPTIONS` only when a member asks for more. `Consumer::assign` then walks all pairs, with an ACL check for each. The group is stored, so the next coordinator does the same.
-- **Fix.** Bound the pairs in `assign`. Work out each pair of pattern and user once.
+**The cause.** The limit on pairs of member and topic was checked only when a member asked for more. The assignment then walked 40 million.
 
-No fix has been tried.
+**The fix.** The assignment keeps the limit itself (`groups/src/consumer/targets.rs`). From 500,000 pairs on, members with the same pattern and user stand in for each other: some read all the topics, and the others are spares.
+A member for which nobody can stand in is told GROUP_MAX_SIZE_REACHED. To work out each pair of pattern and user once would not have done, since rights also depend on the host.
+
+**Elsewhere,** by reading. Three more kinds of work now have a budget, and go on at the next heartbeat or poll: trying patterns on new topics, the rounds in which the uniform assignor evens shares out, and the timers of many large groups that ring together.
+A member keeps the topics on which its pattern has yet to be tried.
+
+**The tests.** The case, and `new_topics_past_the_limit_on_pairs_…` in `api/tests/api/groups/bounds.rs`.
+
+**The cost.** A group at twice its limit has idle members, and the log says so. If a user's ACLs differ by host, a topic that only a spare may see is then not read.

@@ -1,18 +1,17 @@
 # one-offset-delete-stalls-the-coordinator
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** One OffsetDelete in a group with huge subscriptions gets its coordinator fenced.
-
-**Met:** under attack.
-
-**Test:** `one-offset-delete-stalls-the-coordinator`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `one-offset-delete-stalls-the-coordinator`: A user's classic group has 15 members whose subscriptions list 800,000 names each, within all limits. It sends one small OffsetDelete. On 0.3.0 it says: "the broker was silent for 10 s, and used 10 s of processor; broker 2 fenced: its data thread has been stuck for 3 s; 17 leaders moved; committed in 0.6 ms"
+**How it showed.** A classic group had 15 members whose subscriptions listed 800,000 names each. One small OffsetDelete silenced the broker for 10 s, and it was fenced.
 
-- **Cause.** `Classic::topics` parses and sorts every subscription (`Member::topics`). It does so twice, for `doubt` and for `delete_offsets`.
-- **Fix.** Hold classic groups to the limit on pairs, or parse each subscription once, when its member joins.
+**The cause.** To see which topics are in use, the coordinator parsed and sorted every subscription, twice.
 
-No fix has been tried.
+**The fix.** Equal lists are read once, and no more than 250,000 names in all (`groups/src/classic/subscription.rs`). Past that it is not known what the group reads, and the answer is NON_EMPTY_GROUP, as for any subscription that cannot be read.
+
+**Elsewhere.** A returning static member's subscription is compared under the same bound. A LeaveGroup of 5,000 static members searched all members for each, three times. They now have an index (`groups/src/roster.rs`).
+
+**The tests.** The case, and `an_offset_is_deleted_beside_many_equal_subscriptions_…` in `api/tests/api/groups/bounds.rs`.
+
+**The cost.** Such a group must be stopped before any of its offsets is deleted. To hold classic groups to the limit on pairs was rejected: 1,000 members of 1,000 topics work today.

@@ -1,11 +1,21 @@
 # second-given-up-offsets-count
 
-**Status:** open, not reproduced. **Kind:** B.
+**Status:** partly fixed. **Kind:** B.
 
-**What is left:** If KafkaJS gives up two requests with offsets, and the second arrives over 200 ms after the first, its offsets count in the next transaction.
+**What is left:** If KafkaJS gives up two requests with the same offsets, and the second arrives over 200 ms after the first, they count in its next transaction.
 
 **Met:** in rare faults.
 
+**Test:** `the_same_offsets_that_kafkajs_gave_up_twice_do_not_count`.
+
 **Found by:** reading the fix of [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md).
 
-The broker takes it for the repeat of the first, which it has refused.
+**The cause.** The broker took any later request for the repeat of the first, which it had refused.
+
+**The fix.** Only the same offsets of the same group are a repeat. Any others are first refused in their turn.
+
+**Why not more.** Two equal requests on one connection are just what a live client sends. To close the connection would tell them apart, but fails all else that KafkaJS has under way on it, and with that its transaction.
+
+**The tests.** `other_offsets_that_kafkajs_gave_up_do_not_pass_for_a_repeat`. It has not been shown on real processes.
+
+**The cost.** A connection remembers up to 64 checksums.

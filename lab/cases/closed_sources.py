@@ -4,6 +4,7 @@ import os
 import subprocess
 import time
 
+from answers import committing, group_at, run, three_on_a_segment
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 from copies import second_cluster
 from copying import member, put, said, start, take
@@ -12,7 +13,7 @@ from doors import do
 from mirrors import addresses, commit, committed, mirror
 from operators_tools import output_lags
 from quorums import place
-from rig import FAULT, case, host
+from rig import FAULT, ask, case, host
 from rolling import LAST_RELEASE
 from shoal_rig.codec import batch
 from shoal_rig.shell import sh, until
@@ -61,6 +62,27 @@ def closed_source_commits_a_transactions_offsets(cluster):
     if (theirs := committed(servers(cluster))[0]) != (ours := committed(servers(second))[0]):
         made = committed_values(cluster, "out")
         return f"the closed source has committed {theirs} with {made}, and the group goes on at {ours}: {said(done)}"
+
+
+@case
+def coordinator_has_not_heard_of_a_closing(cluster):
+    """M3. Large packets to a group's coordinator are lost, so its metadata falls behind while the topic is promoted. Then the group
+    commits there. In the control no packet is lost."""
+    controller, stale, third = three_on_a_segment(cluster)
+    place(cluster, "t", [controller, third]), put(cluster, "t", range(10))
+    group = group_at(cluster, stale)
+    commits = lambda offset: ask(stale, 8, 2, committing(group, offset), 30).partition("h") == 0
+    assert until(20, lambda: commits(5))
+    [sh(f"ip addr add {host(broker)}/32 dev lo") for broker in (7, 8, 9)]
+    do(second := second_cluster(cluster), f"mirror --once --from {addresses(cluster)}")
+    FAULT and cluster.drop(stale, "tcp dport != 9092 meta length > 900")
+    large = (f"{side}.replication.throttled.replicas={os.urandom(500).hex()}" for side in ("leader", "follower"))
+    assert run(cluster, "topic set other " + " ".join(large), controller).returncode == 0
+    promote = lambda: second.cli(f"mirror promote --topics t --from {host(controller)}:9092", seconds=120)
+    if (done := promote()).returncode:  # It may rightly wait for that broker.
+        cluster.mend()
+        assert (done := promote()).returncode == 0, said(done)
+    return commits(10) and f"the closed source has confirmed a commit: {said(done)}"
 
 
 @case

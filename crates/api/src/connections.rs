@@ -87,10 +87,11 @@ struct Connection {
     has_shown_purpose: bool,
     has_asked_for_versions: bool,
     has_named_software: bool,
+    can_rebootstrap: bool,
     /// See [`Connections::may_overlook_errors`].
     may_overlook_errors: bool,
-    /// When it was first told to send a transaction's offsets again, since the last event that put those in doubt.
-    told_to_repeat: Option<Box<Point>>,
+    /// By their checksum, when it was first told to send a transaction's offsets again, since the last event that put those in doubt.
+    told_to_repeat: VecDeque<(u32, Point)>,
     answers_in_doubt: u8,
     logged_in_as: Option<String>,
     /// `None` while the cluster has no quotas.
@@ -147,8 +148,9 @@ impl Connections {
             has_shown_purpose: false,
             has_asked_for_versions: false,
             has_named_software: false,
+            can_rebootstrap: false,
             may_overlook_errors: false,
-            told_to_repeat: None,
+            told_to_repeat: VecDeque::new(),
             answers_in_doubt: 0,
             logged_in_as: None,
             limits: None,
@@ -204,6 +206,7 @@ impl Connections {
         connection.has_shown_purpose |= !is_for_strangers(header.key) && header.key != ApiKey::Metadata;
         connection.has_asked_for_versions |= header.key == ApiKey::ApiVersions;
         connection.has_named_software |= header.key == ApiKey::ApiVersions && header.version >= 3;
+        connection.can_rebootstrap |= header.key == ApiKey::Metadata && header.version >= 13;
         if connection.asked == 0 {
             let is_nameless = header.key == ApiKey::ApiVersions && !connection.has_named_software;
             connection.may_overlook_errors =
@@ -289,6 +292,16 @@ impl Connections {
         self.open.get(&id).is_some_and(|connection| connection.has_named_software)
     }
 
+    /// KIP-1102, which librdkafka has since 2.10.
+    pub fn can_rebootstrap(&self, id: ConnectionId) -> bool {
+        self.open.get(&id).is_some_and(|connection| connection.can_rebootstrap)
+    }
+
+    /// How many it has made, if all are answered.
+    pub fn requests_if_idle(&self, id: ConnectionId) -> Option<u64> {
+        self.open.get(&id).filter(|it| !it.awaits_answer()).map(|it| it.asked)
+    }
+
     pub fn note_software(&mut self, id: ConnectionId, name: &str) {
         if let Some(connection) = self.open.get_mut(&id).filter(|_| !name.is_empty()) {
             connection.may_overlook_errors = name == SARAMA;
@@ -311,10 +324,16 @@ impl Connections {
     }
 
     /// When the connection was first told to repeat offsets after `changed`. That is `now` if it has not been yet.
-    pub fn told_to_repeat(&mut self, id: ConnectionId, changed: Tick, now: Point) -> Point {
-        let Some(connection) = self.open.get_mut(&id) else { return now };
-        connection.told_to_repeat.take_if(|told| told.tick < changed);
-        **connection.told_to_repeat.get_or_insert_with(|| Box::new(now))
+    pub fn told_to_repeat(&mut self, id: ConnectionId, checksum: u32, changed: Tick, now: Point) -> Point {
+        const KEPT: usize = 64;
+        let Some(told) = self.open.get_mut(&id).map(|it| &mut it.told_to_repeat) else { return now };
+        told.retain(|(_, then)| changed <= then.tick);
+        if let Some(&(_, then)) = told.iter().find(|it| it.0 == checksum) {
+            return then;
+        }
+        told.truncate(KEPT - 1);
+        told.push_front((checksum, now));
+        now
     }
 
     pub fn is_idle(&self, id: ConnectionId) -> bool {

@@ -52,7 +52,7 @@ use crate::data::{
     Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends,
 };
 use crate::fence::{Point, Probe};
-use crate::groups::{Arrivals, Groups, PastEnds};
+use crate::groups::{Arrivals, Groups, PastEnds, Referrals};
 use crate::handler::{Call, Handler};
 use crate::lists::Lists;
 use crate::security::Logins;
@@ -146,6 +146,7 @@ pub struct Api {
     groups: Groups,
     arrivals: Arrivals,
     past_ends: PastEnds,
+    referrals: Referrals,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -180,6 +181,7 @@ impl Api {
             groups: Groups::new(seed),
             arrivals: Arrivals::default(),
             past_ends: PastEnds::new(seed),
+            referrals: Referrals::default(),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }
@@ -203,6 +205,7 @@ impl Api {
         self.arrivals.forget(connection);
         self.past_ends.forget(connection);
         self.transactions.hang_ups.forget(connection);
+        self.referrals.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.logins.forget(connection);
@@ -363,6 +366,7 @@ impl Api {
         (self.registered, self.index) = (true, replicas.image().index);
         self.metadata.invalidate(delta);
         self.split_sends.handle_image(now.at, replicas.image(), delta);
+        self.referrals.handle_image(now.at, replicas.image(), delta, &self.connections);
         self.arrivals.handle_image(replicas.image());
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
@@ -398,6 +402,8 @@ impl Api {
             slow_peers: replicas.slow_peers_if_near(now),
             refuses_overdue_writes: replicas.refuses_overdue_writes(),
             has_long_write_stall: replicas.has_long_write_stall(now),
+            cannot_read_groups: self.groups.coordinator.has_unreadable_log(),
+            cannot_read_transactions: self.transactions.coordinator.has_unreadable_log(),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
             shedding: Default::default(),
             busiest: None,
@@ -446,6 +452,7 @@ impl Api {
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.repeated_deletions.poll(now.at, self.quorum.controller);
         self.split_sends.poll(now.at, &mut self.connections);
+        self.referrals.poll(now.at, &mut self.connections);
         self.connections.poll(now.at);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
@@ -454,6 +461,7 @@ impl Api {
                 self.gate.forget(connection);
                 self.split_sends.forget(connection);
                 self.transactions.hang_ups.forget(connection);
+                self.referrals.forget(connection);
                 self.probed.remove(&connection);
                 self.groups.coordinator.handle_given_up(connection.0);
             }
@@ -478,6 +486,7 @@ impl Api {
             self.groups.deadline(),
             self.arrivals.deadline(),
             self.past_ends.deadline(),
+            self.referrals.deadline(),
             self.transactions.deadline(),
             self.offset_permits.deadline(),
         ])
@@ -550,7 +559,7 @@ impl Api {
                 }
                 Notice::Deposed(id) => {
                     groups.handle_deposed(id);
-                    transactions.handle_deposed(id);
+                    transactions.handle_deposed(id, groups.tick());
                     self.turn_away_parked(now, id, replicas);
                     self.fetches.handle_leader_moved(now, replicas.image(), id);
                     self.wake(id);

@@ -146,6 +146,8 @@ fn status(api: &Api, call: &Call<'_>) -> Status {
         stall: api.troubles.stall,
         cannot_commit: api.troubles.cannot_commit,
         refuses_overdue_writes: call.replicas.refuses_overdue_writes(),
+        cannot_read_groups: api.groups.coordinator.has_unreadable_log(),
+        cannot_read_transactions: api.transactions.coordinator.has_unreadable_log(),
         without_udp: &api.troubles.without_udp,
     })
 }

@@ -77,6 +77,13 @@ pub enum TransactionMessage {
         query: Query,
         is_open: bool,
     },
+    /// Since version 11: from a new coordinator whose log may have lost decisions.
+    AskLastMarker(Query),
+    /// The producer's, if the partition remembers one. It `commits` only if that is certain.
+    LastMarker {
+        query: Query,
+        marker: Option<Marker>,
+    },
 }
 
 /// Whether an earlier coordinator has let a transaction into a partition without writing that down.

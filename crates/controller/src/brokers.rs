@@ -129,6 +129,8 @@ pub fn note_refusals(draft: &mut Draft, broker: BrokerId, refusals: Refusals) {
     for (did, does, why) in [
         (before.evicted, refusals.evicted, "after evicting producers"),
         (before.overdue, refusals.overdue, "for being overdue"),
+        (before.groups, refusals.groups, "of groups, for a record that it cannot read"),
+        (before.transactions, refusals.transactions, "of transactions, for a record that it cannot read"),
     ] {
         if does && !did {
             draft.note_trouble(format!("broker {broker} refuses some writes {why}"));

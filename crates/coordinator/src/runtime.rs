@@ -81,6 +81,11 @@ impl<S: Shard> Runtime<S> {
         self.led.values().map(|led| &led.shard)
     }
 
+    /// Whether we lead a partition that we cannot serve, because of a record that makes no sense to us.
+    pub fn has_unreadable_log(&self) -> bool {
+        self.led.values().any(|led| led.stage == Stage::Unreadable)
+    }
+
     /// What it decides is written by the next poll.
     pub fn shard_mut(&mut self, replicas: &Replicas, index: u32) -> Option<(Readiness, &mut S)> {
         self.busy = true;

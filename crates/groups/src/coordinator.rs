@@ -34,6 +34,8 @@ pub struct Shared {
     pub room: Room,
     /// Set by a group that has something which has expired since [`Replicas::confirmed_time`].
     pub wants_time_confirmed: bool,
+    /// The topics, partitions and pairs that groups have walked since the last poll began.
+    pub effort: usize,
 }
 
 pub struct Coordinator {
@@ -55,6 +57,7 @@ impl Coordinator {
             rng: SmallRng::seed_from_u64(seed),
             room: Room::default(),
             wants_time_confirmed: false,
+            effort: 0,
         };
         Self { runtime: Runtime::default(), shared, early_beats: VecDeque::new() }
     }
@@ -228,6 +231,10 @@ impl Coordinator {
         }
     }
 
+    pub fn has_unreadable_log(&self) -> bool {
+        self.runtime.has_unreadable_log()
+    }
+
     pub fn owns(waiter: Waiter) -> bool {
         Runtime::<Hosted>::owns(waiter)
     }
@@ -242,6 +249,7 @@ impl Coordinator {
         while let Some((_, ticket)) = self.early_beats.pop_front_if(|(at, _)| *at <= now.at) {
             self.shared.answers.push_back((ticket, Err(Refusal::Loading)));
         }
+        self.shared.effort = 0;
         self.runtime.poll(&mut self.shared, now, replicas);
         if std::mem::take(&mut self.shared.wants_time_confirmed) {
             replicas.confirm_time(now);

@@ -142,6 +142,14 @@ impl Group {
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
             Question::Beat(beat) => self.consumer.beat(cx, beat),
             Question::Copy(copies) => self.offsets.copy(cx, sender, copies).map(|()| Answer::Done),
+            // It was let in before a promotion closed the topic, which may since have had its last look at the offsets.
+            Question::Commit(_, positions) | Question::CommitInTransaction(_, positions, _)
+                if positions
+                    .keys()
+                    .any(|id| cx.world.image.topic(id.topic).is_some_and(|it| it.is_closed)) =>
+            {
+                Err(Refusal::Crossed)
+            }
             Question::Commit(caller, positions) => {
                 let partitions = positions.keys().copied().collect();
                 self.check_committer(cx, &caller, &partitions)?;
@@ -255,6 +263,7 @@ impl Group {
 
     /// To be called after anything that may have changed the members.
     pub fn take_stock(&mut self, cx: &mut Context) {
+        self.consumer.take_stock();
         self.member_bytes = self.classic.bytes() + self.consumer.bytes();
         let occupied = |kind| Some(Standing { kind, empty: None, owner: self.owner });
         let standing = match self.standing {
@@ -396,14 +405,10 @@ impl Group {
     }
 
     /// `None` if there are members of which it is not known what they read.
-    fn used_and_unused(
-        &mut self,
-        image: &Image,
-        partitions: &Partitions,
-    ) -> Option<(Partitions, Partitions)> {
+    fn used_and_unused(&self, image: &Image, partitions: &Partitions) -> Option<(Partitions, Partitions)> {
         let in_use: BTreeSet<TopicId> = match self.kind() {
             Kind::Classic => self.classic.topics(image)?,
-            Kind::Consumer => self.consumer.topics(image),
+            Kind::Consumer => self.consumer.topics(image)?,
         };
         Some(partitions.iter().partition(|id| in_use.contains(&id.topic)))
     }

@@ -23,6 +23,7 @@ mod pending;
 mod producer_connections;
 mod question;
 mod record;
+mod roster;
 mod shard;
 mod silence;
 mod since;

@@ -17,6 +17,10 @@ pub const MOST_PROTOCOLS: usize = 32;
 pub const MOST_MEMBERS: usize = 5000;
 /// Pairs of a member and a topic that it wants, which the assignors walk. A group that has this many takes no more.
 pub const MOST_SUBSCRIPTIONS: usize = 250_000;
+/// New topics can take a group past that limit. From this one on, further members' patterns are left out.
+pub const MOST_PAIRS_ASSIGNED: usize = 2 * MOST_SUBSCRIPTIONS;
+/// What a partition takes in a group of the consumer protocol: it is in a target, held, and marked as taken.
+pub const PARTITION_BYTES: usize = 80;
 /// A member is one record.
 pub const MEMBER_BYTES: usize = 4 << 20;
 /// The memory of one group, of all the groups in one partition of the topic, and of all that one broker

@@ -38,7 +38,8 @@ shoal_base::stored_form! {
 
 #[derive(Default)]
 pub struct Offsets {
-    entries: BTreeMap<PartitionId, Entry>,
+    /// Boxed, since half of a tree's places are empty.
+    entries: BTreeMap<PartitionId, Box<Entry>>,
     bytes: usize,
 }
 
@@ -157,7 +158,7 @@ impl Offsets {
     }
 
     pub fn read(&self, wanted: Option<&Partitions>) -> Committed {
-        let copy = |(id, entry): (&PartitionId, &Entry)| (*id, entry.position.clone());
+        let copy = |(id, entry): (&PartitionId, &Box<Entry>)| (*id, entry.position.clone());
         match wanted {
             Some(wanted) => wanted.iter().filter_map(|id| self.entries.get_key_value(id)).map(copy).collect(),
             None => self.entries.iter().map(copy).collect(),
@@ -181,13 +182,13 @@ impl Offsets {
         self.bytes -= self.entries.remove(&id).map_or(0, |old| weight(&old.position));
         if let Some(entry) = entry {
             self.bytes += weight(&entry.position);
-            self.entries.insert(id, entry);
+            self.entries.insert(id, Box::new(entry));
         }
     }
 }
 
 pub fn weight(position: &Position) -> usize {
-    96 + position.note.len()
+    168 + position.note.len()
 }
 
 #[cfg(test)]

@@ -55,7 +55,7 @@ shoal_base::stored_form! {
 #[derive(Default)]
 pub struct Pending {
     /// None of the inner maps is empty.
-    entries: BTreeMap<TransactionKey, BTreeMap<PartitionId, PendingOffset>>,
+    entries: BTreeMap<TransactionKey, BTreeMap<PartitionId, Box<PendingOffset>>>,
     bytes: usize,
     next_order: u64,
     overdue: Moment,
@@ -182,7 +182,7 @@ impl Pending {
     fn drop_if(&mut self, cx: &mut Context, partitions: &Partitions, goes: impl Fn(&PendingOffset) -> bool) {
         let mut doomed = Vec::new();
         for (&transaction, offsets) in &self.entries {
-            let going = partitions.iter().filter(|id| offsets.get(id).is_some_and(&goes));
+            let going = partitions.iter().filter(|id| offsets.get(id).is_some_and(|it| goes(it)));
             doomed.extend(going.map(|&id| (transaction, id)));
         }
         self.drop_all(cx, doomed);
@@ -235,7 +235,7 @@ impl Pending {
         if let Some(entry) = entry {
             self.bytes += weight(&entry.position);
             self.next_order = self.next_order.max(entry.order + 1);
-            offsets.insert(id, entry);
+            offsets.insert(id, Box::new(entry));
         } else if offsets.is_empty() {
             self.entries.remove(&transaction);
         }

@@ -24,6 +24,8 @@ use crate::{Answer, Asked, Doubt, Tick, Ticket, TransactionNotice};
 const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const SWEEP_EVERY: Threshold<Duration> =
     threshold!("groups: time between sweeps", Duration::from_secs(600), Duration::from_secs(1));
+/// The alarms of many large groups may ring together. Past this effort the rest wait for the next poll.
+const EFFORT_IN_A_POLL: usize = 50_000;
 
 pub struct Shard {
     partition: PartitionId,
@@ -130,7 +132,9 @@ impl Shard {
 
     pub fn run_timers(&mut self, world: &mut World) {
         let now = world.now.at;
-        while let Some((_, name)) = self.alarms.first().filter(|(at, _)| *at <= now).cloned() {
+        while world.shared.effort < EFFORT_IN_A_POLL
+            && let Some((_, name)) = self.alarms.first().filter(|(at, _)| *at <= now).cloned()
+        {
             self.visit(world, &name, None, |group, cx| {
                 cx.alarm = None;
                 group.tick(cx);

@@ -68,17 +68,28 @@ pub struct Refusals {
     pub evicted: bool,
     /// It leads a partition that has long acknowledged no write, because all are overdue.
     pub overdue: bool,
+    /// It cannot read the log of some that it coordinates. Both are since cluster version 11.
+    pub groups: bool,
+    pub transactions: bool,
 }
 
 impl From<u8> for Refusals {
     fn from(bits: u8) -> Self {
-        Self { evicted: bits & 1 != 0, overdue: bits & 2 != 0 }
+        Self {
+            evicted: bits & 1 != 0,
+            overdue: bits & 2 != 0,
+            groups: bits & 4 != 0,
+            transactions: bits & 8 != 0,
+        }
     }
 }
 
 impl From<Refusals> for u8 {
     fn from(refusals: Refusals) -> Self {
-        u8::from(refusals.evicted) | u8::from(refusals.overdue) << 1
+        u8::from(refusals.evicted)
+            | u8::from(refusals.overdue) << 1
+            | u8::from(refusals.groups) << 2
+            | u8::from(refusals.transactions) << 3
     }
 }
 

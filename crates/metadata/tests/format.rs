@@ -97,7 +97,7 @@ fn one_of_each_kind() -> Vec<Record> {
             QuotaEntity { user: EntityName::Named("ann".into()), client_id: EntityName::Default }.into(),
             [NonZero::new(20), None],
         ),
-        Record::RefusalsReported(broker, Refusals { evicted: true, overdue: false }),
+        Record::RefusalsReported(broker, Refusals { evicted: true, ..Refusals::default() }),
         Record::RoomForecast(broker, true),
         Record::AddressRetired(BrokerId(5)),
         Record::UnreadableChanged(

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use kafka_protocol::ResponseError::{ClusterAuthorizationFailed, InvalidRequest};
 use shoal_client::{BrokerId, Error, Target};
 use shoal_metadata::CopyNote;
 use shoal_status::Question;
+use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use crate::catalog::Selection;
@@ -27,21 +28,45 @@ impl Cluster {
             }
             outcome => self.needed("close the topics", outcome)?,
         }
-        let has_heard = async |broker| {
-            let answer = self.client.ask_once(Target::Broker(BrokerId(broker)), &Question::IsCurrent).await;
-            matches!(answer, Ok(true)).then_some(broker)
-        };
         let ask = |keys: Vec<Key>| async move {
             let located = self.locate(&keys).await;
-            let leaders = BTreeSet::from_iter(located.iter().flatten().map(|it| it.server));
-            let heard = join_all(leaders.into_iter().map(has_heard)).await;
-            let checked = located.into_iter().map(|it| match heard.contains(&Some(it?.server)) {
+            let heard = self.current_among(located.iter().flatten().map(|it| it.server).collect()).await;
+            let checked = located.into_iter().map(|it| match heard.contains(&it?.server) {
                 true => Ok(()),
                 false => Err("its leader has not heard that it is closed".into()),
             });
             checked.collect()
         };
-        self.insist(keys, ask).await.map(|_| None)
+        self.insist(keys, ask).await?;
+        let give_up = Instant::now() + self.client.config().patience;
+        while !self.have_coordinators_heard().await {
+            ensure!(
+                Instant::now() < give_up,
+                "a coordinator of groups has not heard that the topics are closed"
+            );
+            sleep(10 * self.client.config().retry_backoff).await;
+        }
+        Ok(None)
+    }
+
+    /// The first list may be an old one, so a broker that has heard must give the same. Whoever is elected later has heard too.
+    async fn have_coordinators_heard(&self) -> bool {
+        let named_by = async |target| -> Option<BTreeSet<i32>> {
+            self.client.ask_once(target, &Question::Coordinators).await.ok()
+        };
+        let Some(coordinators) = named_by(Target::Any).await else { return false };
+        let Some(&first) = coordinators.first() else { return true };
+        self.current_among(coordinators.clone()).await == coordinators
+            && named_by(Target::Broker(BrokerId(first))).await == Some(coordinators)
+    }
+
+    /// Those whose metadata has every decision so far.
+    async fn current_among(&self, brokers: BTreeSet<i32>) -> BTreeSet<i32> {
+        let ask = async |broker| {
+            let answer = self.client.ask_once(Target::Broker(BrokerId(broker)), &Question::IsCurrent).await;
+            matches!(answer, Ok(true)).then_some(broker)
+        };
+        join_all(brokers.into_iter().filter(|&it| it >= 0).map(ask)).await.into_iter().flatten().collect()
     }
 
     pub(crate) async fn open(&self, topics: impl Iterator<Item = Uuid>) -> Result<()> {

@@ -28,6 +28,8 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Failing, format!("Writes {are} refused on {}.", share(refusing, partitions)))
     } else if let overdue @ [_, ..] = &with_overdue_writes(from)[..] {
         (Health::Failing, format!("Writes are refused on some partitions of {}.", words::brokers(overdue)))
+    } else if let Some((what, _)) = unreadable_coordinators(from).next() {
+        (Health::Failing, format!("Some {what} are refused, because their coordinator cannot read its log."))
     } else if undemoted_stall(from).is_some() {
         (Health::Degraded, format!("Broker {} does not keep up, and its clients may be waiting.", from.me))
     } else if from.image.losses().open() > 0 {
@@ -66,6 +68,17 @@ fn cramped_logs(image: &Image) -> impl Iterator<Item = String> {
 fn with_overdue_writes(from: Viewpoint<'_>) -> Vec<BrokerId> {
     let refuses = |it: &Broker| it.refusals.overdue || it.id() == from.me && from.refuses_overdue_writes;
     from.image.brokers().filter(|broker| broker.is_live() && refuses(broker)).map(Broker::id).collect()
+}
+
+/// What they coordinate, and who they are.
+fn unreadable_coordinators(from: Viewpoint<'_>) -> impl Iterator<Item = (&'static str, Vec<BrokerId>)> {
+    let brokers = |on_record: fn(&Broker) -> bool, is_own: bool| {
+        let live = from.image.brokers().filter(|it| it.is_live());
+        Vec::from_iter(live.filter(|it| on_record(it) || is_own && it.id() == from.me).map(Broker::id))
+    };
+    let groups = brokers(|it| it.refusals.groups, from.cannot_read_groups);
+    let transactions = brokers(|it| it.refusals.transactions, from.cannot_read_transactions);
+    [("groups", groups), ("transactions", transactions)].into_iter().filter(|(_, ids)| !ids.is_empty())
 }
 
 /// Whether the brokers are enough to survive the loss of one, and the voters are not.
@@ -121,6 +134,15 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         found(
             format!("the voters answer broker {}, the controller, but too few store its decisions", from.me),
             "Read the voters' logs, and look at their disks.",
+        );
+    }
+    for (what, ids) in unreadable_coordinators(from) {
+        found(
+            format!(
+                "{} cannot read a record in the log of some {what}, and can serve none of those",
+                words::brokers(&ids)
+            ),
+            "The broker's log names the partition. If a later release wrote the record, run that release. Otherwise keep the data folders, and report a bug.",
         );
     }
     let losses = from.image.losses();

@@ -59,6 +59,9 @@ pub struct Load {
     /// It leads a partition that has long acknowledged no write, because all are overdue.
     pub has_long_write_stall: bool,
     pub refuses_overdue_writes: bool,
+    /// It leads a partition of that coordinator's topic with a record that makes no sense to it.
+    pub cannot_read_groups: bool,
+    pub cannot_read_transactions: bool,
     /// The peers whose answers have lately been slow to come. `None` while some copy of this broker has far to go.
     pub slow_peers: Option<Vec<BrokerId>>,
     pub modes: Modes,
@@ -203,6 +206,8 @@ impl Sample {
             stall,
             without_udp,
             cannot_commit: self.cannot_commit,
+            cannot_read_groups: self.load.cannot_read_groups,
+            cannot_read_transactions: self.load.cannot_read_transactions,
             refuses_overdue_writes: self.load.refuses_overdue_writes,
         })
     }

@@ -24,6 +24,9 @@ pub struct Viewpoint<'a> {
     pub cannot_commit: bool,
     /// On some partition that it leads. That goes on record only once it has lasted.
     pub refuses_overdue_writes: bool,
+    /// It leads a partition of that coordinator's topic with a record that makes no sense to it.
+    pub cannot_read_groups: bool,
+    pub cannot_read_transactions: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +36,7 @@ pub enum Health {
     /// Every partition takes writes, but something is down or short of copies, a loss is unacknowledged, or a
     /// clock, a hook, a firewall or the object store is wrong.
     Degraded,
-    /// Some partition takes no writes, or no controller can decide anything.
+    /// Some partition takes no writes, a coordinator cannot read its log, or no controller can decide anything.
     Failing,
 }
 

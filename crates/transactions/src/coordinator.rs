@@ -29,9 +29,17 @@ pub struct Shared {
     /// It counts the ids of the shards that serve.
     pub room: Room,
     pub tally: TransactionTally,
+    /// When a term of ours last began or ended.
     pub last_election: Tick,
     /// By partition, the newest connection of each producer of the explicit flow when our last term there ended.
-    pub connected: BTreeMap<u32, Vec<(ProducerEpoch, Tick)>>,
+    pub connected: BTreeMap<u32, Vec<FormerConnection>>,
+}
+
+pub struct FormerConnection {
+    pub producer: ProducerEpoch,
+    pub opened: Tick,
+    /// The number of the transaction that was open, and when the term ended.
+    pub unfinished: Option<(u64, Tick)>,
 }
 
 #[derive(Default)]
@@ -55,6 +63,12 @@ impl Coordinator {
         sender: Sender,
     ) -> Option<Doubt> {
         self.runtime.shard(home_of(image, transactional_id)?.index)?.doubt(transactional_id, starts, sender)
+    }
+
+    /// Whether a question of the explicit flow may have lain on its connection since a former term of ours.
+    pub fn may_be_left_over(&self, image: &Image, transactional_id: &str, sender: Sender) -> bool {
+        let shard = home_of(image, transactional_id).and_then(|id| self.runtime.shard(id.index));
+        shard.is_some_and(|shard| shard.may_be_left_over(transactional_id, sender))
     }
 
     /// Exactly one answer follows.
@@ -148,6 +162,18 @@ impl Coordinator {
         }
     }
 
+    pub fn handle_last_marker(
+        &mut self,
+        now: Now,
+        replicas: &Replicas,
+        query: Query,
+        marker: Option<Marker>,
+    ) {
+        if let Some((Readiness::Serving, shard)) = self.runtime.shard_mut(replicas, query.producer.home()) {
+            shard.handle_last_marker(&mut World { now, replicas, shared: &mut self.shared }, query, marker);
+        }
+    }
+
     pub fn handle_image(&mut self, image: &Image) {
         self.shared.room.set_users(image.access().most_users());
     }
@@ -157,8 +183,13 @@ impl Coordinator {
         self.runtime.handle_elected(&mut self.shared, now, image, id);
     }
 
-    pub fn handle_deposed(&mut self, id: PartitionId) {
+    pub fn handle_deposed(&mut self, id: PartitionId, tick: Tick) {
+        self.shared.last_election = tick;
         self.runtime.handle_deposed(&mut self.shared, id);
+    }
+
+    pub fn has_unreadable_log(&self) -> bool {
+        self.runtime.has_unreadable_log()
     }
 
     pub fn owns(waiter: Waiter) -> bool {

@@ -10,6 +10,7 @@ use shoal_metadata::Image;
 use shoal_replication::Replicas;
 
 use crate::coordinator::Shared;
+use crate::inquest::Inquest;
 use crate::state::{Partitions, State};
 use crate::{Answer, Refusal};
 
@@ -47,6 +48,10 @@ pub struct Entry {
     pub starter: Option<Tick>,
     /// When our term began, if a transaction was open then.
     pub inherited: Tick,
+    /// When our former term ended, if it had a transaction open that has since ended elsewhere.
+    pub interrupted: Tick,
+    /// The record does not change until this is over.
+    pub inquest: Option<Box<Inquest>>,
     waits: Vec<(Moment, Wait)>,
     /// The open transaction then times out. If there is none, the id expires.
     pub lapses: Moment,
@@ -71,6 +76,8 @@ impl Entry {
             connected,
             started,
             inherited,
+            interrupted: Tick::default(),
+            inquest: None,
             waits: Vec::new(),
             lapses,
             starter: None,
@@ -93,6 +100,7 @@ impl Entry {
             self.thin_at,
             self.resend_at,
             self.state.unheard().first().map(|_| self.query_at),
+            self.inquest.as_ref().map(|_| self.query_at),
             self.waits.first().map(|&(until, _)| until),
         ])
     }
@@ -145,14 +153,24 @@ impl Entry {
         }
         let is_repeat =
             std::mem::replace(&mut self.query_at, now.at + MARKERS_AGAIN_AFTER.get()) != Moment::START;
+        let mut send = |leader, message: TransactionMessage| {
+            shared.detours.extend(is_repeat.then(|| (leader, message.clone())));
+            shared.messages.push((leader, message));
+        };
         for partition in self.state.unheard().clone() {
             if is_deleted(replicas.image(), partition) {
                 self.state.rule_out(partition);
             } else if let Some((leader, _)) = replicas.leader_of(partition) {
-                let message = (leader, TransactionMessage::Query(self.query(partition, term)));
-                shared.detours.extend(is_repeat.then(|| message.clone()));
-                shared.messages.push(message);
+                send(leader, TransactionMessage::Query(self.query(partition, term)));
             }
+        }
+        // The alarm may be about anything, so no transaction waits for a partition that has no leader.
+        if let Some(mut inquest) = self.inquest.take() {
+            inquest.unheard.retain(|&partition| {
+                let ask = TransactionMessage::AskLastMarker(self.query(partition, term));
+                replicas.leader_of(partition).map(|(leader, _)| send(leader, ask)).is_some()
+            });
+            self.inquest = Some(inquest);
         }
     }
 

@@ -12,6 +12,7 @@
 
 mod coordinator;
 mod entry;
+mod inquest;
 mod limits;
 mod pause;
 mod producer_ids;

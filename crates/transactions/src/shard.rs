@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use shoal_base::{
     About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Query, Ruling, Threshold,
-    TransactionMessage, decode, earliest, encode, mark, threshold,
+    TransactionMessage, Version, decode, earliest, encode, mark, threshold,
 };
 use shoal_coordinator::{Doubt, Sender, Term, Tick, Ticket, Turn, read_key};
 use shoal_metadata::Topic;
 use shoal_replication::Replicas;
 use shoal_status::Standstill;
 
-use crate::coordinator::Shared;
+use crate::coordinator::{FormerConnection, Shared};
 use crate::entry::{ENTRY_BYTES, Entry, Wait};
+use crate::inquest::Inquest;
 use crate::pause::Pause;
 use crate::state::{Cause, Context, State};
 use crate::{Answer, Asked, ExpectedOffsets, Flow, Outcome, Question, Refusal, TOPIC};
@@ -178,6 +179,13 @@ impl Shard {
         sender.doubt_if_opened_before(if starts { entry.started } else { entry.inherited })
     }
 
+    /// Whether this may be a request of the transaction that was open when our former term ended.
+    pub fn may_be_left_over(&self, name: &str, sender: Sender) -> bool {
+        self.entries
+            .get(name)
+            .is_some_and(|it| it.connected == sender.opened && sender.spoke < it.interrupted)
+    }
+
     pub fn list(&mut self, ticket: Ticket) {
         let listed = self.entries.iter().map(|(name, entry)| (name.to_string(), entry.state.summary()));
         self.turn
@@ -241,7 +249,7 @@ impl Shard {
         match self
             .change(world, &name, |entry, cx| Ok(entry.state.take_up_overdue(cx, producer.id, partition)))
         {
-            Ok(true) => Ruling::Pending,
+            Ok(true) | Err(Refusal::Loading) => Ruling::Pending,
             _ => Ruling::NotOpen,
         }
     }
@@ -257,6 +265,29 @@ impl Shard {
             _ = self.change(world, &name, |entry, cx| {
                 entry.handle_reply(cx.unix_ms, term, query, is_open);
                 Ok(())
+            });
+        }
+    }
+
+    pub fn handle_last_marker(&mut self, world: &mut World, query: Query, marker: Option<Marker>) {
+        if let Some(name) = self.by_producer.get(&query.producer.id).cloned()
+            && let Some(Entry { state, inquest: Some(inquest), .. }) = self.entries.get_mut(&name)
+            && state.producer() == query.producer
+        {
+            inquest.handle_last_marker(query.partition, marker);
+            self.end_inquest_if_complete(world, &name);
+        }
+    }
+
+    fn end_inquest_if_complete(&mut self, world: &mut World, name: &str) {
+        let entry = self.entries.get_mut(name);
+        let Some(inquest) = entry.and_then(|it| it.inquest.take_if(|it| it.unheard.is_empty())) else {
+            return;
+        };
+        if inquest.has_ended {
+            tracing::warn!("the log has lost the end of a transaction of {name:?}, whose producer is fenced");
+            _ = self.change(world, name, |entry, cx| {
+                entry.state.adopt_lost_end(cx, inquest.commit).inspect_err(|_| entry.inquest = Some(inquest))
             });
         }
     }
@@ -282,6 +313,9 @@ impl Shard {
     ) -> Result<T, Refusal> {
         let (term, change) = (self.term, self.changes + 1);
         let changed = self.visit(world, name, |entry, world| {
+            if entry.inquest.is_some() {
+                return Err(Refusal::Loading);
+            }
             let (was_open, producer) = (entry.state.is_open(), entry.state.producer());
             let room = world.shared.room.room(entry.state.account);
             let (result, must_sync) = with_context(world, term, room, |cx| act(entry, cx));
@@ -289,7 +323,7 @@ impl Shard {
                 entry.changed = change;
             }
             if entry.state.producer() != producer {
-                (entry.connected, entry.inherited) = Default::default();
+                (entry.connected, entry.inherited, entry.interrupted) = Default::default();
             }
             if !entry.state.is_open() && must_sync {
                 entry.lapses = world.now.at + world.expiry();
@@ -376,6 +410,7 @@ impl Shard {
         if is_thinned == Some(true) {
             self.unsaved.insert(name.clone());
         }
+        self.end_inquest_if_complete(world, name);
     }
 
     fn expire(&mut self, world: &mut World, name: &Arc<str>) {
@@ -492,10 +527,17 @@ impl shoal_coordinator::Shard for Shard {
     /// Any connection that is older than our term may hold the end of a transaction before the open one.
     fn resume(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas) {
         let world = &mut World { now, replicas, shared };
-        let (unix_ms, expiry) = (world.unix_ms(), world.expiry());
+        let (unix_ms, expiry, image) = (world.unix_ms(), world.expiry(), replicas.image());
         for (name, mut entry) in std::mem::take(&mut self.entries) {
             entry.started = self.elected;
-            entry.state.resume(replicas.image().version);
+            entry.state.resume(image.version);
+            entry.state.may_be_outdated = image.losses().open() > 0 && image.version >= Version::THIRD;
+            if entry.state.may_be_outdated && entry.state.is_open() {
+                let groups = image.topic_named(Topic::OF_GROUPS).map(|topic| topic.id);
+                let with_markers = entry.state.possible_partitions().filter(|id| Some(id.topic) != groups);
+                entry.inquest =
+                    Some(Box::new(Inquest::new(entry.state.number() + 1, with_markers.copied().collect())));
+            }
             if entry.state.is_open() {
                 (entry.inherited, entry.lapses) = (self.elected, now.at + entry.state.time_left(unix_ms));
                 let awaited_until = entry.lapses.max(now.at + ExpectedOffsets::CONNECTS_WITHIN);
@@ -511,10 +553,15 @@ impl shoal_coordinator::Shard for Shard {
                 entry.handle_decided(world.shared, now, replicas, entry.state.number())
             });
         }
-        for (producer, connected) in shared.connected.remove(&self.term.id.index).unwrap_or_default() {
+        for FormerConnection { producer, opened, unfinished } in
+            shared.connected.remove(&self.term.id.index).unwrap_or_default()
+        {
             let entry = self.by_producer.get(&producer.id).and_then(|name| self.entries.get_mut(name));
             if let Some(entry) = entry.filter(|it| it.state.producer() == producer) {
-                entry.connected = connected;
+                entry.connected = opened;
+                let ended =
+                    unfinished.filter(|&(number, _)| number <= entry.state.number() && entry.state.is_open());
+                entry.interrupted = ended.map(|(_, tick)| tick).unwrap_or_default();
             }
         }
     }
@@ -563,7 +610,13 @@ impl shoal_coordinator::Shard for Shard {
             shared.room.change(entry.state.account, entry.bytes(name), 0);
             if entry.connected != Tick::default() {
                 let connected = shared.connected.entry(self.term.id.index).or_default();
-                connected.push((entry.state.producer(), entry.connected));
+                let unfinished =
+                    entry.state.is_open().then_some((entry.state.number() + 1, shared.last_election));
+                connected.push(FormerConnection {
+                    producer: entry.state.producer(),
+                    opened: entry.connected,
+                    unfinished,
+                });
             }
         }
         let decided = unreleased.into_iter().filter_map(|output| match output {

@@ -45,6 +45,8 @@ pub struct State {
     is_unsure: bool,
     /// Those of them whose leaders have yet to say whether it did. Only descriptions go by what they say.
     unheard: Partitions,
+    /// The log may have lost later records, whose epochs and numbers must not be used again.
+    pub may_be_outdated: bool,
 }
 
 shoal_base::stored_form! {
@@ -65,7 +67,7 @@ shoal_base::stored_form! {
         #[serde(deserialize_with = "or_default")]
         former_commits: Vec<End>,
     }
-    without used_lately, is_unsure, unheard
+    without used_lately, is_unsure, unheard, may_be_outdated
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -134,6 +136,7 @@ impl State {
             used_lately: Partitions::new(),
             is_unsure: false,
             unheard: Partitions::new(),
+            may_be_outdated: false,
         })
     }
 
@@ -222,7 +225,9 @@ impl State {
         }
         // An id from before the logins is nobody's, and any user could write under it.
         let is_own = ProducerOwner::of_id(self.producer.id) == owner;
-        let successor = if is_own { self.successor(cx)? } else { cx.new_producer(owner)? };
+        let successor =
+            if is_own && !self.may_be_outdated { self.successor(cx)? } else { cx.new_producer(owner)? };
+        self.may_be_outdated = false;
         if cx.version >= Version::THIRD {
             self.keep_last_commit();
         }
@@ -350,6 +355,20 @@ impl State {
         let successor = self.successor(cx)?;
         self.decide(cx, Cause::TimedOut, successor);
         self.may_begin_unsynced = false;
+        Ok(())
+    }
+
+    /// The open transaction has ended, and the log has lost that. Its producer may have begun others, so it is fenced. Leaders abort
+    /// whatever no marker is promised for. Only a partition that is open on record cannot have a later transaction in its place.
+    pub fn adopt_lost_end(&mut self, cx: &mut Context, commit: Option<Marker>) -> Result<(), Refusal> {
+        self.producer = cx.new_producer(ProducerOwner::of_id(self.producer.id))?;
+        let partitions = std::mem::take(&mut self.open);
+        self.endings.extend(commit.map(|marker| Ending { marker, partitions }));
+        self.number += 1;
+        (self.usual, self.used_lately, self.unheard) = Default::default();
+        (self.predecessor, self.last_end) = (None, None);
+        (self.may_begin_unsynced, self.is_unsure, self.may_be_outdated) = (false, false, false);
+        (self.used_unix_ms, cx.must_sync) = (cx.unix_ms, true);
         Ok(())
     }
 

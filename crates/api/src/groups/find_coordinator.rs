@@ -53,6 +53,13 @@ impl Handler for FindCoordinatorRequest {
             if kind == TRANSACTION && error_code == 0 && is_librdkafka {
                 tell_of_search(now, replicas, &self.key);
             }
+            if kind == GROUP
+                && error_code == 0
+                && is_librdkafka
+                && api.connections.can_rebootstrap(to.connection)
+            {
+                api.referrals.note(to.connection, shoal_base::BrokerId(node_id.0));
+            }
             let response = response.with_error_code(error_code).with_error_message(error_message);
             response.with_node_id(node_id).with_host(host).with_port(port)
         };

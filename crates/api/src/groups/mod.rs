@@ -13,6 +13,7 @@ mod offset_delete;
 mod offset_fetch;
 mod past_ends;
 mod questions;
+mod referrals;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -33,6 +34,7 @@ pub(crate) use arrivals::Arrivals;
 pub(crate) use offset_commit::position;
 pub(crate) use past_ends::PastEnds;
 pub(crate) use questions::{Groups, partition_code};
+pub(crate) use referrals::Referrals;
 
 /// A request along with its client's name for itself.
 pub(crate) struct Signed<R> {

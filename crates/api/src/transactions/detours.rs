@@ -26,8 +26,12 @@ pub(super) fn addressee(
             (leader(partition)?, coordinator(marker.producer)?)
         }
         TransactionMessage::AskEnd { .. } | TransactionMessage::End { .. } => return None,
-        TransactionMessage::Query(query) => (coordinator(query.producer)?, leader(&query.partition)?),
-        TransactionMessage::Reply { query, .. } => (leader(&query.partition)?, coordinator(query.producer)?),
+        TransactionMessage::Query(query) | TransactionMessage::AskLastMarker(query) => {
+            (coordinator(query.producer)?, leader(&query.partition)?)
+        }
+        TransactionMessage::Reply { query, .. } | TransactionMessage::LastMarker { query, .. } => {
+            (leader(&query.partition)?, coordinator(query.producer)?)
+        }
     };
     (author == from && from != me && ![me, from].contains(&addressee)).then_some(addressee)
 }

@@ -1,8 +1,9 @@
 //! The gate that every request of a transactional producer passes on its way to a coordinator, since its client may have
 //! given it up. The coordinator says what is in doubt, and [the connection's fence](crate::fence) has the client asked.
 
-use shoal_base::mark;
+use shoal_base::{crc32c, encode, mark};
 use shoal_groups::Doubt;
+use shoal_kafka_codec::messages::txn_offset_commit_request::TxnOffsetCommitRequestTopic;
 use shoal_metadata::Image;
 
 use crate::Api;
@@ -24,6 +25,7 @@ pub(crate) enum Step<'a> {
     },
     Offsets {
         group: &'a str,
+        topics: &'a [TxnOffsetCommitRequestTopic],
         producer: i64,
         has_own_epoch: bool,
     },
@@ -53,7 +55,7 @@ impl Api {
         let (doubt, may_mean_another) = match step {
             Step::Start { id } => (transactions.doubt(image, id, true, sender), false),
             Step::Explicit { id } => (transactions.doubt(image, id, false, sender), true),
-            Step::Offsets { group, producer, has_own_epoch } => {
+            Step::Offsets { group, producer, has_own_epoch, .. } => {
                 let doubt =
                     |home| self.groups.coordinator.doubt_producer(home, producer, has_own_epoch, sender);
                 (shoal_groups::home_of(image, group).and_then(doubt), !has_own_epoch)
@@ -72,8 +74,13 @@ impl Api {
                 let looks_late = doubt.looks_late && sender.quiet_since < doubt.changed;
                 let (probe, now) = (fence.probe_for_offsets(Doubt { looks_late, ..doubt }), fence.last);
                 // KafkaJS keeps its socket open when a request times out, and its abort may go to another broker.
-                if !repeats && matches!(step, Step::Offsets { .. }) {
-                    let told = self.connections.told_to_repeat(to.connection, doubt.changed, now);
+                if !repeats && let Step::Offsets { group, topics, .. } = step {
+                    let told = self.connections.told_to_repeat(
+                        to.connection,
+                        checksum(group, topics),
+                        doubt.changed,
+                        now,
+                    );
                     // More that were given up may have been stuck behind the first.
                     if sender.queued <= told.tick || now.at < told.at + CHANGE_AWAITS_CLOSE {
                         return Passage::Repeated;
@@ -83,4 +90,13 @@ impl Api {
             }
         }
     }
+}
+
+/// Only the same offsets can be a repeat.
+fn checksum(group: &str, topics: &[TxnOffsetCommitRequestTopic]) -> u32 {
+    let topics = topics.iter().map(|topic| {
+        let offsets = topic.partitions.iter().map(|it| (it.partition_index, it.committed_offset));
+        (topic.name.as_str(), Vec::from_iter(offsets))
+    });
+    crc32c(&encode(&(group, Vec::from_iter(topics))))
 }

@@ -105,6 +105,10 @@ impl Api {
                 self.transactions.coordinator.handle_marked(now, replicas, partition, marker);
             }
             TransactionMessage::Query(query) => self.handle_query(now, from, query, replicas),
+            TransactionMessage::AskLastMarker(query) => queries::tell_last_marker(now, from, query, replicas),
+            TransactionMessage::LastMarker { query, marker } => {
+                self.transactions.coordinator.handle_last_marker(now, replicas, query, marker);
+            }
             TransactionMessage::Reply { query, is_open } => {
                 self.transactions.coordinator.handle_reply(now, replicas, query, is_open);
             }

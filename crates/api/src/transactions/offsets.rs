@@ -107,7 +107,12 @@ pub(crate) fn offsets_committed(
 impl Handler for TxnOffsetCommitRequest {
     fn step(&self, version: i16) -> Option<Step<'_>> {
         let has_own_epoch = version >= ADDS_SINCE;
-        Some(Step::Offsets { group: &self.group_id, producer: self.producer_id.0, has_own_epoch })
+        Some(Step::Offsets {
+            group: &self.group_id,
+            topics: &self.topics,
+            producer: self.producer_id.0,
+            has_own_epoch,
+        })
     }
 
     fn ask_to_repeat(self: Box<Self>, api: &mut Api, to: Responder) {

@@ -144,6 +144,14 @@ impl Handler for EndTxnRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let flow =
             if call.to.header.version >= END_IS_IMPLICIT_SINCE { Flow::Implicit } else { Flow::Explicit };
+        let (coordinator, image) = (&api.transactions.coordinator, call.replicas.image());
+        if flow == Flow::Explicit
+            && coordinator.may_be_left_over(image, &self.transactional_id, api.groups.sender)
+        {
+            return api
+                .connections
+                .close(call.to, "its request may mean a transaction that has ended elsewhere");
+        }
         let question = Question::End {
             producer: producer(self.producer_id, self.producer_epoch),
             commits: self.committed,

@@ -1,6 +1,6 @@
 //! Tells a new coordinator whether a transaction is open in a partition that we lead. Its predecessor may not have written that down.
 
-use shoal_base::{BrokerId, Now, PartitionId, Query, TransactionMessage};
+use shoal_base::{BrokerId, Marker, Now, PartitionId, Query, TransactionMessage};
 use shoal_metadata::Topic;
 use shoal_replication::Replicas;
 
@@ -28,4 +28,16 @@ impl Api {
             || self.offset_permits.is_awaited(producer);
         (is_open || !may_open).then_some(is_open)
     }
+}
+
+pub(super) fn tell_last_marker(now: Now, to: BrokerId, query: Query, replicas: &mut Replicas) {
+    let Ok(log) = replicas.leading(query.partition).map(|leading| leading.log) else { return };
+    let marker = log.transactions().last_markers().get(&query.producer.id).map(|last| Marker {
+        producer: shoal_base::ProducerEpoch { epoch: last.epoch, ..query.producer },
+        number: last.number,
+        // A log forgets which of the markers that have left it were aborts.
+        commits: last.offset >= log.start().max(log.purged()) && log.transactions().may_have_committed(last),
+        coordinator_epoch: last.coordinator_epoch,
+    });
+    replicas.send_transaction(now, to, TransactionMessage::LastMarker { query, marker });
 }

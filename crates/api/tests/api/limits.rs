@@ -273,7 +273,7 @@ fn commits(cluster: &mut Cluster, user: &str, group: String, count: i32) -> bool
 }
 
 /// Two users may use any group, and `greedy` has made as many as it can.
-fn full_of_groups() -> Cluster {
+pub fn full_of_groups() -> Cluster {
     let mut cluster = groups::with_groups(Cluster::locked(NOTED as usize));
     let acls = |user| {
         [ResourceKind::Topic, ResourceKind::Group].map(|kind| allowing(user, Operation::Read, kind, "*"))

@@ -56,7 +56,11 @@ impl Consumer {
 }
 
 fn set_broker_state(cluster: &mut Cluster, broker_state: BrokerState) {
-    cluster.commit([Record::HealthChanged(BYSTANDER, broker_state.into())]);
+    set_state_of(cluster, BYSTANDER, broker_state);
+}
+
+fn set_state_of(cluster: &mut Cluster, broker: BrokerId, broker_state: BrokerState) {
+    cluster.commit([Record::HealthChanged(broker, broker_state.into())]);
 }
 
 #[test]
@@ -173,5 +177,29 @@ fn kafkajs_is_refused_one_fetch_if_it_pauses_soon_after_a_fence() {
             consumer.errors(&mut cluster, 1000)
         });
         assert_eq!(Vec::from_iter(errors.map(|(_, error)| error)), expected);
+    }
+}
+
+#[test]
+fn librdkafka_is_hung_up_on_if_it_stays_silent_after_its_coordinator_is_fenced() {
+    use shoal_kafka_codec::messages::{FindCoordinatorRequest, MetadataRequest};
+    for (metadata_version, speaks, is_closed) in [(13, false, true), (13, true, false), (12, false, false)] {
+        let mut cluster = crate::groups::cluster(1);
+        cluster.commit([crate::groups::succession(&cluster, 1)]);
+        let client = cluster.connect(0);
+        cluster.call(
+            client,
+            3,
+            &ApiVersionsRequest::default().with_client_software_name("librdkafka".into()),
+        );
+        cluster.call(client, metadata_version, &MetadataRequest::default());
+        let found = cluster.call(client, 2, &FindCoordinatorRequest::default().with_key("dispatch".into()));
+        set_state_of(&mut cluster, BrokerId(found.node_id.0), BrokerState::Fenced);
+        cluster.wait(1000);
+        if speaks {
+            cluster.call(client, 0, &ApiVersionsRequest::default());
+        }
+        cluster.wait(1500);
+        assert_eq!(cluster.closed.contains(&client.id), is_closed);
     }
 }

@@ -5,10 +5,11 @@ use std::time::Duration;
 use shoal_base::mark;
 
 use super::member::Member;
-use super::{CONSUMERS, Classic, Phase};
+use super::{CONSUMERS, Classic, Phase, subscription};
 use crate::context::Context;
 use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS, MOST_PROTOCOLS};
 use crate::record::Key;
+use crate::roster::Listed;
 use crate::{Answer, Join, Joined, Refusal, Ticket};
 
 /// How long the first member waits for those that were started along with it.
@@ -21,7 +22,7 @@ impl Classic {
         let Join { takes_id_first, can_skip_assigning, session, .. } = join;
         let (caller, protocol_type) = (join.caller.clone(), join.protocol_type.clone());
         let former_id = match &caller.instance {
-            Some(instance) if caller.member.is_empty() => self.holder_of(instance),
+            Some(_) if caller.member.is_empty() => self.members.holder_of(&caller.instance),
             None if caller.member.is_empty() || self.promised.contains_key(&caller.member) => None,
             _ => Some(self.member(&caller).map(|_| caller.member.clone())?),
         };
@@ -66,7 +67,8 @@ impl Classic {
                     .iter()
                     .map(|(name, _)| name)
                     .eq(former.protocols.iter().map(|(name, _)| name))
-                && (protocol_type != CONSUMERS || member.topics() == former.topics());
+                && (protocol_type != CONSUMERS
+                    || subscription::are_alike(member.subscription(), former.subscription()));
             if fits_its_place {
                 mark!("groups: a static classic member takes its old place");
                 return Ok(Some(Answer::Joined(self.succeed(cx, former_id, id, member, can_skip_assigning))));

@@ -1,12 +1,12 @@
 //! A member of a classic group.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 
 use crate::context::Context;
 use crate::fence::Fence;
+use crate::roster::Listed;
 use crate::silence::Session;
 use crate::{ClassicMember, Client, Join, Outcome, Ticket};
 
@@ -69,20 +69,9 @@ impl Member {
         self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, metadata)| metadata)
     }
 
-    /// If it is a consumer. Every version of a subscription starts with its version and its topics.
-    pub fn topics(&self) -> Option<BTreeSet<&str>> {
-        let mut rest = self.protocols.first()?.1.get(2..)?;
-        let topics = (0..rest.try_get_u32().ok()?).map(|_| {
-            let length = rest.try_get_u16().ok()?.into();
-            str::from_utf8(rest.split_off(..length)?).ok()
-        });
-        topics.collect()
-    }
-
-    pub fn bytes(&self) -> usize {
-        let protocols: usize =
-            self.protocols.iter().map(|(name, metadata)| 64 + name.len() + metadata.len()).sum();
-        1024 + self.client.name.len() + protocols + self.assignment.len()
+    /// If it is a consumer.
+    pub fn subscription(&self) -> &[u8] {
+        self.protocols.first().map_or(&[], |(_, metadata)| metadata)
     }
 
     pub fn describe(&self, id: &str, protocol: &str) -> ClassicMember {
@@ -93,6 +82,18 @@ impl Member {
             metadata: self.metadata(protocol).cloned().unwrap_or_default(),
             assignment: self.assignment.clone(),
         }
+    }
+}
+
+impl Listed for Member {
+    fn instance(&self) -> Option<&String> {
+        self.instance.as_ref()
+    }
+
+    fn bytes(&self) -> usize {
+        let protocols: usize =
+            self.protocols.iter().map(|(name, metadata)| 64 + name.len() + metadata.len()).sum();
+        1024 + self.client.name.len() + protocols + self.assignment.len()
     }
 }
 

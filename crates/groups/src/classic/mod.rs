@@ -5,6 +5,7 @@
 mod join;
 mod member;
 mod rebalance;
+mod subscription;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,7 @@ use self::member::Member;
 use crate::context::Context;
 use crate::fence::Fence;
 use crate::record::Key;
+use crate::roster::Roster;
 use crate::silence::Session;
 use crate::{Answer, Caller, Kind, Members, Outcome, Refusal, State, Summary, Ticket};
 
@@ -44,7 +46,7 @@ pub struct Generation {
 #[derive(Default)]
 pub struct Classic {
     generation: Generation,
-    members: BTreeMap<String, Member>,
+    members: Roster<Member>,
     /// Ids that were handed out and not yet used, and when they lapse.
     promised: BTreeMap<String, Moment>,
     /// Joining lasts at least until then.
@@ -63,8 +65,7 @@ impl Classic {
     }
 
     pub fn bytes(&self) -> usize {
-        let members: usize = self.members.values().map(Member::bytes).sum();
-        members + 256 * self.promised.len()
+        self.members.bytes() + 256 * self.promised.len()
     }
 
     pub fn heartbeat(&mut self, cx: &mut Context, caller: &Caller) -> Outcome {
@@ -82,8 +83,8 @@ impl Classic {
         let outcomes = callers.iter().map(|caller| {
             let id = match &caller.instance {
                 // An operator removes a static member by its lasting name alone.
-                Some(instance) if caller.member.is_empty() => {
-                    self.holder_of(instance).ok_or(Refusal::UnknownMember)?
+                Some(_) if caller.member.is_empty() => {
+                    self.members.holder_of(&caller.instance).ok_or(Refusal::UnknownMember)?
                 }
                 _ if self.promised.remove(&caller.member).is_some() => return Ok(()),
                 _ => self.member(caller).map(|_| caller.member.clone())?,
@@ -134,7 +135,7 @@ impl Classic {
 
     /// Of whoever holds the caller's instance, or else its id.
     pub fn fence_of(&mut self, caller: &Caller) -> Option<&mut Fence> {
-        let holder = caller.instance.as_ref().and_then(|instance| self.holder_of(instance));
+        let holder = self.members.holder_of(&caller.instance);
         Some(&mut self.members.get_mut(holder.as_ref().unwrap_or(&caller.member))?.fence)
     }
 
@@ -164,12 +165,11 @@ impl Classic {
 
     /// What the members subscribe to, if we can tell.
     pub fn topics(&self, image: &Image) -> Option<BTreeSet<TopicId>> {
-        let mut topics = BTreeSet::new();
-        for member in self.members.values() {
-            let names = member.topics().filter(|_| self.generation.protocol_type == CONSUMERS)?;
-            topics.extend(names.into_iter().filter_map(|name| Some(image.topic_named(name)?.id)));
+        if !self.is_empty() && self.generation.protocol_type != CONSUMERS {
+            return None;
         }
-        Some(topics)
+        let names = subscription::names(self.members.values().map(Member::subscription))?;
+        Some(names.into_iter().filter_map(|name| Some(image.topic_named(name)?.id)).collect())
     }
 
     pub fn summary(&self) -> Summary {
@@ -194,15 +194,10 @@ impl Classic {
         Members::Classic { protocol, members }
     }
 
-    fn holder_of(&self, instance: &str) -> Option<String> {
-        let holder = self.members.iter().find(|(_, member)| member.instance.as_deref() == Some(instance));
-        holder.map(|(id, _)| id.clone())
-    }
-
     fn member(&mut self, caller: &Caller) -> Result<&mut Member, Refusal> {
         let is_caller = |member: &Member| caller.instance.is_none() || member.instance == caller.instance;
         if !self.members.get(&caller.member).is_some_and(is_caller) {
-            let usurper = caller.instance.as_ref().and_then(|instance| self.holder_of(instance));
+            let usurper = self.members.holder_of(&caller.instance);
             return Err(usurper.map_or(Refusal::UnknownMember, |_| Refusal::FencedInstance));
         }
         self.members.get_mut(&caller.member).ok_or(Refusal::UnknownMember)

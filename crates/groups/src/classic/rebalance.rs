@@ -67,7 +67,7 @@ impl Classic {
         member.tell(cx, Err(Refusal::Rebalancing));
         member.waiting = Some(ticket);
         if assigns {
-            for (id, member) in &mut self.members {
+            for (id, member) in self.members.iter_mut() {
                 member.assignment = sync.assignments.remove(id).unwrap_or_default();
                 cx.save(Key::ClassicMember(id), member);
             }

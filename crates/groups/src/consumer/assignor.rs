@@ -7,6 +7,10 @@ use shoal_base::{PartitionId, TopicId};
 
 use crate::Partitions;
 
+/// The pairs and partitions that one stage of evening out may walk. Members whose subscriptions overlap like the links of a chain
+/// would take thousands of rounds. They are left uneven, and the next assignment goes on from there.
+const MOST_STEPS: usize = 2_000_000;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Assignor {
     /// Even shares, and few moves.
@@ -80,11 +84,15 @@ fn uniform(demands: &Demands, before: &[&Partitions]) -> Vec<Vec<usize>> {
     // First the orphans, then what members have beyond a fair share, and only then whatever else evens
     // things out. In another order, a partition could be taken from a member that must then be given one.
     let total: usize = demands.values().map(|demand| demand.partitions as usize).sum();
+    let pairs: usize = demands.values().map(|demand| demand.subscribers.len()).sum();
     for spared in [usize::MAX, total.div_ceil(before.len().max(1)), 0] {
-        let mut moved = true;
-        while std::mem::take(&mut moved) {
+        for _ in 0..MOST_STEPS.div_ceil(1 + total + pairs) {
+            let mut moved = false;
             for (demand, owners) in topics.values_mut() {
                 moved |= level(demand, owners, &mut loads, spared);
+            }
+            if !moved {
+                break;
             }
         }
     }

@@ -30,8 +30,12 @@ impl Consumer {
             }
             Step::Leave | Step::StepOut => return self.leave(cx, &beat),
         };
-        if changed || self.assigned_at != Some(cx.world.shared.topics_version) {
-            self.assign(cx);
+        let is_due = changed
+            || self.assigned_at != Some(cx.world.shared.topics_version)
+            || self.crowded_out.contains(&beat.member);
+        if is_due && let Err(refusal) = self.assign_for(cx, Some(&beat.member)) {
+            self.turn_away(cx, &beat.member, changed);
+            return Err(refusal);
         }
         let member = self.members.get_mut(&beat.member).expect("it was found or admitted");
         member.keep_alive(cx);
@@ -51,6 +55,16 @@ impl Consumer {
         })
     }
 
+    /// One that has been in the group keeps what it holds until it leaves, or its session ends.
+    fn turn_away(&mut self, cx: &mut Context, id: &str, has_changed: bool) {
+        let member = &self.members[id];
+        if member.epoch == 0 {
+            self.expel(cx, id);
+        } else if has_changed {
+            cx.save(Key::ConsumerMember(id), member);
+        }
+    }
+
     fn member(&mut self, beat: &Beat) -> Result<&mut Member, Refusal> {
         self.check_member(&beat.member, &beat.instance)?;
         self.members.get_mut(&beat.member).ok_or(Refusal::UnknownMember)
@@ -67,11 +81,9 @@ impl Consumer {
         if beat.member.is_empty() {
             beat.member = cx.new_member_id(&beat.client.name);
         }
-        let former_id = match self.holder_of(&beat.instance) {
-            Some((id, _)) if *id == beat.member => id.clone(),
-            Some((id, holder)) if holder.stepped_out && !self.members.contains_key(&beat.member) => {
-                id.clone()
-            }
+        let former_id = match self.members.holder_of(&beat.instance) {
+            Some(id) if id == beat.member => id,
+            Some(id) if self.members[&id].stepped_out && !self.members.contains_key(&beat.member) => id,
             Some(_) => return Err(Refusal::InstanceInUse),
             None => beat.member.clone(),
         };
@@ -110,7 +122,9 @@ impl Consumer {
         }
         let mut member = self.members.remove(former_id).unwrap_or_default();
         member.profile = profile;
-        Ok(self.members.entry(id.to_owned()).or_insert(member))
+        cx.room -= growth;
+        self.members.insert(id.to_owned(), member);
+        Ok(self.members.get_mut(id).expect("it was just added"))
     }
 
     fn count_topics(&self, Member { profile, .. }: &Member) -> usize {

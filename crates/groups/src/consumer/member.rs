@@ -10,6 +10,7 @@ use shoal_metadata::{Caller as User, Image, Operation, ResourceKind, Topic};
 use crate::context::Context;
 use crate::fence::Fence;
 use crate::limits::CONSUMER_SESSION;
+use crate::roster::Listed;
 use crate::silence::Session;
 use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal};
 
@@ -93,6 +94,10 @@ impl Profile {
         Some(updated).filter(|updated| updated != self)
     }
 
+    pub fn principal(&self) -> Option<&str> {
+        self.user.as_ref().map(|user| user.principal.as_str())
+    }
+
     pub fn sees(&self, image: &Image, topic: &Topic) -> bool {
         self.user.as_ref().is_none_or(|User { principal, host }| {
             image.access().allows(principal, *host, Operation::Describe, ResourceKind::Topic, &topic.name)
@@ -105,16 +110,24 @@ impl Profile {
 
     pub fn bytes(&self) -> usize {
         let texts = self.topics.iter().chain(&self.pattern).chain(&self.rack).chain([&self.client.name]);
-        let texts = texts.chain(self.user.iter().map(|user| &user.principal));
+        // The group has a copy of the pattern.
+        let texts = texts.chain(self.user.iter().map(|user| &user.principal)).chain(&self.pattern);
         1024 + texts.map(|text| 48 + text.len()).sum::<usize>()
     }
 }
 
-impl Member {
-    pub fn bytes(&self) -> usize {
-        self.profile.bytes() + 24 * (self.target.len() + self.assigned.len() + self.revoking.len())
+impl Listed for Member {
+    fn instance(&self) -> Option<&String> {
+        self.profile.instance.as_ref()
     }
 
+    /// The group counts the partitions.
+    fn bytes(&self) -> usize {
+        self.profile.bytes()
+    }
+}
+
+impl Member {
     pub fn assigned(&self) -> Partitions {
         self.assigned.keys().copied().collect()
     }

@@ -7,11 +7,11 @@ mod beat;
 mod dialect;
 mod member;
 mod patterns;
+mod targets;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use shoal_base::{TopicId, mark};
-use shoal_metadata::{Image, Topic};
+use shoal_base::mark;
 
 pub use self::assignor::Assignor;
 pub(crate) use self::assignor::{Demand, Demands};
@@ -19,7 +19,9 @@ use self::member::Member;
 use self::patterns::Patterns;
 use crate::context::Context;
 use crate::fence::Fence;
+use crate::limits::PARTITION_BYTES;
 use crate::record::Key;
+use crate::roster::Roster;
 use crate::silence::Session;
 use crate::{Answer, Caller, Kind, Members, Partitions, Refusal, State, Summary};
 
@@ -27,10 +29,16 @@ use crate::{Answer, Caller, Kind, Members, Partitions, Refusal, State, Summary};
 pub struct Consumer {
     /// Grows whenever a target changes.
     epoch: i32,
-    members: BTreeMap<String, Member>,
+    members: Roster<Member>,
     /// The holdings of all members. No partition is held by two.
     taken: Partitions,
+    /// Those that are in a target or held. Each has its room from the start, so moving it takes none.
+    partitions: usize,
     patterns: Patterns,
+    /// The members that want more than the group can be given.
+    crowded_out: BTreeSet<String>,
+    /// How many members leave their patterns to others.
+    spares: usize,
     /// The version of the topics from which the targets were made. A new coordinator makes them again,
     /// and finds the same ones.
     assigned_at: Option<u64>,
@@ -42,7 +50,19 @@ impl Consumer {
     }
 
     pub fn bytes(&self) -> usize {
-        self.members.values().map(Member::bytes).sum()
+        self.members.bytes() + self.bytes_of_topics()
+    }
+
+    fn bytes_of_topics(&self) -> usize {
+        self.partitions * PARTITION_BYTES + self.patterns.bytes()
+    }
+
+    /// Gives back the room of what nobody wants or holds any more.
+    pub fn take_stock(&mut self) {
+        self.patterns.keep_only(&targets::patterns_of(self.members.values()));
+        if self.members.values().all(|member| member.is_settled(self.epoch)) {
+            self.partitions = self.taken.len();
+        }
     }
 
     pub fn check_committer(&self, caller: &Caller, partitions: &Partitions) -> Result<(), Refusal> {
@@ -82,7 +102,7 @@ impl Consumer {
 
     /// Of whoever holds the caller's instance, or else its id.
     pub fn fence_of(&mut self, caller: &Caller) -> Option<&mut Fence> {
-        let holder = self.holder_of(&caller.instance).map(|(id, _)| id.clone());
+        let holder = self.members.holder_of(&caller.instance);
         Some(&mut self.members.get_mut(holder.as_ref().unwrap_or(&caller.member))?.fence)
     }
 
@@ -93,6 +113,8 @@ impl Consumer {
             member.keep_alive(cx);
             member.allow_time_to_revoke(cx);
         }
+        let wanted = self.members.values().flat_map(|member| &member.target);
+        self.partitions = self.taken.len() + wanted.filter(|id| !self.taken.contains(id)).count();
     }
 
     pub fn sessions(&mut self) -> impl Iterator<Item = (&String, &mut Session)> {
@@ -101,16 +123,6 @@ impl Consumer {
 
     pub fn session_of(&self, id: &str) -> Option<Session> {
         self.members.get(id).map(|member| member.session)
-    }
-
-    /// What the members subscribe to.
-    pub fn topics(&mut self, image: &Image) -> BTreeSet<TopicId> {
-        self.update_patterns(image);
-        self.members
-            .values()
-            .flat_map(|member| self.subscriptions(image, member))
-            .map(|topic| topic.id)
-            .collect()
     }
 
     pub fn summary(&self) -> Summary {
@@ -130,8 +142,8 @@ impl Consumer {
     /// LeaveGroup, by which an operator removes members, and a static one by its lasting name alone.
     pub fn remove(&mut self, cx: &mut Context, callers: &[Caller]) -> Answer {
         let outcomes = Vec::from_iter(callers.iter().map(|Caller { member, instance, .. }| {
-            let id = match self.holder_of(instance) {
-                Some((id, _)) if member.is_empty() => id.clone(),
+            let id = match self.members.holder_of(instance) {
+                Some(id) if member.is_empty() => id,
                 _ => self.check_member(member, instance).map(|()| member.clone())?,
             };
             self.expel(cx, &id);
@@ -148,12 +160,7 @@ impl Consumer {
         if self.members.get(id).is_some_and(is_caller) {
             return Ok(());
         }
-        Err(self.holder_of(instance).map_or(Refusal::UnknownMember, |_| Refusal::FencedInstance))
-    }
-
-    fn holder_of(&self, instance: &Option<String>) -> Option<(&String, &Member)> {
-        instance.as_ref()?;
-        self.members.iter().find(|(_, member)| member.profile.instance == *instance)
+        Err(self.members.holder_of(instance).map_or(Refusal::UnknownMember, |_| Refusal::FencedInstance))
     }
 
     fn expel(&mut self, cx: &mut Context, id: &str) {
@@ -169,53 +176,5 @@ impl Consumer {
             self.members.values().filter(|member| member.profile.assignor == Some(assignor)).count()
         };
         if votes(Assignor::Range) > votes(Assignor::Uniform) { Assignor::Range } else { Assignor::Uniform }
-    }
-
-    /// Returns whether every pattern has now been tried on every topic.
-    fn update_patterns(&mut self, image: &Image) -> bool {
-        let in_use = self.members.values().filter_map(|member| member.profile.pattern.as_deref());
-        self.patterns.update(image, in_use.collect())
-    }
-
-    /// It may name a topic twice. A pattern matches only what the member may know of.
-    fn subscriptions<'a>(&'a self, image: &'a Image, member: &'a Member) -> impl Iterator<Item = &'a Topic> {
-        let matched = member.profile.pattern.iter().flat_map(|pattern| self.patterns.matches(pattern));
-        let named = member.profile.topics.iter().filter_map(|name| image.topic_named(name));
-        named.chain(matched.filter_map(|&id| image.topic(id)).filter(|it| member.profile.sees(image, it)))
-    }
-
-    /// Makes the targets anew, and starts an epoch if any differs.
-    fn assign(&mut self, cx: &mut Context) {
-        let image = cx.world.image;
-        self.assigned_at = self.update_patterns(image).then_some(cx.world.shared.topics_version);
-        // By lasting name, so that a static member's restart does not move its range.
-        let mut members = Vec::from_iter(&self.members);
-        members.sort_by_key(|&(id, member)| member.profile.instance.as_ref().unwrap_or(id));
-
-        let mut demands = Demands::new();
-        for (rank, (_, member)) in members.iter().enumerate() {
-            for topic in self.subscriptions(image, member) {
-                let partitions = topic.partitions.len() as u32;
-                let demand =
-                    demands.entry(topic.id).or_insert(Demand { partitions, subscribers: Vec::new() });
-                if demand.subscribers.last() != Some(&rank) {
-                    demand.subscribers.push(rank);
-                }
-            }
-        }
-        let before = Vec::from_iter(members.iter().map(|(_, member)| &member.target));
-        let targets = members.iter().zip(self.assignor().assign(&demands, &before));
-        let changed = targets.filter(|((_, member), target)| member.target != *target);
-        let changed = Vec::from_iter(changed.map(|((id, _), target)| (id.to_string(), target)));
-
-        if !changed.is_empty() || self.epoch == 0 {
-            self.epoch = crate::epoch::after(self.epoch);
-            cx.save(Key::Consumer, &self.epoch);
-        }
-        for (id, target) in changed {
-            let member = self.members.get_mut(&id).expect("targets are for members");
-            member.target = target;
-            cx.save(Key::ConsumerMember(&id), member);
-        }
     }
 }

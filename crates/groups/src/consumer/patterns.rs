@@ -20,14 +20,17 @@ use crate::limits::{LONGEST_PATTERN, MOST_PATTERNS};
 const COMPILED_BYTES: usize = 64 << 10;
 /// It holds the states that the longest name can visit in the largest pattern, so every try gets somewhere.
 const CACHE_BYTES: usize = 2 << 20;
+/// The tries of one update. A name counts once more for each [`BYTES_IN_A_TRY`].
+const MOST_TRIES: usize = 1 << 20;
+const BYTES_IN_A_TRY: usize = 16;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Matches {
     topics: Vec<TopicId>,
     untried: TopicId,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Patterns(BTreeMap<String, Matches>);
 
 impl Patterns {
@@ -39,17 +42,43 @@ impl Patterns {
         }
     }
 
-    /// Keeps just these patterns, and tries them on the topics that are new to them. Returns whether it got
-    /// through. It stops at the first pattern that fills its cache.
-    pub fn update(&mut self, image: &Image, in_use: BTreeSet<&str>) -> bool {
+    pub fn keep_only(&mut self, in_use: &BTreeSet<&str>) {
         self.0.retain(|pattern, _| in_use.contains(pattern.as_str()));
-        let mut complete = true;
+    }
+
+    /// Keeps just these patterns, and tries them on the topics that are new to them. It stops when its tries are spent, or at
+    /// the first pattern that fills its cache. Gives the number of tries.
+    pub fn update(&mut self, image: &Image, in_use: BTreeSet<&str>) -> usize {
+        self.keep_only(&in_use);
+        let mut tries = 0;
         for pattern in in_use {
             let matches = self.0.entry(pattern.to_owned()).or_default();
             matches.topics.retain(|&id| image.topic(id).is_some());
-            complete = complete && matches.try_new_topics(pattern, image);
+            if tries < MOST_TRIES {
+                matches.try_new_topics(pattern, image, &mut tries);
+            }
+            matches.topics.shrink_to_fit();
         }
-        complete
+        tries
+    }
+
+    /// Whether every pattern has been tried on every topic.
+    pub fn is_complete(&self, image: &Image) -> bool {
+        self.0.values().all(|matches| matches.untried >= image.next_topic_id())
+    }
+
+    pub fn forget_matches(&mut self) {
+        self.0.values_mut().for_each(|matches| *matches = Matches::default());
+    }
+
+    /// Of the matches. Members count the patterns.
+    pub fn bytes(&self) -> usize {
+        self.0.values().map(|matches| size_of_val(&matches.topics[..])).sum()
+    }
+
+    /// The first topic on which it has yet to be tried.
+    pub fn untried(&self, pattern: &str) -> TopicId {
+        self.0.get(pattern).map(|matches| matches.untried).unwrap_or_default()
     }
 
     pub fn matches(&self, pattern: &str) -> &[TopicId] {
@@ -58,25 +87,25 @@ impl Patterns {
 }
 
 impl Matches {
-    /// Returns whether it got through.
-    fn try_new_topics(&mut self, pattern: &str, image: &Image) -> bool {
+    fn try_new_topics(&mut self, pattern: &str, image: &Image, tries: &mut usize) {
         if self.untried < image.next_topic_id()
             && let Some(automaton) = compile(pattern)
         {
             let mut cache = automaton.create_cache();
             for topic in image.topics().filter(|topic| topic.id >= self.untried) {
                 let name = Input::new(&topic.name).anchored(Anchored::Yes);
-                let Ok(longest) = automaton.try_search_fwd(&mut cache, &name) else {
-                    self.untried = topic.id;
-                    return false;
+                let found = automaton.try_search_fwd(&mut cache, &name).ok();
+                let Some(longest) = found.filter(|_| *tries < MOST_TRIES) else {
+                    (self.untried, *tries) = (topic.id, MOST_TRIES);
+                    return;
                 };
+                *tries += 1 + topic.name.len() / BYTES_IN_A_TRY;
                 if longest.is_some_and(|end| end.offset() == topic.name.len()) {
                     self.topics.push(topic.id);
                 }
             }
         }
         self.untried = image.next_topic_id();
-        true
     }
 }
 
@@ -120,7 +149,10 @@ mod tests {
     fn try_on(image: &Image, pattern: &str) -> (usize, usize) {
         let mut patterns = Patterns::default();
         patterns.check(pattern).unwrap();
-        let updates = (1..=image.topics().count()).find(|_| patterns.update(image, [pattern].into()));
+        let updates = (1..=image.topics().count()).find(|_| {
+            patterns.update(image, [pattern].into());
+            patterns.is_complete(image)
+        });
         (updates.expect("every update gets somewhere"), patterns.matches(pattern).len())
     }
 

@@ -1,5 +1,6 @@
 //! Consumer groups. Broker 0 coordinates at first, and broker 1 can take over.
 
+mod bounds;
 mod classic;
 mod consumer;
 mod late_commits;

@@ -168,6 +168,24 @@ fn a_commit_waits_a_moment_for_a_new_coordinator_to_load() {
 }
 
 #[test]
+fn a_commit_that_waits_while_its_topic_is_closed_does_not_count() {
+    let mut cluster = cluster(1);
+    cluster.commit_and_fall_silent(0, 9, &commit(&[(0, 5)]));
+    move_coordinator(&mut cluster, 1);
+    let writer = cluster.connect(1);
+    cluster.send(writer, 9, &commit(&[(0, 6)]));
+    let note = shoal_metadata::CopyNote::mark(crate::cluster::UUID, shoal_metadata::CopyNote::CLOSED, true);
+    cluster.commit([Record::CopyNoted(note.into())]);
+    cluster.silent = false;
+    cluster.wait(100);
+    assert_ne!(
+        cluster.receive::<OffsetCommitRequest>(writer, 9).unwrap().topics[0].partitions[0].error_code,
+        OK
+    );
+    assert_eq!(committed(&mut cluster, 1), Ok(vec![5]));
+}
+
+#[test]
 fn after_a_commit_of_unknown_outcome_every_coordinator_gives_the_same_answer() {
     let mut cluster = cluster(1);
     cluster.ask(0, 9, &commit(&[(0, 5)]));

@@ -217,3 +217,74 @@ fn kafkajs_must_repeat_the_offsets_that_follow_an_abort_so_those_that_it_gave_up
         assert_eq!(cluster.stable_offset(), Ok(if is_repeated { 50 } else { -1 }));
     }
 }
+
+/// KafkaJS has given up two requests with these offsets, and aborted. They arrive in its next transaction, a second apart.
+fn offset_after_two_that_were_given_up(offsets: [i64; 2]) -> Outcome<i64> {
+    let cluster = &mut cluster();
+    let (mut producer, own) = (Producer::new(cluster, Explicit), cluster.connect(0));
+    cluster.call(own, 0, &ApiVersionsRequest::default());
+    cluster.ask(0, 1, &producer.adding_offsets());
+    producer.end(cluster, false).unwrap();
+    cluster.ask(0, 1, &producer.adding_offsets());
+    for offset in offsets {
+        cluster.call(own, 1, &producer.committing(offset));
+        cluster.wait(1000);
+    }
+    producer.end(cluster, true).unwrap();
+    cluster.stable_offset()
+}
+
+#[test]
+fn other_offsets_that_kafkajs_gave_up_do_not_pass_for_a_repeat() {
+    assert_eq!(offset_after_two_that_were_given_up([50, 60]), Ok(-1));
+}
+
+/// `journal/bugs/second-given-up-offsets-count.md`
+#[test]
+#[should_panic(expected = "offsets that were given up twice have counted")]
+fn the_same_offsets_that_kafkajs_gave_up_twice_do_not_count() {
+    assert!(
+        offset_after_two_that_were_given_up([50, 50]) == Ok(-1),
+        "offsets that were given up twice have counted"
+    );
+}
+
+/// Whether an end counts that comes over an old connection, once the coordinator is back and has the next transaction open.
+fn end_counts_after_a_move_away_and_back(was_used: bool, has_spoken_since: bool) -> bool {
+    let cluster = &mut cluster();
+    let (mut producer, own) = (Producer::new(cluster, Explicit), cluster.connect(1));
+    cluster.call(own, 0, &ApiVersionsRequest::default());
+    producer.write(cluster, 1).unwrap();
+    cluster.hand_over(cluster.home(), Some(1));
+    if was_used {
+        cluster.send(own, 1, &producer.adding(vec![0]));
+        cluster.wait(1000);
+        added(&cluster.receive::<AddPartitionsToTxnRequest>(own, 1).unwrap()).unwrap();
+    }
+    cluster.hand_over(cluster.home(), Some(0));
+    producer.end(cluster, true).unwrap();
+    producer.write(cluster, 0).unwrap();
+    cluster.hand_over(cluster.home(), Some(1));
+    if has_spoken_since {
+        cluster.call(own, 0, &ApiVersionsRequest::default());
+    }
+    let end = EndTxnRequest::default().with_transactional_id(id()).with_committed(true);
+    cluster.send(own, 1, &end.with_producer_id(producer.me.id.into()).with_producer_epoch(producer.me.epoch));
+    cluster.wait(1000);
+    cluster.readable(0) != (0, true)
+}
+
+#[test]
+fn an_end_that_lay_at_a_proxy_while_its_coordinator_moved_away_and_back_ends_no_later_transaction() {
+    assert_eq!([false, true].map(|spoke| end_counts_after_a_move_away_and_back(true, spoke)), [false, true]);
+}
+
+/// `journal/bugs/late-end-of-kafkajs-outlasts-its-coordinator.md`
+#[test]
+#[should_panic(expected = "a late end has committed the next transaction")]
+fn nor_does_one_that_is_its_producers_first_request_there() {
+    assert!(
+        !end_counts_after_a_move_away_and_back(false, false),
+        "a late end has committed the next transaction"
+    );
+}

@@ -226,6 +226,8 @@ fn what_only_the_answering_broker_knows_takes_healthy_back() {
     assert_eq!(judged(|_| ()), (Health::Healthy, true));
     assert_eq!(judged(|it| it.cannot_commit = true), (Health::Failing, false));
     assert_eq!(judged(|it| it.load.refuses_overdue_writes = true).0, Health::Failing);
+    assert_eq!(judged(|it| it.load.cannot_read_groups = true), (Health::Failing, true));
+    assert_eq!(judged(|it| it.load.cannot_read_transactions = true), (Health::Failing, true));
     assert_eq!(judged(|it| it.quorum.voters.truncate(1)).0, Health::Degraded);
 }
 
