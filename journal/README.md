@@ -131,6 +131,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 
 ## Strangers
 
+- [lease-on-rights](lease-on-rights.md): a broker that hears no controller stops going by its users and ACLs.
 - [peer-authentication](peer-authentication.md): brokers prove that they hold the secret.
 - [listeners](listeners.md): an inside and an outside, and a gradual move to TLS.
 - [tokens-and-audit](tokens-and-audit.md): OAUTHBEARER, and who changed or was denied what.

@@ -1,19 +1,15 @@
 # deleted-user-reads-behind-a-cut
 
-**Status:** open, no time. **Kind:** D.
-
-**What is left:** Brokers that are cut off from the controller go on admitting and serving a deleted user.
-
-**Met:** in one fault.
-
-**Test:** `deleted-user-reads-behind-a-cut`.
+**Status:** fixed. **Kind:** D.
 
 **Found by:** an independent check of 0.3.0.
 
-- `deleted-user-reads-behind-a-cut`: A partition's three brokers are cut off from the voters, and a user is deleted. Three minutes later it logs in there. On 0.3.0 it says: "the deleted user logs in (writes: True, reads: True)"
+**How it showed.** A partition's three brokers were cut off from the voters, and a user was deleted. Three minutes later it logged in there, and wrote and read.
 
-**Cause:** Brokers that are cut off from the controller go on admitting and serving a deleted user, with no end. P86, P87.
+**Cause.** A broker went by the users and ACLs of its image, however old that was.
 
-**A fix to try:** **The proof rests on P29.** The entry names the fix: a lease on rights. `writes.need.controller` stops no read.
+**Fix.** [Rights have a lease](../lease-on-rights.md) of 110 s, which a read index renews. When it lapses, the connections of stored users end, and new ones get no more than the status.
 
-No fix has been tried.
+**Tests.** The case, and in the simulator `revocations::a_deleted_user_gets_nothing_behind_a_cut_after_two_minutes` and the three scripts after it. The first three fail if the lease never lapses.
+
+**Cost.** A locked cluster serves its users for only 100 s without a controller.

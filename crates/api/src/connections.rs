@@ -1,6 +1,6 @@
 //! Clients' connections. Requests finish in any order, and their replies leave in the order asked.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -459,6 +459,14 @@ impl Connections {
             self.has_changed = true;
             self.throttles.release(id);
             self.outputs.push(Output::Close(id));
+        }
+    }
+
+    /// With that end the requests that wait, such as a long fetch.
+    pub fn hang_up_on_leased_rights(&mut self) {
+        let leased = self.open.iter().filter(|(_, it)| it.rights.as_ref().is_some_and(Rights::are_leased));
+        for id in BTreeSet::from_iter(leased.map(|(&id, _)| id)) {
+            self.hang_up(id, "its rights may have been taken back");
         }
     }
 

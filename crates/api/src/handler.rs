@@ -27,10 +27,10 @@ pub(crate) trait Handler: Guarded + Send {
         api.connections.close(to, "its producer may have given the request up");
     }
 
-    /// In place of [`Self::handle`], at a broker that has no metadata yet. What is meant for a partition's leader is
-    /// refused. Any other broker can answer the rest, and only a closed connection makes clients ask one.
+    /// In place of [`Self::handle`], at a broker that has no metadata yet, or none by which to judge the caller's rights. What is meant for a
+    /// partition's leader is refused. Any other broker can answer the rest, and only a closed connection makes clients ask one.
     fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        api.connections.close(call.to, "this broker has not registered");
+        api.connections.close(call.to, "this broker has no current metadata");
     }
 
     /// A hint that it will soon be handled, so that it can bring into the cache what that takes.

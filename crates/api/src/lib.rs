@@ -55,7 +55,7 @@ use crate::fence::{Point, Probe};
 use crate::groups::{Arrivals, Groups, PastEnds};
 use crate::handler::{Call, Handler};
 use crate::lists::Lists;
-use crate::security::Logins;
+use crate::security::{Lease, Logins, Rights};
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
 pub use connections::{ConnectionId, Origin};
@@ -126,6 +126,7 @@ pub struct Api {
     meter: Meter,
     connections: Connections,
     logins: Logins,
+    lease: Lease,
     produces: Produces,
     split_sends: SplitSends,
     participant: Participant,
@@ -162,6 +163,7 @@ impl Api {
             meter: Meter::default(),
             connections: Connections::default(),
             logins: Logins::new(policy),
+            lease: Lease::default(),
             produces: Produces::default(),
             split_sends: SplitSends::default(),
             participant: Participant::new(seed),
@@ -256,10 +258,13 @@ impl Api {
                 .connections
                 .close(to, "its user has no rights, and its request is too large to refuse part by part");
         }
-        // The first administrator needs no image to log in and ask what this broker is waiting for.
-        if !self.registered
-            && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
-        {
+        // An operator can always log in and ask what this broker is waiting for. Some clients give up for good on a broken login.
+        let needs_metadata = match to.header.key {
+            ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate => false,
+            ApiKey::ApiVersions => !self.registered,
+            _ => true,
+        };
+        if needs_metadata && (!self.registered || self.doubts(now.at, &to.rights)) {
             return request.handler.turn_away(self, Call { now, replicas, to });
         }
         if !table::exists_in(replicas.image().version, to.header.key as i16) {
@@ -276,6 +281,11 @@ impl Api {
             Some(probe) => self.run_after(probe, request.handler, to),
             None => self.run(request.handler, Call { now, replicas, to }),
         }
+    }
+
+    /// Whether these may have been taken back unknown to this broker.
+    fn doubts(&self, now: Moment, rights: &Rights) -> bool {
+        (!self.registered || self.lease.has_lapsed(now)) && rights.are_leased()
     }
 
     fn run_after(&mut self, probe: Probe, handler: Box<dyn Handler>, to: Responder) {
@@ -391,6 +401,7 @@ impl Api {
         Load {
             traffic: self.meter.total(now.unix_ms).clone(),
             connections: self.connections.len(),
+            rights_lapse_at: self.lease.end(),
             unerased_seconds: replicas.store().unerased_for().map_or(0, |time| time.as_secs().max(1)),
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
@@ -418,6 +429,12 @@ impl Api {
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
         self.pace.note_turn();
+        if self.logins.policy.authenticates() && self.lease.poll(now, self.registered, replicas) {
+            tracing::warn!(
+                "no controller has confirmed users and ACLs for too long, so their clients are turned away until one does"
+            );
+            self.connections.hang_up_on_leased_rights();
+        }
         self.groups.inquiries.begin_poll();
         self.transactions.inquiries.begin_poll();
         self.connections.large_answers.clear();
@@ -475,6 +492,7 @@ impl Api {
             self.lookups.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
+            self.lease.deadline(),
             self.groups.deadline(),
             self.arrivals.deadline(),
             self.past_ends.deadline(),

@@ -48,6 +48,8 @@ impl Handler for EnvelopeRequest {
                 "This broker is not serving yet; `shoal status` says why.",
             )),
             Ok(Question::Events { after }) => answer(&Happening::after(image, after)),
+            Ok(Question::IsCurrent) => answer(&call.to.read_index.is_some()),
+            Ok(_) if api.doubts(call.now.at, &call.to.rights) => refuse(unconfirmed()),
             Ok(Question::Traffic { since }) => answer(&api.meter.seconds(call.now.unix_ms, since)),
             Ok(Question::Topics { named }) => {
                 answer(&api.connections.by_topic.report(api.me, call.replicas, named.as_deref()))
@@ -57,7 +59,6 @@ impl Handler for EnvelopeRequest {
                 let debtors = api.connections.throttles.report(call.now.at).debtors;
                 answer(&Vec::from_iter(busiest.chain(debtors.iter().map(ToString::to_string))))
             }
-            Ok(Question::IsCurrent) => answer(&call.to.read_index.is_some()),
             Ok(Question::Coordinators) => {
                 let shares =
                     image.topic_named(shoal_groups::TOPIC).into_iter().flat_map(|it| it.partitions());
@@ -146,6 +147,7 @@ fn status(api: &Api, call: &Call<'_>) -> Status {
         stall: api.troubles.stall,
         cannot_commit: api.troubles.cannot_commit,
         refuses_overdue_writes: call.replicas.refuses_overdue_writes(),
+        rights_have_lapsed: api.lease.has_lapsed(call.now.at),
         without_udp: &api.troubles.without_udp,
     })
 }
@@ -153,7 +155,7 @@ fn status(api: &Api, call: &Call<'_>) -> Status {
 /// Until this broker has registered it knows no ACL, so only a super user has the right.
 fn excuse(api: &mut Api, call: &Call<'_>, absences: &[Absence]) -> Result<(), Failure> {
     call.to.rights.on_cluster(call.replicas.image(), Operation::Alter)?;
-    if api.logins.is_provisional(call.to.connection) {
+    if api.doubts(call.now.at, &call.to.rights) {
         let why = "This broker cannot tell whether your password still holds. Start it with SHOAL_ADMIN_PASSWORD, and ask as admin.";
         return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, why));
     }

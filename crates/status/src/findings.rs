@@ -14,6 +14,9 @@ pub fn verdict(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]
         (Health::Failing, format!("Broker {} is not serving yet.", from.me))
     } else if from.quorum.controller.is_none() {
         let writes = match from.image.settings().writes_need_controller {
+            _ if from.rights_have_lapsed => {
+                "It turns users away, since their rights may have been taken back"
+            }
             true => "It refuses writes",
             false => "Only partitions whose in-sync copies are all up take writes",
         };

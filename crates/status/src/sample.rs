@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Stall};
+use shoal_base::{BrokerId, Moment, Stall};
 use shoal_metadata::{Image, QuorumStatus, QuotaKey, ReassignmentRole};
 
 use crate::{ShownState, Status, Traffic, Viewpoint};
@@ -20,6 +20,7 @@ pub struct Sample {
     pub waiting: Option<String>,
     pub stall: Option<Stall>,
     pub cannot_commit: bool,
+    pub rights_have_lapsed: bool,
     pub without_udp: Vec<BrokerId>,
     /// How long ago it was last on record as slower than its peers, if it has served ever since.
     pub lagged_ago: Option<Duration>,
@@ -50,6 +51,8 @@ pub struct Load {
     /// Since the broker started.
     pub traffic: Traffic,
     pub connections: usize,
+    /// Unless a controller confirms its users and ACLs before.
+    pub rights_lapse_at: Option<Moment>,
     /// Since the oldest deletion whose records some file may still hold.
     pub unerased_seconds: u64,
     pub producer_state_bytes: u64,
@@ -203,6 +206,7 @@ impl Sample {
             stall,
             without_udp,
             cannot_commit: self.cannot_commit,
+            rights_have_lapsed: self.rights_have_lapsed,
             refuses_overdue_writes: self.load.refuses_overdue_writes,
         })
     }

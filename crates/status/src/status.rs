@@ -24,6 +24,8 @@ pub struct Viewpoint<'a> {
     pub cannot_commit: bool,
     /// On some partition that it leads. That goes on record only once it has lasted.
     pub refuses_overdue_writes: bool,
+    /// No controller has confirmed its users and ACLs for too long.
+    pub rights_have_lapsed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

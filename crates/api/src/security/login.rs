@@ -31,7 +31,7 @@ use crate::{Api, ConnectionId, Origin, Output};
 const PATIENCE: Duration = Duration::from_secs(10);
 const MAX_STRANGERS: usize = 16_384;
 const WARN_EVERY: Duration = Duration::from_secs(10);
-const KNOWS_NO_USERS: &str = "this broker has not registered, and does not know the users yet";
+const KNOWS_NO_USERS: &str = "this broker does not know who the users are now";
 
 pub(crate) fn is_for_strangers(key: ApiKey) -> bool {
     matches!(key, ApiKey::ApiVersions | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
@@ -57,7 +57,7 @@ enum Proof {
 struct Login {
     stage: Stage,
     expires: Moment,
-    /// It began before this broker had registered, and the user's password may have been set since the metadata was.
+    /// It began without a lease on the metadata, and the user's password may have been set since the metadata was.
     is_unsure: bool,
 }
 
@@ -136,7 +136,7 @@ impl Logins {
         if name.is_none() {
             self.login_of(now, connection, origin);
         }
-        name.map(|name| Rights::new(&self.policy, &self.denials, name, origin.address.ip()))
+        name.map(|name| Rights::new(&self.policy, &self.denials, name, origin.address.ip(), false))
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -148,12 +148,6 @@ impl Logins {
     pub fn handle_unconfirmed_image(&mut self, image: &Image, connections: &mut Connections) {
         self.handle_image(image, connections, |_| false);
         self.unconfirmed = Some(image.clone());
-    }
-
-    /// Whether its password was checked against metadata that may be out of date.
-    pub fn is_provisional(&self, connection: ConnectionId) -> bool {
-        let proof = self.policy.passwords.as_ref().zip(self.proven.get(&connection));
-        self.unconfirmed.is_some() && proof.is_some_and(|(passwords, claim)| !passwords.is_fixed(&claim.user))
     }
 
     /// Whoever awaits the controller may have changed its own password, and is told the outcome first.
@@ -287,7 +281,9 @@ impl Logins {
             Ok((proof, last_word)) => {
                 let (Proof::Password(Claim { user, .. }) | Proof::Token { user, .. }) = &proof;
                 if !is_renewal {
-                    let rights = Rights::new(&self.policy, &self.denials, user, from.ip());
+                    let is_stored = matches!(proof, Proof::Password(_))
+                        && !self.policy.passwords.as_ref().is_some_and(|it| it.is_fixed(user));
+                    let rights = Rights::new(&self.policy, &self.denials, user, from.ip(), is_stored);
                     connections.welcome(to.connection, user.clone(), rights);
                 }
                 self.strangers.note_proof(from.ip());
@@ -361,8 +357,9 @@ impl Handler for SaslAuthenticateRequest {
                 .respond(to, &failing(ErrorCode::IllegalSaslState, "No login is under way.".into()));
         };
         // Clients give up for good on a failed login, and try again after a hang-up.
-        let is_unsure = |user: &str| !api.registered && !passwords.is_fixed(user);
-        let cannot_judge = |user: &str| is_unsure(user) && logins.unconfirmed.is_none();
+        let is_unsure =
+            |user: &str| (!api.registered || api.lease.has_lapsed(now.at)) && !passwords.is_fixed(user);
+        let cannot_judge = |user: &str| is_unsure(user) && !api.registered && logins.unconfirmed.is_none();
         let outcome = match mem::replace(&mut login.stage, Stage::Unannounced) {
             Stage::Scram(hash) => match Opening::read(&self.auth_bytes) {
                 Ok(opening) if cannot_judge(&opening.user) => return connections.close(to, KNOWS_NO_USERS),

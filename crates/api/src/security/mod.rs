@@ -6,6 +6,7 @@
 mod acls;
 pub(crate) mod audit;
 mod guards;
+mod lease;
 mod login;
 mod password_checks;
 mod policy;
@@ -16,6 +17,7 @@ mod unheard;
 mod users;
 
 pub(crate) use guards::Guarded;
+pub(crate) use lease::Lease;
 pub(crate) use login::{Logins, is_for_strangers};
 pub use password_checks::{CheckedPassword, PasswordCheck};
 pub use policy::{Passwords, Policy};

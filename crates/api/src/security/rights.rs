@@ -18,24 +18,37 @@ pub(crate) struct Rights(Option<Arc<Known>>);
 struct Known {
     caller: Caller,
     is_super_user: bool,
+    has_stored_password: bool,
     denials: Arc<Denials>,
 }
 
 impl Rights {
     pub const UNBOUND: Self = Self(None);
 
-    pub(super) fn new(policy: &Policy, denials: &Arc<Denials>, name: &str, host: IpAddr) -> Self {
+    pub(super) fn new(
+        policy: &Policy,
+        denials: &Arc<Denials>,
+        name: &str,
+        host: IpAddr,
+        has_stored_password: bool,
+    ) -> Self {
         let principal = format!("User:{name}");
         let is_super_user = policy.super_users.contains(&principal);
         Self(Some(Arc::new(Known {
             caller: Caller { principal, host },
             is_super_user,
+            has_stored_password,
             denials: denials.clone(),
         })))
     }
 
     fn bound(&self) -> Option<&Caller> {
         self.0.as_deref().filter(|it| !it.is_super_user).map(|it| &it.caller)
+    }
+
+    /// Whether a change of the metadata could take them away, so that they hold only under the [`Lease`](super::Lease).
+    pub fn are_leased(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| !it.is_super_user || it.has_stored_password)
     }
 
     /// Says in the audit log what the caller does.

@@ -30,8 +30,8 @@ impl Success {
         };
         let brokers = words::brokers(&Vec::from_iter(unheard.iter().copied()));
         let message = format!(
-            "The change is made, but {brokers} did not confirm it. Until a broker hears of it or is stopped, whoever had the old \
-             password or right {risk}."
+            "The change is made, but {brokers} did not confirm it. Until a broker hears of it, and for two minutes at most, \
+             whoever had the old password or right {risk}."
         );
         Self(code, Some(message.into()))
     }

@@ -182,6 +182,7 @@ impl ControlPlane {
             stall: self.stall(now),
             without_udp: self.membership.peers_without_udp(now),
             cannot_commit: self.cannot_commit(now),
+            rights_have_lapsed: self.vitals.load.rights_lapse_at.is_some_and(|at| at <= now),
             lagged_ago: self.vitals.lagged_at.map(|at| now - at),
             load: self.vitals.load.clone(),
             leaders_moved_for_load: moves.leaders,

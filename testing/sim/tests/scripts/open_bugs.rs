@@ -62,32 +62,6 @@ fn broken_hook_stops_brokers() {
     });
 }
 
-/// To the broker this looks just as the next story does, and here it must serve the user.
-#[test]
-fn a_user_logs_in_while_no_voter_is_heard() {
-    apart_on(Setup { has_logins: true, ..Setup::of(8) }, async |sim| {
-        sim.set_user(sim.controller().unwrap(), "ann", true).await.unwrap();
-        sim.sleep(secs(1)).await;
-        sim.cut(&[A, B, C], &sim.voters());
-        sim.sleep(secs(30)).await;
-        assert!(sim.log_in(A, "ann").await.is_ok());
-    });
-}
-
-#[test]
-#[should_panic(expected = "a deleted user is refused behind a cut")]
-fn cut_off_broker_keeps_acls() {
-    apart_on(Setup { has_logins: true, ..Setup::of(8) }, async |sim| {
-        sim.set_user(sim.controller().unwrap(), "ann", true).await.unwrap();
-        sim.sleep(secs(1)).await;
-        sim.cut(&[A, B, C], &sim.voters());
-        _ = sim.set_user(sim.controller().unwrap(), "ann", false).await;
-        sim.sleep(secs(30)).await;
-        assert!(sim.log_in(sim.controller().unwrap(), "ann").await.is_err());
-        assert!(sim.log_in(A, "ann").await.is_err(), "a deleted user is refused behind a cut");
-    });
-}
-
 #[test]
 #[should_panic(expected = "the restarted replica leads in place of a useless leader")]
 fn demoted_leader_keeps_it() {

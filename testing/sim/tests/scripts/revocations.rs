@@ -1,9 +1,12 @@
-//! A user is deleted while some brokers cannot hear of it. The answer names every broker at which it can still log in.
+//! A user is deleted while some brokers cannot hear of it. The answer names every broker at which it can still log in,
+//! and those serve it only until their lease on rights ends.
+
+use std::time::Duration;
 
 use kafka_protocol::ResponseError::NotEnoughReplicasAfterAppend;
 use shoal_base::BrokerId;
-use shoal_metadata::words;
-use shoal_sim::{Setup, Sim, ms, secs};
+use shoal_metadata::{ResourceKind, words};
+use shoal_sim::{Producer, Setup, Sim, Trouble, ms, secs};
 
 use crate::cast::*;
 
@@ -58,4 +61,80 @@ fn a_broker_that_has_stopped_is_not_named() {
         sim.expect(FAILOVER, "it has exited", || !sim.is_up(A)).await;
     };
     delete_a_user(stop, &[], false);
+}
+
+const TWO_MINUTES: Duration = secs(120);
+
+/// Ann may use `t`, which A, B and C hold.
+fn with_ann(story: impl AsyncFnOnce(&Sim, Producer) + 'static) {
+    apart_on(Setup { has_logins: true, ..Setup::of(8) }, async move |sim| {
+        let (_, of_super_user) = written(sim, "t", &[A, B, C]).await;
+        sim.set_user(sim.controller().unwrap(), "ann", true).await.unwrap();
+        sim.grant("ann", ResourceKind::Topic, "t").await.unwrap();
+        sim.sleep(secs(1)).await;
+        story(sim, of_super_user).await;
+    });
+}
+
+/// Clients would give up on a failed login, or on an error about rights.
+async fn is_ann_served(sim: &Sim) -> bool {
+    match sim.log_in(A, "ann").await.expect("her login is not broken off").describe("t").await {
+        Err(Trouble::Refused(error)) => panic!("she is told {error}"),
+        outcome => outcome.is_ok(),
+    }
+}
+
+#[test]
+fn a_deleted_user_gets_nothing_behind_a_cut_after_two_minutes() {
+    with_ann(async |sim, _| {
+        let mut standing = sim.log_in(A, "ann").await.unwrap();
+        sim.cut(&[A, B, C], &sim.voters());
+        let request = Sim::user_request("ann", false);
+        let mut operator = sim.connect(sim.controller().unwrap());
+        operator.send(&request, 0);
+        sim.sleep(TWO_MINUTES).await;
+        assert!(sim.log_in(sim.controller().unwrap(), "ann").await.is_err());
+        assert!(standing.describe("t").await.is_err(), "her connection goes on");
+        assert!(!is_ann_served(sim).await);
+    });
+}
+
+#[test]
+fn users_outlast_a_short_silence_of_the_voters_and_return_after_a_long_one() {
+    with_ann(async |sim, mut of_super_user| {
+        sim.cut(&[A, B, C], &sim.voters());
+        sim.sleep(secs(95)).await;
+        assert!(is_ann_served(sim).await);
+        sim.sleep(secs(60)).await;
+        assert!(!is_ann_served(sim).await);
+        of_super_user.try_write_at(A).await.unwrap();
+        assert!(sim.status_at(A).await.unwrap().headline.contains("turns users away"));
+        sim.heal();
+        sim.sleep(FAILOVER).await;
+        assert!(is_ann_served(sim).await);
+    });
+}
+
+#[test]
+fn a_wall_clock_that_leaps_ends_the_lease_only_if_no_controller_renews_it() {
+    with_ann(async |sim, _| {
+        let mut standing = sim.log_in(A, "ann").await.unwrap();
+        sim.set_wall_clock_error(A, 600_000);
+        sim.sleep(TWO_MINUTES).await;
+        standing.describe("t").await.unwrap();
+        sim.cut(&[A, B, C], &sim.voters());
+        sim.set_wall_clock_error(A, 1_200_000);
+        sim.sleep(secs(8)).await;
+        assert!(!is_ann_served(sim).await);
+    });
+}
+
+#[test]
+fn a_cluster_without_logins_needs_no_lease() {
+    apart(async |sim| {
+        let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.cut(&[A, B, C], &sim.voters());
+        sim.sleep(TWO_MINUTES).await;
+        producer.try_write_at(A).await.unwrap();
+    });
 }
