@@ -289,6 +289,24 @@ def short_key_lets_a_stranger_end_the_broker(cluster):
 
 
 @case
+def pages_show_lag_to_a_denied_host(cluster):
+    """A user may describe a group, but from one address not the topic in which that lags."""
+    locked(cluster)
+    coordinator(link := login(enter(1), "admin"), "g")
+    assert commit(link, "payroll", [0]) == 0
+    for words in ("--cluster", "--group *", "--topic t"):
+        do(cluster, f"acl allow good describe {words}")
+    do(cluster, "acl deny good describe --topic t --host 127.0.0.77")
+
+    def with_lag(source):
+        paths = "/overview.json", "/group.json?group=payroll"
+        return [path for path in paths if '"lag":1' in get(path, user="good", source=source)]
+
+    assert until(20, lambda: len(with_lag("127.0.0.78")) == 2)
+    return (shown := with_lag("127.0.0.77")) and f"the topic's lag is in {' and '.join(shown)}"
+
+
+@case
 def pages_show_groups_to_a_denied_host(cluster):
     """A user may describe all groups, but not from one address. From there it asks for the overview and the named metrics."""
     locked(cluster)

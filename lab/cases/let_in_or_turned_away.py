@@ -46,6 +46,30 @@ def certificates_go_by_one_clock(cluster):
 
 
 @case
+def connection_outlives_its_certificate(cluster):
+    """A client's certificate expires by its leader's clock alone, and then by all."""
+    leader = admit_certificates(cluster)
+    link = show_certificate(cluster, leader)
+    time.sleep(3)
+    cluster.harm(leader, clock_s=49 * 3600)
+    time.sleep(5)
+    if write(link) != 0:
+        return "one fast clock has ended the connection"
+    for broker in cluster.running:
+        cluster.harm(broker, clock_s=49 * 3600)
+    return not until(20, lambda: write(link) == -1) and "the client still writes"
+
+
+@case
+def super_user_by_kafkas_name_is_bound(cluster):
+    """`--super-users` gives an attribute of a certificate by its number, as Kafka does."""
+    cluster.environment.update(SHOAL_SUPER_USERS="User:admin;User:2.5.4.3=#0c026239", SHOAL_TLS_CLIENT_CA=f"{cluster.folder}/ca.crt")
+    leader = locked(cluster, tls=True)
+    issue(cluster, 9, 2)
+    return not until(10, lambda: certificate_writes(cluster, leader)) and "the super user may not write"
+
+
+@case
 def certificates_cannot_be_revoked(cluster):
     """The brokers stop trusting the authority of a client that is connected. In the control it connects anew."""
     leader = admit_certificates(cluster)
@@ -78,13 +102,18 @@ def old_password_after_a_crash(cluster):
     for broker in 1, 2, 3:
         cluster.stop(broker), cluster.start(broker)
         assert cluster.healthy()
+    # Any later decision, such as one to hand a leader back, would tell the disk that the change is committed.
+    time.sleep(20)
     assert cluster.cli("user set ops", "another-long-password").returncode == 0
     assert until(10, lambda: login(connect(1), "ops", "another-long-password"))
     cluster.end(1, 2, 3) if FAULT else [cluster.stop(broker) for broker in (1, 2, 3)]
     cluster.start(1)
     assert until(40, lambda: cluster.cli("status").returncode == 4), "the lone broker gives no status"
     os.environ["SHOAL_USER"] = "ops"
-    return "--take-over" in cluster.cli("status").stdout and "the replaced password gets the status"
+    if "not serving yet" in cluster.cli("status").stdout:
+        return "the replaced password gets the status"
+    os.environ["SHOAL_PASSWORD"] = "another-long-password"
+    return "not serving yet" not in cluster.cli("status").stdout and "the new password gets no status"
 
 
 @case

@@ -125,6 +125,20 @@ def provider_changes_its_key(cluster):
 
 
 @case
+def login_outlives_its_key(cluster):
+    """The provider withdraws one of its two keys, by each of which a client has logged in."""
+    provider = Provider(cluster)
+    provider.published.append(provider.make_key("second"))
+    locked(cluster, tls=True)
+    assert present(first := enter(1), provider.token()) == present(second := enter(1), provider.token("second")) == "in"
+    del provider.published[0]
+    present(enter(1), provider.token(kid="unknown"))
+    if not until(15, lambda: write(first) == -1):
+        return "the client of the withdrawn key still writes"
+    return write(second) != 0 and "the client of the other key was hung up on"
+
+
+@case
 def stock_clients_renew_their_tokens(cluster):
     """Java and librdkafka write for 40 s, with tokens of 5 s from the provider, and so outlive their first login."""
     from confluent_kafka import Producer

@@ -62,7 +62,7 @@ pub use connections::{ConnectionId, Origin};
 pub use data::{GAP_MESSAGE, Recompression};
 pub use failure::EVICTED_MESSAGE;
 pub use request::Request;
-pub use security::{CheckedPassword, PasswordCheck, Passwords, Policy};
+pub use security::{AuditProgress, CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_kafka_codec::Malformed;
 pub use table::supported_versions;
 
@@ -162,6 +162,7 @@ impl Api {
             troubles: Troubles::default(),
             meter: Meter::default(),
             connections: Connections::default(),
+            forwarded_requests: ForwardedRequests::new(seed, policy.audit.clone()),
             logins: Logins::new(policy),
             lease: Lease::default(),
             produces: Produces::default(),
@@ -176,7 +177,6 @@ impl Api {
             index: 0,
             gate: Gate::default(),
             probed: BTreeMap::new(),
-            forwarded_requests: ForwardedRequests::new(seed),
             repeated_deletions: RepeatedDeletions::default(),
             lists: Lists::default(),
             groups: Groups::new(seed),
@@ -269,6 +269,10 @@ impl Api {
         }
         if !table::exists_in(replicas.image().version, to.header.key as i16) {
             return self.connections.close(to, "its request needs a later cluster version");
+        }
+        if (request.requires_read_index() || request.deletes_offsets()) && self.logins.policy.audit.is_full()
+        {
+            return self.connections.close(to, "too much of the audit log waits to be written");
         }
         // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
         if request.read_index_need == ReadIndexNeed::Description

@@ -71,6 +71,11 @@ impl Provider {
         Ok(())
     }
 
+    /// By its [`Signer::digest`].
+    pub fn has_key(&self, digest: &[u8; 32]) -> bool {
+        self.keys.read().expect("nobody panics with the lock").iter().any(|key| key.digest == *digest)
+    }
+
     /// Whether a token has named an unknown key since the last call.
     pub fn take_miss(&self) -> bool {
         self.has_missed_a_key.swap(false, Ordering::Relaxed)

@@ -17,12 +17,7 @@ impl Client {
             position.lag = position.end.map(|end| end - position.committed).filter(|&lag| lag >= 0);
         }
         self.measure_uncommitted(groups).await;
-        for group in groups {
-            let sum = group.positions.iter().try_fold(0, |sum: i64, it| Some(sum.saturating_add(it.lag?)));
-            let is_whole =
-                group.partitions().next().is_some() && group.partitions().all(|it| it.lag.is_some());
-            group.lag = sum.filter(|&sum| sum > 0 || is_whole);
-        }
+        groups.iter_mut().for_each(|group| group.lag = group.lag_in(|_| true));
         Ok(())
     }
 
@@ -57,6 +52,18 @@ fn topics_of<'a>(positions: impl Iterator<Item = &'a Position>) -> Vec<String> {
 }
 
 impl Group {
+    /// What [`Self::lag`] would be if it read only those topics.
+    pub fn lag_in(&self, counts: impl Fn(&str) -> bool) -> Option<i64> {
+        let counts = |it: &&Position| counts(&it.topic);
+        let sum = self
+            .positions
+            .iter()
+            .filter(counts)
+            .try_fold(0, |sum: i64, it| Some(sum.saturating_add(it.lag?)));
+        let mut all = self.partitions().filter(counts).peekable();
+        sum.filter(|&sum| sum > 0 || all.peek().is_some() && all.all(|it| it.lag.is_some()))
+    }
+
     fn find_uncommitted(&mut self) {
         let topics = self.members.iter().flat_map(|member| &member.assigned);
         let mut left = BTreeSet::new();

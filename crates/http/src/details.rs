@@ -127,6 +127,7 @@ pub async fn group(client: &Client, name: &str, sees: Sees<'_>) -> Result<Value>
         true => "there is no such group, or this user may not describe it",
         false => "its coordinator does not answer",
     })?;
+    group.lag = group.lag_in(|topic| sees(ResourceKind::Topic, topic));
     group.positions.append(&mut group.uncommitted);
     group.positions.retain(|it| sees(ResourceKind::Topic, &it.topic));
     let (member_count, position_count) = (group.members.len(), group.positions.len());

@@ -116,6 +116,7 @@ mod tests {
         let passwords = Some(Passwords::new(Entropy([7; 32]), Some(&Password::new("tortoise"))));
         let door = Door::new(Policy {
             tokens: None,
+            audit: Default::default(),
             passwords,
             certificates: false,
             super_users: ["User:admin".into()].into(),
@@ -136,6 +137,7 @@ mod tests {
         let passwords = Some(Passwords::new(Entropy([7; 32]), None));
         let door = Door::new(Policy {
             tokens: None,
+            audit: Default::default(),
             passwords,
             certificates: false,
             super_users: ["User:ann".into()].into(),

@@ -57,5 +57,6 @@ fn group(group: &Group, sees: Sees) -> Value {
         .map(|position| &position.topic)
         .filter(|it| sees(ResourceKind::Topic, it))
         .collect();
-    json!({"name": group.name, "state": group.state, "members": group.members.len(), "topics": topics, "lag": group.lag})
+    let lag = group.lag_in(|topic| sees(ResourceKind::Topic, topic));
+    json!({"name": group.name, "state": group.state, "members": group.members.len(), "topics": topics, "lag": lag})
 }

@@ -38,7 +38,7 @@ mod usage;
 mod waiting;
 pub mod words;
 
-pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
+pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule, both_spellings};
 pub use age::AgeClock;
 pub use broker::{Broker, ClockState, Endpoint, Listeners, Refusals, Registration};
 pub use config::{

@@ -6,6 +6,8 @@ use std::num::NonZero;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use crate::access::Spellings;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum QuotaKey {
     ProducerByteRate,
@@ -55,11 +57,19 @@ impl fmt::Display for QuotaEntity {
 /// Bytes a second, in the order of [`QuotaKey::ALL`].
 pub type Rates = [Option<NonZero<u64>>; 2];
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Quotas {
     /// Each entity has at least one rate.
-    #[serde(deserialize_with = "crate::careful::map")]
     entities: OrdMap<QuotaEntity, Rates>,
+    spellings: Spellings,
+}
+
+shoal_base::stored_form! {
+    struct Quotas {
+        #[serde(deserialize_with = "crate::careful::map")]
+        entities: OrdMap<QuotaEntity, Rates>,
+    }
+    without spellings
 }
 
 impl Quotas {
@@ -84,13 +94,19 @@ impl Quotas {
     /// user comes first, then the default user, then what leaves the user out; and likewise for the client id.
     pub fn find(&self, key: QuotaKey, user: &str, client_id: &str) -> Option<(QuotaEntity, NonZero<u64>)> {
         let choices = |name: &str| [EntityName::Named(name.into()), EntityName::Default, EntityName::Absent];
-        let mut entities = choices(user).into_iter().flat_map(|user| {
+        let named = self.entities.keys().filter_map(|entity| match &entity.user {
+            EntityName::Named(name) => Some(name),
+            _ => None,
+        });
+        let spelled = self.spellings.of(user, named).iter().cloned().map(EntityName::Named);
+        let mut entities = spelled.chain(choices(user)).flat_map(|user| {
             choices(client_id).map(|client_id| QuotaEntity { user: user.clone(), client_id })
         });
         entities.find_map(|entity| self.rates(&entity)[key as usize].map(|rate| (entity, rate)))
     }
 
     pub(crate) fn set(&mut self, entity: QuotaEntity, rates: Rates) {
+        self.spellings = Spellings::default();
         if rates == Rates::default() {
             self.entities.remove(&entity);
         } else {
@@ -103,6 +119,18 @@ impl Quotas {
 mod tests {
     use super::EntityName::{Absent, Default, Named};
     use super::*;
+
+    #[test]
+    fn a_quota_holds_under_kafkas_name_for_a_certificate() {
+        let (mut quotas, rate) = (Quotas::default(), NonZero::new(7));
+        let find = |quotas: &Quotas| {
+            quotas.find(QuotaKey::ProducerByteRate, "EMAIL=a@b,CN=ann", "app").map(|it| it.1)
+        };
+        assert_eq!(find(&quotas), None);
+        let user = Named("1.2.840.113549.1.9.1=#1603614062,CN=ann".into());
+        quotas.set(QuotaEntity { user, client_id: Absent }, [rate, None]);
+        assert_eq!(find(&quotas), rate);
+    }
 
     #[test]
     fn the_most_particular_quota_holds_in_kafkas_order() {

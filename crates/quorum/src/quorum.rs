@@ -82,6 +82,16 @@ impl Quorum {
         }
     }
 
+    /// The image that the whole log would make. After a crash, entries that were applied are not yet known to be committed.
+    pub fn image_at_end_of_log(&self) -> Option<Image> {
+        let member = self.member()?;
+        let mut state = member.state.clone();
+        while let Some(entry) = member.consensus.log().entry(state.index() + 1) {
+            state.apply(entry.term, &entry.data, &mut Delta::default()).ok()?;
+        }
+        Some(state.image)
+    }
+
     /// `Some` if the image has moved since this was last taken.
     pub fn take_delta(&mut self) -> Option<Delta> {
         let Stage::Member(member) = &mut self.stage else { return None };

@@ -4,13 +4,16 @@
 use std::fs;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, SystemTime};
 
+use shoal_base::{Date, Timekeeper};
+use shoal_tls::rustls::pki_types::UnixTime;
+use shoal_tls::rustls::time_provider::TimeProvider;
 use shoal_tls::rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
-use shoal_tls::{Authorities, Callers, Identity};
+use shoal_tls::{Authorities, Callers, Identity, Judge};
 
-use crate::Error;
+use crate::{Error, clock};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -27,11 +30,30 @@ pub struct TlsFiles {
 #[derive(Clone)]
 pub struct Certificates {
     current: Arc<RwLock<Settings>>,
+    date: Arc<AgreedDate>,
     /// A peer without TLS is turned away.
     pub demanded_of_peers: bool,
 }
 
+/// Clients' certificates go by the date on which the brokers agree, and not by one machine's clock.
+#[derive(Default)]
+struct AgreedDate(Mutex<Timekeeper>);
+
+impl TimeProvider for AgreedDate {
+    fn current_time(&self) -> Option<UnixTime> {
+        let unix_ms = self.0.lock().expect("a panic ends the process").timestamp(clock::now());
+        Some(UnixTime::since_unix_epoch(Duration::from_millis(unix_ms.max(0) as u64)))
+    }
+}
+
+impl std::fmt::Debug for AgreedDate {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.current_time().fmt(f)
+    }
+}
+
 struct Settings {
+    judge_of_clients: Arc<Judge>,
     client_port: Arc<ServerConfig>,
     peer_port: Arc<ServerConfig>,
     dialling: Arc<ClientConfig>,
@@ -42,7 +64,8 @@ impl Certificates {
     /// With `sasl`, a client may give a password instead of a certificate.
     pub fn watch(files: TlsFiles, sasl: bool) -> Result<Self, Error> {
         let mut loaded = files.fingerprint();
-        let current = Arc::new(RwLock::new(files.read(sasl)?));
+        let date = Arc::<AgreedDate>::default();
+        let (current, its_date) = (Arc::new(RwLock::new(files.read(sasl, &date)?)), date.clone());
         let (shared, demanded_of_peers) = (Arc::downgrade(&current), files.peer_authorities.is_some());
         // A thread of its own, since the files may be on a disk that hangs.
         let watch = move || {
@@ -56,7 +79,7 @@ impl Certificates {
                     log_throttle = None;
                     continue;
                 }
-                match files.read(sasl).map_err(|why| why.to_string()) {
+                match files.read(sasl, &its_date).map_err(|why| why.to_string()) {
                     Ok(settings) => {
                         *current.write().expect("a panic ends the process") = settings;
                         (loaded, log_throttle) = (latest, None);
@@ -71,7 +94,20 @@ impl Certificates {
             }
         };
         std::thread::Builder::new().name("certificates".into()).spawn(watch).map_err(Error::System)?;
-        Ok(Self { current, demanded_of_peers })
+        Ok(Self { current, date, demanded_of_peers })
+    }
+
+    pub fn set_date(&self, date: Date) {
+        self.date.0.lock().expect("a panic ends the process").set_date(date);
+    }
+
+    pub fn date(&self) -> UnixTime {
+        self.date.current_time().expect("there is always a best guess")
+    }
+
+    /// It is another one whenever the files have been read again.
+    pub fn judge_of_clients(&self) -> Arc<Judge> {
+        self.with(|settings| settings.judge_of_clients.clone())
     }
 
     pub fn accept_client(&self) -> Connection {
@@ -97,7 +133,7 @@ impl Certificates {
 }
 
 impl TlsFiles {
-    fn read(&self, sasl: bool) -> Result<Settings, shoal_tls::Error> {
+    fn read(&self, sasl: bool, date: &Arc<AgreedDate>) -> Result<Settings, shoal_tls::Error> {
         let identity = Identity::read(&self.certificate, &self.key)?;
         let of_clients = self.client_authorities.as_deref().map(Authorities::read).transpose()?;
         let of_peers = self.peer_authorities.as_deref().map(Authorities::read).transpose()?;
@@ -106,10 +142,12 @@ impl TlsFiles {
             Some(authorities) if sasl => Callers::MayShow(authorities),
             Some(authorities) => Callers::MustShow(authorities),
         };
-        let client_port = shoal_tls::for_client_port(&identity, callers).into();
+        let mut client_port = shoal_tls::for_client_port(&identity, callers);
+        client_port.time_provider = date.clone();
         let (dialling, peer_port) = shoal_tls::for_peers(&identity, of_peers.as_ref());
         Ok(Settings {
-            client_port,
+            judge_of_clients: Judge::of(callers).into(),
+            client_port: client_port.into(),
             peer_port: peer_port.into(),
             dialling: dialling.into(),
             expires: identity.expires,

@@ -12,6 +12,7 @@
 //! once, write. Nothing here knows what a partition or a leader is.
 
 mod certificates;
+mod certified_clients;
 mod clock;
 mod control;
 mod data;
@@ -43,5 +44,6 @@ pub use oauth_keys::OAuth;
 pub use peer::Secret;
 pub use process::exit_soon;
 pub use recycling::Recycling;
+pub use shoal_node::AuditProgress;
 pub use shoal_node::quorum::{Copies, Instruction, Report, Step, next_step_of_adopt, next_step_of_init};
 pub use start::{Config, run};

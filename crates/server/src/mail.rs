@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_base::Moment;
-use shoal_node::{ControlInput, DataInput, Parsed};
+use shoal_node::{ConnectionId, ControlInput, DataInput, Parsed};
 use shoal_status::Sample;
 
 use crate::Error;
@@ -36,6 +36,8 @@ pub enum DataMail {
     Bulk(Box<Channel>, Option<SocketAddr>),
     /// From the TLS acceptor.
     Client(Stream, SocketAddr, crate::listeners::Terms, Permit),
+    /// This client's certificate would no longer be taken.
+    Untrusted(ConnectionId),
     /// From an I/O thread.
     Reports(Box<Reports>),
     /// Send what is queued, and end.

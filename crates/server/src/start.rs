@@ -53,6 +53,7 @@ pub struct Config {
     pub lets_everyone_in: bool,
     pub admin_password: Option<Password>,
     pub super_users: Vec<String>,
+    pub audit: std::sync::Arc<shoal_node::AuditProgress>,
     /// For tiered topics.
     pub object_store: Option<shoal_bucket::Bucket>,
 }
@@ -196,7 +197,8 @@ impl Config {
             passwords: self.sasl.then(|| Passwords::new(clock::entropy(), self.admin_password.as_ref())),
             tokens: self.oauth.as_ref().map(|it| it.provider.clone()),
             certificates: self.takes_certificates(),
-            super_users: self.super_users.iter().cloned().collect(),
+            super_users: self.super_users.iter().flat_map(|it| shoal_metadata::both_spellings(it)).collect(),
+            audit: self.audit.clone(),
         }
     }
 

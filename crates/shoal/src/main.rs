@@ -4,6 +4,7 @@ mod commands;
 mod config_file;
 mod connect;
 mod kafka_flags;
+mod logging;
 mod print;
 #[cfg(test)]
 mod reference;

@@ -7,10 +7,12 @@ mod short_chains;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::SingleCertAndKey;
 use rustls::{CipherSuite, ClientConfig, ConfigBuilder, ServerConfig, WantsVerifier, version};
@@ -50,6 +52,38 @@ pub enum Callers<'a> {
     MustShow(&'a Authorities),
 }
 
+/// Says which callers' certificates are good.
+pub struct Judge(Arc<ShortChains>);
+
+impl Judge {
+    pub fn of(callers: Callers) -> Self {
+        let signed_by = |Authorities(roots): &Authorities| {
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
+        };
+        let verifier = match callers {
+            Callers::Anyone => Ok(WebPkiClientVerifier::no_client_auth()),
+            Callers::MayShow(authorities) => signed_by(authorities).allow_unauthenticated().build(),
+            Callers::MustShow(authorities) => signed_by(authorities).build(),
+        };
+        Self(Arc::new(ShortChains(verifier.expect("there is at least one authority"))))
+    }
+
+    /// Whether a handshake at that date would.
+    pub fn takes(&self, chain: &[CertificateDer], date: UnixTime) -> bool {
+        chain.split_first().is_some_and(|(own, others)| self.0.verify_client_cert(own, others, date).is_ok())
+    }
+}
+
+/// The first date after this one by which another of these has expired.
+pub fn next_expiry(chain: &[CertificateDer], after: UnixTime) -> Option<UnixTime> {
+    let certificates = chain.iter().filter_map(|it| Certificate::from_der(it).ok());
+    let last_seconds = certificates.map(|it| it.tbs_certificate().validity().not_after.to_unix_duration());
+    last_seconds
+        .map(|last| UnixTime::since_unix_epoch(last + Duration::from_secs(1)))
+        .filter(|&it| it > after)
+        .min()
+}
+
 pub fn for_client_port(identity: &Identity, callers: Callers) -> ServerConfig {
     let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
     serve(builder.expect("ring speaks both versions"), identity, callers)
@@ -85,15 +119,7 @@ fn serve(
     identity: &Identity,
     callers: Callers,
 ) -> ServerConfig {
-    let signed_by = |Authorities(roots): &Authorities| {
-        WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
-    };
-    let verifier = match callers {
-        Callers::Anyone => Ok(WebPkiClientVerifier::no_client_auth()),
-        Callers::MayShow(authorities) => signed_by(authorities).allow_unauthenticated().build(),
-        Callers::MustShow(authorities) => signed_by(authorities).build(),
-    };
-    let verifier = Arc::new(ShortChains(verifier.expect("there is at least one authority")));
+    let Judge(verifier) = Judge::of(callers);
     let mut config = builder.with_client_cert_verifier(verifier).with_cert_resolver(identity.presenter());
     // Connections last for hours, so resuming would save little, and it would outlive a certificate.
     // So it is off, and its gain, a cheaper handshake, was not measured. Turn it on only if handshakes become

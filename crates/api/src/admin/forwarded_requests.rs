@@ -1,8 +1,7 @@
 //! Requests that wait for the controller. One is answered only when this broker's own image shows the
 //! outcome, so a client that creates a topic here can use it here at once.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use shoal_base::{Account, BrokerId, Moment, Now, Shares};
 use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::{
-    Acl, Admin, Author, Done, Fenced, FencingToken, Image, NewPartitions, Reply, Subjects, Topic,
+    Acl, Admin, Author, Done, Fenced, FencingToken, Image, NewPartitions, Refusal, Reply, Subjects, Topic,
 };
 
 use super::{named_twice, unconfirmed};
@@ -19,7 +18,7 @@ use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
 use crate::fence::{CHANGE_AWAITS_CLOSE, Probe};
-use crate::security::{Rights, audit};
+use crate::security::{AuditProgress, Rights, audit};
 use crate::{ConnectionId, Output, topics};
 
 /// With the wait at the gate, less than clients wait by default, so that they hear why.
@@ -30,6 +29,8 @@ const MAX_STEPS: usize = 250_000;
 const MAX_MEMORY: usize = 64 << 20;
 /// Topics being created on first use, at one time.
 const MAX_FIRST_USES: usize = 256;
+const PATIENCE_WITH_THE_LOG: Duration = Duration::from_secs(5);
+const LOOK_AT_THE_LOG: Duration = Duration::from_millis(1);
 
 /// What became of each step of a forwarded request, in order.
 pub(crate) struct Outcomes {
@@ -103,13 +104,17 @@ pub(crate) struct ForwardedRequests {
     alarms: Alarms,
     holds: Alarms,
     unsent: Vec<Output>,
-    /// The forwarded requests that the audit log has yet to tell of: their first tokens, and their steps in `unsent`.
-    untold: Vec<(Rights, u64, Range<usize>)>,
+    /// The forwarded requests that the audit log has yet to tell of: their first tokens, and their steps.
+    untold: Vec<(Rights, u64, Vec<Output>)>,
+    /// Steps that wait until the log is written up to there, but not beyond that moment.
+    unlogged: VecDeque<(u64, Moment, Vec<Output>)>,
+    look_at_log: Option<Moment>,
+    audit: Arc<AuditProgress>,
 }
 
 impl ForwardedRequests {
-    pub fn new(seed: u64) -> Self {
-        Self { salt: SmallRng::seed_from_u64(seed).random(), ..Self::default() }
+    pub fn new(seed: u64, audit: Arc<AuditProgress>) -> Self {
+        Self { salt: SmallRng::seed_from_u64(seed).random(), audit, ..Self::default() }
     }
 
     /// Asks the controller for the steps that have not already failed, and then responds.
@@ -145,15 +150,17 @@ impl ForwardedRequests {
         let memory = if unanswered > 0 { to.memory } else { 0 };
         self.memory.change(account, 0, memory);
         self.steps.change(account, 0, unanswered);
-        let audited = (!steps.iter().flatten().all(audit::is_part_of_a_write)).then(|| to.rights.clone());
-        let sent = self.unsent.len()..self.unsent.len() + unanswered;
-        self.untold.extend(audited.clone().map(|rights| (rights, first_token, sent)));
+        let is_audited = to.rights.are_audited() && !steps.iter().flatten().all(audit::is_part_of_a_write);
+        let audited = is_audited.then(|| to.rights.clone());
+        let of_others = self.unsent.len();
         let outcomes = (first_token..).zip(steps).map(|(token, step)| {
             self.unsent.push(Output::Admin { token, admin: step?, fencing_token: fencing_token.clone() });
             self.tokens.insert(token, connection);
             Err(timed_out())
         });
         let outcomes = outcomes.collect();
+        self.untold
+            .extend(audited.clone().map(|rights| (rights, first_token, self.unsent.split_off(of_others))));
         let finish: Finish =
             Box::new(|image, outcomes, connections| connections.respond(to, &response(image, outcomes)));
         self.forwarded_requests.insert(
@@ -195,17 +202,24 @@ impl ForwardedRequests {
     }
 
     /// Starts to create a topic with the cluster's defaults. Returns what to tell the client meanwhile.
-    pub fn create_on_first_use(&mut self, name: &Arc<str>) -> ErrorCode {
+    pub fn create_on_first_use(&mut self, name: &Arc<str>, rights: &Rights) -> ErrorCode {
         if !Topic::is_legal_name(name) {
             return ErrorCode::InvalidTopicException;
         }
         if topics::is_internal(name) {
             return ErrorCode::UnknownTopicOrPartition;
         }
+        if self.audit.is_full() {
+            return ErrorCode::LeaderNotAvailable;
+        }
+        let (token, of_others) = (self.next_token, self.unsent.len());
         self.create_unasked(name, || {
             let partitions = NewPartitions::Placed { count: None, copies: None };
             Admin::CreateTopic { name: name.to_string(), partitions, config: BTreeMap::new() }
         });
+        if rights.are_audited() && self.next_token > token {
+            self.untold.push((rights.clone(), token, self.unsent.split_off(of_others)));
+        }
         ErrorCode::LeaderNotAvailable
     }
 
@@ -295,6 +309,30 @@ impl ForwardedRequests {
         }
     }
 
+    /// No change goes to the controller before its line has left this process, so none can outlive that in a crash.
+    fn send_once_logged(&mut self, now: Moment, image: &Image) {
+        fn numbered(steps: &[Output]) -> impl Iterator<Item = (u64, &Admin)> {
+            steps.iter().filter_map(|step| match step {
+                Output::Admin { token, admin, .. } => Some((*token, admin)),
+                _ => None,
+            })
+        }
+        for (rights, change, steps) in self.untold.drain(..) {
+            let told = numbered(&steps)
+                .map(|(token, admin)| format!("({}) {}", token - change + 1, audit::describe(image, admin)));
+            rights.audit(|| format!("asks, in change {change}, to {}", Vec::from_iter(told).join("; ")));
+            self.unlogged.push_back((self.audit.end(), now + PATIENCE_WITH_THE_LOG, steps));
+        }
+        while let Some((.., steps)) = self.unlogged.pop_front_if(|(end, ..)| !self.audit.holds_back(*end)) {
+            self.unsent.extend(steps);
+        }
+        while let Some((.., steps)) = self.unlogged.pop_front_if(|(_, until, _)| *until <= now) {
+            let refusal = Refusal::untried("Nothing reads this broker's audit log");
+            numbered(&steps).for_each(|(token, _)| self.handle_reply(token, Err(refusal.clone())));
+        }
+        self.look_at_log = self.unlogged.front().map(|_| now + LOOK_AT_THE_LOG);
+    }
+
     pub fn poll(
         &mut self,
         now: Now,
@@ -302,15 +340,7 @@ impl ForwardedRequests {
         connections: &mut Connections,
         outputs: &mut Vec<Output>,
     ) {
-        for (rights, change, steps) in self.untold.drain(..) {
-            let steps = self.unsent[steps].iter().filter_map(|step| match step {
-                Output::Admin { token, admin, .. } => {
-                    Some(format!("({}) {}", token - change + 1, audit::describe(image, admin)))
-                }
-                _ => None,
-            });
-            rights.audit(|| format!("asks, in change {change}, to {}", Vec::from_iter(steps).join("; ")));
-        }
+        self.send_once_logged(now.at, image);
         outputs.append(&mut self.unsent);
         while let Some(connection) = self.holds.take_due(now.at) {
             self.count_answer(connection);
@@ -384,7 +414,7 @@ impl ForwardedRequests {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        shoal_base::earliest([self.alarms.next(), self.holds.next()])
+        shoal_base::earliest([self.alarms.next(), self.holds.next(), self.look_at_log])
     }
 
     fn next_visible(&self, image: &Image) -> Option<ConnectionId> {

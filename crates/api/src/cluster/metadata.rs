@@ -85,7 +85,7 @@ impl Handler for MetadataRequest {
                         (Err(ErrorCode::UnknownTopicOrPartition), TopicKey::Name(name)) if create => {
                             let refusal = rights.to_create(image, name).err();
                             let error = refusal.unwrap_or_else(|| {
-                                api.forwarded_requests.create_on_first_use(&name.as_str().into())
+                                api.forwarded_requests.create_on_first_use(&name.as_str().into(), rights)
                             });
                             write_missing(&mut writer, key, error);
                         }

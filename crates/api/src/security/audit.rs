@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, TopicId};
@@ -12,6 +12,7 @@ use shoal_metadata::{
     ResourceKind,
 };
 
+use super::AuditProgress;
 use crate::failure::Failure;
 
 const WINDOW: Duration = Duration::from_secs(60);
@@ -20,12 +21,11 @@ const MOST_DENIALS_TOLD: usize = 20;
 const LONGEST_NAME: usize = 256;
 
 pub(crate) fn note(Caller { principal, host }: &Caller, what: impl Display) {
-    tracing::info!("audit: {principal:?} at {host} {what}");
+    tracing::info!(target: AuditProgress::TARGET, "audit: {principal:?} at {host} {what}");
 }
 
 /// Clients retry what they are denied, and one request can name thousands of topics.
-#[derive(Default)]
-pub(crate) struct Denials(Mutex<Window>);
+pub(crate) struct Denials(Mutex<Window>, Arc<AuditProgress>);
 
 #[derive(Default)]
 struct Window {
@@ -40,6 +40,10 @@ struct Denied {
 }
 
 impl Denials {
+    pub fn new(progress: Arc<AuditProgress>) -> Self {
+        Self(Mutex::default(), progress)
+    }
+
     pub fn note(&self, caller: &Caller, operation: Operation, kind: ResourceKind, name: &str) {
         let mut window = self.0.lock().expect("nobody panics with the lock");
         let denied = window.users.entry(caller.principal.clone()).or_default();
@@ -57,11 +61,15 @@ impl Denials {
 
     /// Returns when to call it again at the latest.
     pub fn poll(&self, now: Moment) -> Option<Moment> {
+        if self.1.is_full() {
+            // The window stays open, so denials are only counted.
+            return None;
+        }
         let mut window = self.0.lock().expect("nobody panics with the lock");
         if !window.users.is_empty() && *window.ends.get_or_insert(now + WINDOW) <= now {
             for (principal, Denied { untold, .. }) in std::mem::take(&mut *window).users {
                 if untold > 0 {
-                    tracing::info!("audit: {principal:?} was denied {untold} more times in the last minute");
+                    tracing::info!(target: AuditProgress::TARGET, "audit: {principal:?} was denied {untold} more times in the last minute");
                 }
             }
         }

@@ -21,7 +21,7 @@ use super::audit::Denials;
 use super::password_checks::{CheckedPassword, Judge, PasswordChecks};
 use super::policy::Claim;
 use super::proof_verdicts::ProofVerdicts;
-use super::token_sessions::TokenSessions;
+use super::token_sessions::{KeyDigest, TokenSessions};
 use super::{Passwords, Policy, Rights};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
@@ -51,7 +51,7 @@ enum Stage {
 
 enum Proof {
     Password(Claim),
-    Token { user: String, end: Moment },
+    Token { user: String, end: Moment, key: KeyDigest },
 }
 
 struct Login {
@@ -104,11 +104,11 @@ impl Logins {
             has_warned,
         ) = Default::default();
         Self {
+            denials: Denials::new(policy.audit.clone()).into(),
             policy,
             nonces,
             decoys,
             sessions: TokenSessions::default(),
-            denials: Arc::default(),
             denials_due: None,
             unconfirmed: None,
             unfinished,
@@ -209,6 +209,12 @@ impl Logins {
             self.forget(expired);
             connections.hang_up(expired, "its token has expired");
         }
+        for unsigned in
+            self.policy.tokens.as_ref().map(|it| self.sessions.take_unsigned(it)).unwrap_or_default()
+        {
+            self.forget(unsigned);
+            connections.hang_up(unsigned, "its token's key was withdrawn");
+        }
         self.denials_due = self.denials.poll(now.at);
         outputs.extend(self.checks.start_next(now.at).map(Output::CheckPassword));
         while let Some((connection, fits)) = self.checks.next_verdict() {
@@ -290,8 +296,9 @@ impl Logins {
                 let mut response = saying(last_word);
                 match proof {
                     Proof::Password(claim) => _ = self.proven.insert(to.connection, claim),
-                    Proof::Token { user, end } => {
-                        response.session_lifetime_ms = self.sessions.begin(now.at, to.connection, user, end);
+                    Proof::Token { user, end, key } => {
+                        response.session_lifetime_ms =
+                            self.sessions.begin(now.at, to.connection, user, end, key);
                     }
                 }
                 connections.respond(to, &response);
@@ -432,7 +439,7 @@ impl Handler for SaslAuthenticateRequest {
                         Err(shoal_auth::Error::Impersonation)
                     }
                     Ok(oauth::Unchecked { user, expires_unix_ms, token, signer }) => {
-                        let from = origin.address.ip();
+                        let (from, key) = (origin.address.ip(), *signer.digest());
                         logins.checks.ask(
                             now.at,
                             to.connection,
@@ -442,7 +449,7 @@ impl Handler for SaslAuthenticateRequest {
                             token,
                         );
                         let end = now.at + TokenSessions::lifetime(unix_ms, expires_unix_ms);
-                        login.stage = Stage::Checking(to, Proof::Token { user, end });
+                        login.stage = Stage::Checking(to, Proof::Token { user, end, key });
                         return;
                     }
                 }

@@ -5,6 +5,7 @@
 
 mod acls;
 pub(crate) mod audit;
+mod audit_progress;
 mod guards;
 mod lease;
 mod login;
@@ -16,6 +17,7 @@ mod token_sessions;
 mod unheard;
 mod users;
 
+pub use audit_progress::AuditProgress;
 pub(crate) use guards::Guarded;
 pub(crate) use lease::Lease;
 pub(crate) use login::{Logins, is_for_strangers};

@@ -1,9 +1,12 @@
 //! How one broker tells who is calling, as its command line says.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use shoal_auth::{Credential, Decoys, Entropy, Fingerprint, Hash, Password};
 use shoal_metadata::{Access, Admin, Image};
+
+use super::AuditProgress;
 
 /// The users whose credentials decoys imitate. They are looked through whenever a user changes.
 const MOST_MODELS: usize = 1000;
@@ -14,11 +17,12 @@ pub struct Policy {
     /// Clients may log in with SASL.
     pub passwords: Option<Passwords>,
     /// And with its tokens.
-    pub tokens: Option<std::sync::Arc<shoal_auth::oauth::Provider>>,
+    pub tokens: Option<Arc<shoal_auth::oauth::Provider>>,
     /// The transport checks clients' certificates.
     pub certificates: bool,
     /// Principals, such as `User:admin`, that no ACL binds.
     pub super_users: BTreeSet<String>,
+    pub audit: Arc<AuditProgress>,
 }
 
 impl Policy {

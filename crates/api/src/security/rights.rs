@@ -51,6 +51,10 @@ impl Rights {
         self.0.as_ref().is_some_and(|it| !it.is_super_user || it.has_stored_password)
     }
 
+    pub fn are_audited(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// Says in the audit log what the caller does.
     pub fn audit(&self, what: impl FnOnce() -> String) {
         if let Some(known) = &self.0 {

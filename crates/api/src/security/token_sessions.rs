@@ -1,20 +1,25 @@
-//! A login by token lasts as long as the token. The client is told so, and logs in again on the same connection (KIP-368).
+//! A login by token lasts as long as the token, and the key that signed it. The client is told so, and logs in again on the same connection (KIP-368).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use shoal_auth::oauth::Provider;
 use shoal_base::Moment;
 
 use crate::ConnectionId;
 use crate::alarms::Alarms;
 
-/// Whatever the token says, so that a withdrawn key ends its logins.
+/// Whatever the token says.
 const LONGEST_MS: i64 = 24 * 3_600_000;
+
+pub(super) type KeyDigest = [u8; 32];
 
 #[derive(Default)]
 pub(super) struct TokenSessions {
-    open: BTreeMap<ConnectionId, (String, Moment)>,
+    open: BTreeMap<ConnectionId, (String, Moment, KeyDigest)>,
     ends: Alarms,
+    /// Every open session has one of these.
+    keys: BTreeSet<KeyDigest>,
 }
 
 impl TokenSessions {
@@ -24,20 +29,36 @@ impl TokenSessions {
     }
 
     /// Returns how many milliseconds it lasts. To clients, zero would mean for ever.
-    pub fn begin(&mut self, now: Moment, connection: ConnectionId, user: String, end: Moment) -> i64 {
-        assert!(self.open.insert(connection, (user, end)).is_none(), "the last session was forgotten");
+    pub fn begin(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        user: String,
+        end: Moment,
+        key: KeyDigest,
+    ) -> i64 {
+        self.keys.insert(key);
+        assert!(self.open.insert(connection, (user, end, key)).is_none(), "the last session was forgotten");
         self.ends.set(end, connection);
         ((end.max(now) - now).as_millis() as i64).max(1)
     }
 
     pub fn user_of(&self, connection: ConnectionId) -> Option<&str> {
-        self.open.get(&connection).map(|(user, _)| user.as_str())
+        self.open.get(&connection).map(|(user, ..)| user.as_str())
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
-        if let Some((_, end)) = self.open.remove(&connection) {
+        if let Some((_, end, _)) = self.open.remove(&connection) {
             self.ends.cancel(end, connection);
         }
+    }
+
+    /// Those whose key the provider has withdrawn. They are to be forgotten.
+    pub fn take_unsigned(&mut self, provider: &Provider) -> Vec<ConnectionId> {
+        if self.keys.extract_if(.., |key| !provider.has_key(key)).count() == 0 {
+            return Vec::new();
+        }
+        self.open.iter().filter(|(_, (.., key))| !self.keys.contains(key)).map(|(&id, _)| id).collect()
     }
 
     pub fn take_expired(&mut self, now: Moment) -> Option<ConnectionId> {

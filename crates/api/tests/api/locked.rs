@@ -1,6 +1,8 @@
 //! A cluster whose first broker wants to know who is calling.
 
-use shoal_api::{Api, Origin, Passwords, Policy};
+use std::sync::Arc;
+
+use shoal_api::{Api, AuditProgress, Origin, Passwords, Policy};
 use shoal_auth::{Credential, Entropy, Hash, Password};
 use shoal_base::BrokerId;
 use shoal_metadata::{Acl, Delta, Operation, Record, ResourceKind, Rule};
@@ -18,10 +20,11 @@ pub fn allowing(user: &str, operation: Operation, kind: ResourceKind, name: &str
     Box::new(Acl { kind, name: name.into(), prefixed: false, principal: format!("User:{user}"), rule })
 }
 
-fn locked_api(broker: u8) -> Api {
+pub fn locked_api(broker: u8, audit: Arc<AuditProgress>) -> Api {
     let passwords = Some(Passwords::new(Entropy([1 + broker; 32]), Some(&Password::new(ADMIN_PASSWORD))));
     let policy = Policy {
         tokens: None,
+        audit,
         passwords,
         certificates: true,
         super_users: ["User:admin".into(), "User:ops".into()].into(),
@@ -38,13 +41,13 @@ impl Cluster {
 
     pub fn locked_and_unregistered(partitions: usize) -> Self {
         let mut cluster = Self::new(partitions);
-        cluster.brokers[0].api = locked_api(0);
+        cluster.brokers[0].api = locked_api(0, Arc::default());
         cluster
     }
 
     /// Another broker starts to want the same.
     pub fn lock(&mut self, broker: u8) {
-        self.brokers[usize::from(broker)].api = locked_api(broker);
+        self.brokers[usize::from(broker)].api = locked_api(broker, Arc::default());
         self.show_image(broker.into(), &Delta::everything());
     }
 

@@ -2,6 +2,7 @@
 //! decoded, by the `kafka-protocol` library, so it checks everything that Shoal writes by hand.
 
 mod admin;
+mod audit;
 mod cluster;
 mod compression;
 mod costs;

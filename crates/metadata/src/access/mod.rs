@@ -12,7 +12,8 @@ use shoal_auth::{Credential, Hash};
 
 pub use self::acl::{Acl, AclFilter, NameFilter, Operation, ResourceKind, Rule};
 use self::grants::Grants;
-use self::spellings::Spellings;
+pub(crate) use self::spellings::Spellings;
+pub use self::spellings::both_spellings;
 
 /// The principal whose ACLs hold for all.
 const EVERYONE: &str = "User:*";

@@ -96,6 +96,8 @@ pub struct ControlPlane {
     age: AgeClock,
     /// Whether the data plane has had its first image.
     serving: bool,
+    /// Until then, by all that the disk held at the start. It lacks the passwords that the last run saw replaced.
+    stored_image: Option<Image>,
     /// What membership and the data plane were last told.
     roster: (Vec<BrokerId>, Option<BrokerId>),
     status: QuorumStatus,
@@ -121,6 +123,7 @@ impl ControlPlane {
             me,
             seed,
             age: AgeClock::new(now.at, quorum.image()),
+            stored_image: config.policy.authenticates().then(|| quorum.image_at_end_of_log()).flatten(),
             quorum,
             membership: Membership::new(me, seed, now),
             active_controller: None,
@@ -316,6 +319,8 @@ impl ControlPlane {
     }
 
     fn begin_health_check(&mut self, now: Moment) {
+        self.stored_image.take_if(|it| self.serving || it.index <= self.quorum.image().index);
+        let newest = self.stored_image.as_ref().unwrap_or(self.image());
         let troubles = Troubles {
             waiting: self.waiting_for(),
             stall: self.stall(now),
@@ -323,7 +328,7 @@ impl ControlPlane {
             lacks_metadata: self.vitals.metadata_stall(now).is_some_and(|stall| stall.lasted > STALE_AFTER),
             cannot_commit: self.cannot_commit(now),
             busiest: self.vitals.load.busiest.clone(),
-            unconfirmed: (!self.serving).then(|| Box::new(self.image().clone())),
+            unconfirmed: (!self.serving).then(|| Box::new(newest.clone())),
         };
         self.outputs.push(ControlOutput::Data(ToData::HealthCheck(troubles)));
         // The metadata disk is mostly idle, and would look well between one entry and the next.

@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 use std::time::Duration;
 
 use mio::Registry;
@@ -17,6 +18,7 @@ use shoal_node::{
 use super::connection::Connection;
 use super::io_threads::IoThreads;
 use super::parse_pool::ParsePool;
+use crate::certified_clients::{Shown, Watch};
 use crate::clock::{self, Stopwatch};
 use crate::events::Source;
 use crate::listeners::Terms;
@@ -65,6 +67,7 @@ impl Plane for DataPlane {
 
 pub struct Clients {
     all: clients::Clients<Connection>,
+    pub watch: Option<Watch>,
     limits: Limits,
     last_id: u64,
     stopwatch: Stopwatch,
@@ -88,8 +91,16 @@ impl DerefMut for Clients {
 
 impl Clients {
     pub fn new(limits: Limits) -> Self {
-        let (last_id, stopwatch, crowding, nonsense) = Default::default();
-        Self { all: clients::Clients::new(limits.clients), limits, last_id, stopwatch, crowding, nonsense }
+        let (watch, last_id, stopwatch, crowding, nonsense) = Default::default();
+        Self {
+            all: clients::Clients::new(limits.clients),
+            watch,
+            limits,
+            last_id,
+            stopwatch,
+            crowding,
+            nonsense,
+        }
     }
 
     /// Returns the news for the data plane: of this client unless it was turned away, and of any that made room.
@@ -127,7 +138,12 @@ impl Clients {
                 listener: terms.listener,
                 may_be_anonymous: !terms.demands_identity,
             };
-            self.scheduler.open(now, id, tenant, Client::new(now, id, Connection::new(stream), from));
+            let chain = stream.tls().and_then(|tls| tls.peer_certificates()).filter(|it| !it.is_empty());
+            let shown = chain.map(|chain| Arc::new(Shown { by: id, chain: chain.to_vec() }));
+            if let Some((watch, shown)) = self.watch.as_ref().zip(shown.as_ref()) {
+                _ = watch.send(Arc::downgrade(shown));
+            }
+            self.scheduler.open(now, id, tenant, Client::new(now, id, Connection::new(stream, shown), from));
             news.push(DataInput::ClientConnected(id, origin));
         }
         news

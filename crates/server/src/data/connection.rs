@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, OnceCell};
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use mio::Registry;
@@ -12,6 +13,7 @@ use shoal_base::Frame;
 use shoal_node::clients::{Ahead, Transport};
 use shoal_node::{ConnectionId, Incoming, Malformed, Request};
 
+use crate::certified_clients::Shown;
 use crate::clock;
 use crate::events::Source;
 use crate::net::{Framed, Readiness, Scratch, Stream};
@@ -25,11 +27,13 @@ pub struct Connection {
     framed: Framed,
     /// One that the scheduler has yet to hear of. It follows the frames that have arrived whole.
     failure: Option<io::Error>,
+    /// It is watched for as long as it is held here.
+    _certificate: Option<Arc<Shown>>,
 }
 
 impl Connection {
-    pub fn new(stream: Stream) -> Self {
-        Self { framed: Framed::new(stream), failure: None }
+    pub fn new(stream: Stream, certificate: Option<Arc<Shown>>) -> Self {
+        Self { framed: Framed::new(stream), failure: None, _certificate: certificate }
     }
 
     pub fn reset_on_close(&mut self) {

@@ -25,7 +25,7 @@ use std::{mem, thread};
 use shoal_base::{Moment, Now, earliest};
 use shoal_disk::Disk;
 use shoal_node::storage::Job;
-use shoal_node::{ConnectionId, ControlInput, DataInput, DataOutput, DataPlane, FromData, Load};
+use shoal_node::{ConnectionId, ControlInput, DataInput, DataOutput, DataPlane, FromData, Load, ToData};
 
 use self::bulk::BulkConnections;
 use self::clients::Clients;
@@ -45,7 +45,7 @@ use crate::mail::{ControlMail, DataMail};
 use crate::net::{Listener, Port, Scratch};
 use crate::tls_acceptor::TlsAcceptor;
 use crate::workers::Workers;
-use crate::{Error, clock};
+use crate::{Error, certified_clients, clock};
 
 /// A data thread whose turns take less than this on average, beside their syncs, has the time to wait for those. It
 /// is less than the clients' part of a turn, so one that is behind with them never waits.
@@ -231,6 +231,10 @@ impl DataLoop {
         for input in self.inputs.drain(..) {
             let change =
                 if let DataInput::Control(word) = &input { word.index_if_brokers_changed() } else { None };
+            if let (DataInput::Control(ToData::Date(date)), Some(certificates)) = (&input, &self.certificates)
+            {
+                certificates.set_date(date.clone());
+            }
             self.plane.handle(now, input);
             if let Some(index) = change {
                 tracing::debug!(index, turn = ?(clock::moment() - now.at), "a change of brokers is in force");
@@ -332,6 +336,10 @@ impl DataLoop {
                     terms,
                 ));
             }
+            DataMail::Untrusted(client) => {
+                self.clients.close(clock::moment(), client);
+                inputs.push(DataInput::ClientGone(client));
+            }
             DataMail::Reports(mut reports) => {
                 let registry = self.reactor.registry();
                 self.links.handle_reports(registry, &mut reports, inputs);
@@ -412,6 +420,12 @@ impl DataLoop {
         let address = port.address;
         let trouble = Error::port(flag, address);
         if let Some(certificates) = self.certificates.clone().filter(|_| terms.tls) {
+            if self.clients.watch.is_none() {
+                let inside = self.reactor.mailbox();
+                let end = move |client| inside.send(DataMail::Untrusted(client));
+                self.clients.watch =
+                    Some(certified_clients::watch(certificates.clone(), end).map_err(Error::System)?);
+            }
             let (tls_acceptor, inside) =
                 (TlsAcceptor::listen(port, certificates).map_err(trouble)?, self.reactor.mailbox());
             let run = move || {

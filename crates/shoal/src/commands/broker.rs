@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::env;
-use std::io::{self, IsTerminal};
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 
@@ -15,7 +14,8 @@ use shoal_bucket::Bucket;
 use shoal_metadata::Endpoint;
 use shoal_server::{ClientListener, Config, FloatingIp, OAuth, Probe, Protocol, Secret, TlsFiles};
 use tracing::level_filters::LevelFilter;
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+
+use crate::logging::{Log, LogFormat};
 
 // The secret gains peers on other machines, and keeps out whoever lacks it; no gain was measured. It is unset
 // because a default would be no secret, and a broker then takes peers on loopback only. Set it for every
@@ -204,25 +204,21 @@ pub struct Args {
     super_users: Vec<String>,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
-}
-
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let _flush_at_exit = start_logging(args.log, args.log_format);
+    let log = Log::start(args.log, args.log_format)?;
     let logs_json = matches!(args.log_format, LogFormat::Json) && args.log != LevelFilter::OFF;
-    match serve(args) {
+    let outcome = match serve(args, &log) {
         Err(error) if logs_json => {
             tracing::error!("{error:#}");
             Err(crate::Exit(1).into())
         }
         outcome => outcome,
-    }
+    };
+    log.flush();
+    outcome
 }
 
-fn serve(args: Args) -> anyhow::Result<()> {
+fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
     let admin_password = env::var_os(ADMIN_PASSWORD).filter(|words| !words.is_empty());
     anyhow::ensure!(
         args.sasl || admin_password.is_none(),
@@ -254,6 +250,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         lets_everyone_in: args.let_everyone_in,
         admin_password: admin_password.map(|words| Password::new(words.as_encoded_bytes())),
         super_users: args.super_users,
+        audit: log.audit.clone(),
         object_store: args
             .object_store
             .map(|url| Bucket::open(&url))
@@ -308,18 +305,6 @@ impl Args {
             brokers_take_tls: self.protocol().tls,
         })
     }
-}
-
-/// On a thread of its own, dropping lines if need be: a hung disk or a full pipe must not stop gossip.
-fn start_logging(level: LevelFilter, format: LogFormat) -> WorkerGuard {
-    let (writer, guard) =
-        NonBlockingBuilder::default().buffered_lines_limit(1024).thread_name("log").finish(io::stderr());
-    let logs = tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(writer);
-    match format {
-        LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => logs.json().flatten_event(true).init(),
-    }
-    guard
 }
 
 pub(super) fn secret() -> Option<Secret> {

@@ -228,6 +228,7 @@ impl World {
         let entropy = Entropy(std::array::from_fn(|_| self.dice.seed() as u8));
         Policy {
             tokens: None,
+            audit: Default::default(),
             passwords: Some(Passwords::new(entropy, None)),
             certificates: true,
             super_users: HONEST_USERS.map(|user| format!("User:{user}")).into(),

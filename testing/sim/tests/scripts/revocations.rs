@@ -70,6 +70,7 @@ fn with_ann(story: impl AsyncFnOnce(&Sim, Producer) + 'static) {
     apart_on(Setup { has_logins: true, ..Setup::of(8) }, async move |sim| {
         let (_, of_super_user) = written(sim, "t", &[A, B, C]).await;
         sim.set_user(sim.controller().unwrap(), "ann", true).await.unwrap();
+        sim.set_user(sim.controller().unwrap(), "bob", true).await.unwrap();
         sim.grant("ann", ResourceKind::Topic, "t").await.unwrap();
         sim.sleep(secs(1)).await;
         story(sim, of_super_user).await;
@@ -136,5 +137,32 @@ fn a_cluster_without_logins_needs_no_lease() {
         sim.cut(&[A, B, C], &sim.voters());
         sim.sleep(TWO_MINUTES).await;
         producer.try_write_at(A).await.unwrap();
+    });
+}
+
+/// Ann is deleted, all brokers crash, and this voter returns alone.
+async fn does_ann_log_in_after_a_crash(sim: &Sim, lone: BrokerId) -> bool {
+    sim.set_user(sim.controller().unwrap(), "ann", false).await.unwrap();
+    sim.brokers().into_iter().for_each(|broker| sim.crash(broker));
+    sim.start(lone);
+    sim.sleep(secs(5)).await;
+    assert!(sim.log_in(lone, "bob").await.is_ok());
+    sim.log_in(lone, "ann").await.is_ok()
+}
+
+#[test]
+fn a_voter_that_returns_alone_from_a_crash_knows_of_the_deletion_that_it_had_confirmed() {
+    with_ann(async |sim, _| assert!(!does_ann_log_in_after_a_crash(sim, sim.controller().unwrap()).await));
+}
+
+/// See `journal/bugs/old-password-after-a-crash.md`.
+#[test]
+#[should_panic(expected = "a deleted user may ask for the status")]
+fn nor_does_a_deleted_user_log_in_at_a_lone_voter_whose_disk_missed_that() {
+    with_ann(async |sim, _| {
+        let lone = sim.voters().into_iter().find(|&it| Some(it) != sim.controller()).unwrap();
+        sim.crash(lone);
+        sim.sleep(FAILOVER).await;
+        assert!(!does_ann_log_in_after_a_crash(sim, lone).await, "a deleted user may ask for the status");
     });
 }
