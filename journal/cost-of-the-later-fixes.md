@@ -31,4 +31,4 @@ The same commands, again three runs each in turn with 55896bb3.
 | `rack-loss-stock`: longest write, in ms | 561 (503 to 562) | 519 (384 to 561) |
 | One-record writes a second, in thousands | 309 (277 to 324) | 250 (206 to 330) |
 
-The last row's ranges overlap, but its median is the lower one for the second time.
+The last row's median was the lower one for the second time, so we repeated that load alone, eight runs each in turn on a quiet host. 0.3.0 took 318 (249 to 368) thousand a second, and the fixed code 331 (224 to 357). No cost shows.
