@@ -9,7 +9,7 @@
 **The cause.** Every connection was read, a piece at a time, whether or not there was room for its request. At 512 MiB the broker closed connections, for bytes that waited on itself.
 
 **The fix** (`node/src/scheduler/intake.rs`). Once input takes 256 MiB, only 16 connections at a time may finish a request of over 8 KiB, in a fair order. TCP holds the others back, and the I/O threads give their connections up.
-A tenant that holds little does not wait. A client that stalls loses its place after 100 ms. [Far larger requests](crowd-of-huge-writes-is-dropped.md) get past this.
+A tenant that holds little does not wait. A client that stalls loses its place after 100 ms. [Far larger requests](crowd-of-huge-writes-is-dropped.md) got past this, so places have since become promises of memory.
 
 To read nothing while memory is short would have left every request half read for good.
 

@@ -8,6 +8,6 @@
 
 **The cause.** [The hang-up waited](failed-unawaited-write-drops-those-behind-it.md) for an empty socket or 32 MiB, which takes minutes under a quota.
 
-**The fix.** It waits for a second at most.
+**The fix.** It first waited for a second at most. The client is now [told at once](held-back-unawaited-writes-are-dropped.md).
 
 **The test.** The case of this name.

@@ -8,7 +8,7 @@
 
 **The cause.** A hang-up is the only way to make such a producer ask for metadata, and it came at once.
 
-**The fix.** The scheduler first takes the writes with `acks=0` that have arrived, and hangs up when the socket is empty. If it never is, it hangs up after a second, and [what is held back that long is dropped](held-back-unawaited-writes-are-dropped.md). A bound in bytes [did worse](dismissed-producer-never-hears-of-the-new-leader.md).
+**The fix.** The scheduler first takes the writes with `acks=0` that have arrived, and hangs up when the socket is empty. If it never was, it hung up after a second, and [what was held back that long was dropped, until a later fix](held-back-unawaited-writes-are-dropped.md). A bound in bytes [did worse](dismissed-producer-never-hears-of-the-new-leader.md).
 
 To close only our half would lose nothing that is still on its way. But a client that never reads would not notice, and would go on writing to the wrong broker.
 

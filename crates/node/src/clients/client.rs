@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::mem;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::time::Duration;
 
 use shoal_base::{Frame, Moment, mark};
@@ -28,8 +28,8 @@ pub struct Client<T> {
     is_streaming: bool,
     /// It is on the list of those that this turn will write to.
     is_listed: bool,
-    /// It goes to no I/O thread any more.
-    stays: bool,
+    /// What of its socket is shut, or will be when that is back. It then goes to no I/O thread any more.
+    shut: Option<Shutdown>,
 }
 
 enum Place<T> {
@@ -65,7 +65,7 @@ impl<T: Transport> Client<T> {
             was_costly: false,
             is_streaming: false,
             is_listed: false,
-            stays: false,
+            shut: None,
         }
     }
 
@@ -129,7 +129,7 @@ impl<T: Transport> Client<T> {
 
     /// Whether it is here, and an I/O thread would probably keep it.
     pub(super) fn may_leave(&self) -> bool {
-        self.is_streaming && !self.was_costly && !self.stays && self.here().is_some_and(T::is_sound)
+        self.is_streaming && !self.was_costly && self.shut.is_none() && self.here().is_some_and(T::is_sound)
     }
 
     pub(super) fn leave(
@@ -177,8 +177,10 @@ impl<T: Transport> Client<T> {
         }
     }
 
-    pub(super) fn stay(&mut self, threads: &mut impl Threads<T>) {
-        self.stays = true;
+    pub(super) fn shut(&mut self, how: Shutdown, threads: &mut impl Threads<T>) {
+        if self.shut.replace(how) != Some(how) {
+            self.note(|connection| connection.shut(how));
+        }
         self.recall(threads);
     }
 
@@ -187,6 +189,7 @@ impl<T: Transport> Client<T> {
             unreachable!("a connection comes back only when it is recalled")
         };
         unsent.drain(..).for_each(|frame| connection.send(frame));
+        self.shut.into_iter().for_each(|how| connection.shut(how));
         self.place = Place::Here(connection);
     }
 
@@ -221,6 +224,10 @@ impl<T: Transport> Socket for Client<T> {
             Place::Away(Away { unsent: Some(_), .. }) => false,
             Place::Away(Away { status, .. }) => !self.ahead.is_empty() || status.reading == Reading::Paused,
         }
+    }
+
+    fn missing_bytes(&self) -> Option<usize> {
+        self.here()?.missing_bytes()
     }
 
     fn is_away(&self) -> bool {

@@ -171,8 +171,9 @@ impl<T: Transport> Clients<T> {
     }
 
     pub fn dismiss(&mut self, now: Moment, id: ConnectionId, threads: &mut impl Threads<T>) {
-        self.scheduler.update(now, id, |client| client.stay(threads));
-        self.scheduler.dismiss(now, id);
+        if let Some(how) = self.scheduler.dismiss(now, id) {
+            self.scheduler.update(now, id, |client| client.shut(how, threads));
+        }
     }
 
     pub fn close(&mut self, now: Moment, id: ConnectionId) {

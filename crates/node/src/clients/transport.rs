@@ -1,6 +1,7 @@
 //! What the server and the simulator each supply: a connection that can move between threads, and those threads.
 
 use std::io;
+use std::net::Shutdown;
 use std::time::Duration;
 
 use shoal_base::Frame;
@@ -36,6 +37,8 @@ pub trait Transport {
     /// The same for a short one that has its length before it.
     fn send_bytes(&mut self, bytes: &[u8]);
     fn flush(&mut self);
+    /// Flushes first. What has arrived can still be read.
+    fn shut(&mut self, how: Shutdown);
 
     /// It has neither failed nor been hung up on.
     fn is_sound(&self) -> bool;
@@ -44,6 +47,9 @@ pub trait Transport {
     fn bytes_to_write(&self) -> Option<usize>;
     /// This and the rest are those of [`crate::Socket`].
     fn has_input(&self) -> bool;
+    fn missing_bytes(&self) -> Option<usize> {
+        None
+    }
     fn has_hung_up(&self) -> bool;
     fn is_broken(&self) -> bool;
     fn is_acknowledged(&self) -> bool;

@@ -12,6 +12,7 @@ use shoal_api::{ConnectionId, Malformed, Request};
 use shoal_base::Moment;
 
 use super::driver::{Incoming, Socket};
+use super::intake::Input;
 use super::light::Allowance;
 use super::tenants::TenantId;
 
@@ -96,12 +97,9 @@ pub struct Connection<S> {
     pub muted_until: Moment,
     /// What it adds to the scheduler's sum of [`Self::held_bytes`].
     pub counted_bytes: usize,
-    /// The same for [`Self::input_bytes`].
-    pub counted_input: usize,
-    /// It had a place in the intake, and did not send its request in time.
-    pub is_slow: bool,
-    /// Present once it is dismissed: when it is closed, whatever is unread.
-    pub closes_by: Option<Moment>,
+    pub input: Input,
+    /// When the first of its writes that want no answer failed.
+    pub dismissed_at: Option<Moment>,
     /// The cost of each unanswered produce request and when it went in, oldest first.
     producing: VecDeque<(usize, Moment)>,
     producing_bytes: usize,
@@ -130,9 +128,8 @@ impl<S: Socket> Connection<S> {
             awaits_writes: false,
             muted_until: now,
             counted_bytes: 0,
-            counted_input: 0,
-            is_slow: false,
-            closes_by: None,
+            input: Input::default(),
+            dismissed_at: None,
             producing: VecDeque::new(),
             producing_bytes: 0,
             alone: None,
@@ -183,9 +180,13 @@ impl<S: Socket> Connection<S> {
             || self.socket.unwritten_bytes() > MAX_UNWRITTEN_BYTES && !self.is_abandoned
     }
 
-    /// Whether it is dismissed, and all that had arrived has gone in.
+    /// Whether it is dismissed, and all that had begun to arrive has gone in.
     pub fn is_drained(&self) -> bool {
-        self.closes_by.is_some() && self.next.is_none() && !self.socket.is_away() && !self.socket.has_input()
+        self.dismissed_at.is_some()
+            && self.next.is_none()
+            && !self.socket.is_away()
+            && !self.socket.has_input()
+            && self.socket.missing_bytes().is_none()
     }
 
     pub fn wants_visit(&self) -> bool {
@@ -241,11 +242,21 @@ impl<S: Socket> Connection<S> {
         self.producing_bytes
     }
 
-    /// What has been read and is yet to go in, unless it waits for a slow client.
+    /// What is yet to be read of the request that goes in next.
+    pub fn missing_bytes(&self) -> usize {
+        let is_whole = self.next.is_some() || matches!(self.state, State::Parsing { .. });
+        if is_whole { 0 } else { self.socket.missing_bytes().unwrap_or(0) }
+    }
+
+    /// For one that is idle: whether it is for the client to send, to read, or to end a wait that it has asked for.
+    pub fn awaits_client(&self) -> bool {
+        !self.is_blocked() || self.is_asking() || self.socket.unwritten_bytes() > MAX_UNWRITTEN_BYTES
+    }
+
+    /// What has been read and is yet to go in, unless it lies behind a reply that is unread.
     pub fn input_bytes(&self) -> usize {
         let other = self.alone.unwrap_or(0) + self.socket.unwritten_bytes();
-        let is_counted =
-            self.next.is_some() || !self.is_slow && self.socket.unwritten_bytes() <= MAX_UNWRITTEN_BYTES;
+        let is_counted = self.next.is_some() || self.socket.unwritten_bytes() <= MAX_UNWRITTEN_BYTES;
         if is_counted { self.held_bytes().saturating_sub(other) } else { 0 }
     }
 

@@ -13,6 +13,8 @@ pub trait Socket {
     fn address(&self) -> IpAddr;
     /// Whether [`Driver::take`] or [`Driver::read`] might find something.
     fn has_input(&self) -> bool;
+    /// What is yet to be read of the oldest request, if its length is known.
+    fn missing_bytes(&self) -> Option<usize>;
     /// Another thread reads and writes it, so that costs the data thread nothing.
     fn is_away(&self) -> bool {
         false

@@ -40,14 +40,17 @@ impl<S: Socket> Scheduler<S> {
 
     /// Of the tenant that holds most, a slow reader of much data goes before a quick one. The search looks at every
     /// connection, so it frees enough to be seldom needed.
+    ///
+    /// A reply can be asked for again, and a write that wants none is lost. So input counts only once it has passed its own bound.
     pub(super) fn evict_hoarders(&mut self, now: Moment, driver: &mut impl Driver<S>) {
         while self.held_bytes > self.limits.held_bytes {
-            let held =
-                |&tenant: &TenantId| self.connections_of(tenant).map(|it| it.counted_bytes).sum::<usize>();
+            let has_overflowed = self.has_input_overflowed();
+            let bytes =
+                |it: &Connection<S>| it.counted_bytes - if has_overflowed { 0 } else { it.input.bytes };
+            let held = |&tenant: &TenantId| self.connections_of(tenant).map(bytes).sum::<usize>();
             let tenant = self.tenants.iter().map(|(id, _)| id).max_by_key(held).expect("someone holds it");
-            let harm = |it: &Connection<S>| {
-                it.counted_bytes as u128 * (1 + (now - it.socket.moved_at()).as_millis())
-            };
+            let harm =
+                |it: &Connection<S>| bytes(it) as u128 * (1 + (now - it.socket.moved_at()).as_millis());
             let mut hoarders =
                 Vec::from_iter(self.connections_of(tenant).map(|it| (Reverse(harm(it)), it.id)));
             hoarders.sort_unstable();

@@ -32,6 +32,7 @@ mod window;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::Shutdown;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -56,8 +57,8 @@ pub use self::tenants::{Tenant, TenantId, line_of};
 
 /// The cost of a request with one small record.
 const SMALL_REQUEST: usize = 1536;
-/// Until the hang-up, its client goes on writing to the wrong broker.
-const READ_AFTER_DISMISSAL: Duration = Duration::from_secs(1);
+/// A client whose writes still fail so long after its dismissal may never read, and would go on writing to the wrong broker.
+const NOTICES_WITHIN: Duration = Duration::from_secs(1);
 const PRODUCING_BYTES: Threshold<usize> = threshold!("node: bytes of unanswered writes", 64 << 20, 8192);
 
 #[derive(Clone, Copy)]
@@ -207,12 +208,14 @@ impl<S: Socket> Scheduler<S> {
         }
     }
 
-    /// It is closed once nothing more has arrived, or its time is up. Until then only its writes that want no answer go in.
-    pub fn dismiss(&mut self, now: Moment, id: ConnectionId) {
-        let Some(&slot) = self.slots.get(&id) else { return };
-        self.connections[slot].closes_by.get_or_insert(now + READ_AFTER_DISMISSAL);
+    /// It is closed once nothing more has arrived. Until then only its writes that want no answer go in, which a quota can
+    /// make take minutes. So this returns what of its socket to shut at once, for the client to notice.
+    pub fn dismiss(&mut self, now: Moment, id: ConnectionId) -> Option<Shutdown> {
+        let slot = *self.slots.get(&id)?;
+        let since = *self.connections[slot].dismissed_at.get_or_insert(now);
         self.abandon(slot);
         self.settle(now, slot);
+        Some(if now - since < NOTICES_WITHIN { Shutdown::Write } else { Shutdown::Both })
     }
 
     pub fn close(&mut self, id: ConnectionId) -> Option<S> {
@@ -389,7 +392,7 @@ impl<S: Socket> Scheduler<S> {
         let (id, is_stranger) = (connection.id, self.tenants[connection.tenant].tenant == Tenant::Strangers);
         self.abandoned.extend(connection.is_asking().then_some(id));
         let waited_for_room = matches!(connection.state, State::Queued { resource: Resource::Room, .. });
-        if connection.skip().is_some() || is_stranger {
+        if self.skip(slot).is_some() || is_stranger {
             mark!("node: a producer gives up while it waits for room", if waited_for_room);
             self.counts.gave_up += u64::from(waited_for_room);
             self.withdraw(slot);
@@ -398,6 +401,10 @@ impl<S: Socket> Scheduler<S> {
             self.closing.push(id);
             self.connections[slot].state = State::Closing;
         }
+    }
+
+    fn skip(&mut self, slot: usize) -> Option<usize> {
+        self.connections[slot].skip().inspect(|_| self.leave_intake(slot))
     }
 
     fn priority(&self, now: Moment, slot: usize) -> Priority {

@@ -63,6 +63,7 @@ pub struct Usage {
     pub parsers: usize,
     /// Its part of the [intake](super::intake).
     pub input_bytes: usize,
+    pub places: usize,
 }
 
 #[derive(Default)]
@@ -96,6 +97,7 @@ impl Tenants {
                 pass_at: None,
                 parsers: 0,
                 input_bytes: 0,
+                places: 0,
             }))
         });
         self[id].connections.insert(connection);

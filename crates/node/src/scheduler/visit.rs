@@ -82,7 +82,7 @@ impl<S: Socket> Scheduler<S> {
         }
         self.abandoned.drain(..).for_each(|id| driver.give_up(id));
         self.look_for_acknowledgements(now, driver);
-        self.give_places(now);
+        self.give_places(now, driver);
         while self.is_behind() && !self.turn_left.is_zero() {
             // The two queues alternate, so that neither can keep the thread from the other.
             self.room_is_next = !self.room_is_next;
@@ -131,14 +131,12 @@ impl<S: Socket> Scheduler<S> {
             if self.connections[key.slot].has_given_up() {
                 self.abandon(key.slot);
             }
+            bytes_left = bytes_left.saturating_sub(self.skip(key.slot).unwrap_or(0));
             let connection = &mut self.connections[key.slot];
-            bytes_left = bytes_left.saturating_sub(connection.skip().unwrap_or(0));
             if bytes_left == 0 || connection.state == State::Closing || connection.is_blocked() {
                 return Ok(());
             }
-            if connection.is_drained()
-                || connection.closes_by.is_some_and(|by| by <= now.max(connection.muted_until))
-            {
+            if connection.is_drained() {
                 return Err(io::Error::other("a write with acks=0 has failed"));
             }
             if now < connection.muted_until {
@@ -195,7 +193,7 @@ impl<S: Socket> Scheduler<S> {
                     None => {
                         has_read = true;
                         let Some(most) = self.most_to_read(key) else {
-                            self.enqueue(now, key.slot, Resource::Memory, Priority::Normal);
+                            self.await_place(now, key.slot);
                             return Ok(());
                         };
                         let connection = &mut self.connections[key.slot];

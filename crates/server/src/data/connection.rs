@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, OnceCell};
 use std::io::{self, ErrorKind};
+use std::net::Shutdown;
 use std::time::Duration;
 
 use mio::Registry;
@@ -116,6 +117,15 @@ impl Transport for Connection {
 
     fn flush(&mut self) {
         self.framed.flush();
+    }
+
+    fn shut(&mut self, how: Shutdown) {
+        self.framed.flush();
+        self.framed.stream.shut(how);
+    }
+
+    fn missing_bytes(&self) -> Option<usize> {
+        self.framed.missing_bytes()
     }
 
     fn has_frame(&self) -> bool {

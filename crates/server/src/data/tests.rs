@@ -291,6 +291,29 @@ fn what_was_produced_without_acks_before_a_hang_up_still_goes_in() {
 }
 
 #[test]
+fn a_dismissed_client_hears_of_it_at_once_and_its_writes_that_are_held_back_still_go_in() {
+    for does_read in [true, false] {
+        let mut broker = Broker::new();
+        broker.set_congested(true);
+        let (mut socket, id) = broker.connect(&[PRODUCE_UNANSWERED]);
+        broker.expect(&[]);
+        socket.write_all(&PRODUCE_UNANSWERED.repeat(99)).unwrap();
+        broker.clients.dismiss(clock::moment(), id, &mut broker.threads);
+        let later = clock::moment() + Duration::from_millis(1100);
+        broker.until(|_| clock::moment() > later);
+        if does_read {
+            socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+            assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+        } else {
+            broker.clients.dismiss(clock::moment(), id, &mut broker.threads);
+            broker.until(|_| socket.write_all(ASK).is_err());
+        }
+        broker.set_congested(false);
+        broker.expect(&[vec![Seen::Produce(id); 100], vec![Seen::Gone(id)]].concat());
+    }
+}
+
+#[test]
 fn producers_take_turns_when_room_is_short_and_others_do_not_wait() {
     let mut broker = Broker::with(limits(ClientLimits { producing_bytes: 1, ..Default::default() }));
     let (_greedy, greedy) = broker.connect(&[PRODUCE; 10]);

@@ -56,6 +56,11 @@ impl Framed {
         self.inbox.announced()
     }
 
+    /// How much of it has not.
+    pub fn missing_bytes(&self) -> Option<usize> {
+        Some((super::LENGTH_BYTES + self.announced()?).saturating_sub(self.inbox.len()))
+    }
+
     /// For a reader that has taken all whole frames by [`Self::skip_frame`].
     pub fn let_go_of_past_frames(&mut self) {
         self.inbox.unshare();

@@ -3,7 +3,7 @@
 //! Nothing above this type touches a connected socket, or need know whether it is encrypted.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
@@ -41,6 +41,7 @@ struct Socket {
     /// The other side will send no more, though some of what it sent may be unread.
     hung_up: bool,
     broken: bool,
+    is_shut: bool,
 }
 
 /// What an event said of a socket.
@@ -61,7 +62,14 @@ impl From<&Event> for Readiness {
 impl Stream {
     pub(super) fn accepted(tcp: TcpStream) -> Self {
         Self {
-            socket: Socket { tcp, readable: false, writable: true, hung_up: false, broken: false },
+            socket: Socket {
+                tcp,
+                readable: false,
+                writable: true,
+                hung_up: false,
+                broken: false,
+                is_shut: false,
+            },
             tls: None,
             patience: Duration::ZERO,
             had_closed_window: false,
@@ -156,6 +164,12 @@ impl Stream {
     /// A reset leaves nothing behind in either kernel, where a close holds a port for a minute.
     pub fn reset_on_close(&self) {
         _ = SockRef::from(&self.socket.tcp).set_linger(Some(Duration::ZERO));
+    }
+
+    /// Later writes are dropped. Linux keeps what has arrived even if reading is shut, and answers any more with a reset.
+    pub fn shut(&mut self, how: Shutdown) {
+        _ = self.socket.tcp.shutdown(how);
+        self.socket.is_shut = true;
     }
 
     /// Once for both directions: events are edge-triggered, so the interest never has to change.
@@ -277,6 +291,7 @@ impl Wire for Socket {
 
     fn write(&mut self, pieces: &[IoSlice<'_>]) -> usize {
         let result = match pieces {
+            _ if self.is_shut => Ok(pieces.iter().map(|piece| piece.len()).sum()),
             [only] => self.tcp.write(only),
             _ => self.tcp.write_vectored(pieces),
         };

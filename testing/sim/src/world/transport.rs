@@ -114,6 +114,9 @@ impl Transport for Queues {
         }
     }
 
+    /// Only flooders are dismissed, and they take no notice.
+    fn shut(&mut self, _: std::net::Shutdown) {}
+
     fn is_sound(&self) -> bool {
         !self.has_hung_up()
     }

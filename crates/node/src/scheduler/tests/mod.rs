@@ -35,6 +35,8 @@ struct Pipe {
     frames: VecDeque<Bytes>,
     /// Those that take no memory until they are read, piece by piece.
     unread: VecDeque<Bytes>,
+    /// How much of the first of those its client has yet to send.
+    unsent: usize,
     /// What each of its requests takes on the data thread.
     takes: Duration,
     /// What each takes besides, once it goes in.
@@ -46,6 +48,7 @@ struct Pipe {
     /// Its client acknowledges no answer.
     is_deaf: bool,
     held_bytes: usize,
+    unwritten_bytes: usize,
     unpaid: Duration,
 }
 
@@ -55,7 +58,13 @@ impl Socket for Pipe {
     }
 
     fn has_input(&self) -> bool {
-        !self.frames.is_empty() || !self.unread.is_empty() || self.has_hung_up
+        !self.frames.is_empty()
+            || self.unread.front().is_some_and(|next| self.held_bytes + self.unsent < next.len())
+            || self.has_hung_up
+    }
+
+    fn missing_bytes(&self) -> Option<usize> {
+        self.unread.front().filter(|_| self.held_bytes > 0).map(|next| next.len() - self.held_bytes)
     }
 
     fn is_lent(&self) -> bool {
@@ -75,11 +84,11 @@ impl Socket for Pipe {
     }
 
     fn unwritten_bytes(&self) -> usize {
-        0
+        self.unwritten_bytes
     }
 
     fn held_bytes(&self) -> usize {
-        self.held_bytes
+        self.held_bytes + self.unwritten_bytes
     }
 
     fn moved_at(&self) -> Moment {
@@ -111,7 +120,7 @@ impl Turn {
 impl Driver<Pipe> for Turn {
     fn read(&mut self, _: ConnectionId, pipe: &mut Pipe, most: usize) -> io::Result<()> {
         if let Some(next) = pipe.unread.front() {
-            pipe.held_bytes += most;
+            pipe.held_bytes = (pipe.held_bytes + most).min(next.len() - pipe.unsent);
             if pipe.held_bytes >= next.len() {
                 pipe.held_bytes = 0;
                 pipe.frames.extend(pipe.unread.pop_front());
@@ -155,7 +164,8 @@ impl Driver<Pipe> for Turn {
 
     fn disconnect(&mut self, id: ConnectionId, pipe: Pipe, why: io::Error) {
         assert!(
-            (pipe.has_hung_up || why.kind() == io::ErrorKind::Other) && pipe.frames.is_empty(),
+            (pipe.has_hung_up || matches!(why.kind(), io::ErrorKind::Other | io::ErrorKind::OutOfMemory))
+                && pipe.frames.is_empty(),
             "{why}, with requests unread"
         );
         self.closed.push(id);

@@ -91,6 +91,96 @@ fn a_crowd_of_large_writes_is_held_back_and_none_is_dropped() {
 #[test]
 fn a_client_that_stalls_loses_its_place_to_the_next() {
     let mut scheduler = crowd();
-    (0..850).for_each(|id| _ = scheduler.update(Moment::START, ConnectionId(id), |pipe| pipe.unread.clear()));
+    (0..850).for_each(|id| {
+        _ = scheduler
+            .update(Moment::START, ConnectionId(id), |pipe| pipe.unsent = pipe.missing_bytes().unwrap_or(0))
+    });
     assert_eq!(served(scheduler, ms(1000)).into_iter().filter(|&id| id >= 850).count(), 50);
+}
+
+/// Clients that each send one write, by so many bytes in each eighth of a second.
+struct Senders {
+    scheduler: Scheduler<Pipe>,
+    now: Moment,
+    steps: Vec<usize>,
+    served: Vec<u64>,
+    closed: Vec<u64>,
+}
+
+impl Senders {
+    fn new() -> Self {
+        let (steps, served, closed) = Default::default();
+        Self { scheduler: Scheduler::new(ClientLimits::default()), now: Moment::START, steps, served, closed }
+    }
+
+    fn add(&mut self, tenant: Tenant, write: &Bytes, sent: usize, step: usize) {
+        let pipe = Pipe { unread: [write.clone()].into(), unsent: write.len() - sent, ..Pipe::default() };
+        self.scheduler.open(self.now, ConnectionId(self.steps.len() as u64), tenant, pipe);
+        self.steps.push(step);
+    }
+
+    fn run(&mut self, seconds: u32) {
+        for _ in 0..8 * seconds {
+            self.now = self.now + ms(125);
+            for (id, &step) in (0..).map(ConnectionId).zip(&self.steps) {
+                self.scheduler.update(self.now, id, |pipe| pipe.unsent = pipe.unsent.saturating_sub(step));
+            }
+            while self.scheduler.deadline().is_some_and(|at| at <= self.now) {
+                let Turn { handled, closed, .. } = Turn::of(&mut self.scheduler, self.now);
+                handled.iter().for_each(|&(id, _)| self.scheduler.handle_reply(self.now, id, |_| {}));
+                self.served.extend(handled.iter().map(|(id, _)| id.0));
+                self.closed.extend(closed.iter().map(|id| id.0));
+            }
+        }
+    }
+}
+
+#[test]
+fn nor_is_any_of_a_crowd_that_sends_huge_writes_slowly() {
+    for (count, megabytes, step) in
+        [(100, 8, 400_000), (1000, 8, 400_000), (100, 8, 20_000), (50, 100, 1 << 20)]
+    {
+        for tenants in [1, 3, count] {
+            let (mut senders, write) = (Senders::new(), write_of(megabytes << 20));
+            (0..count).for_each(|number| senders.add(user(number % tenants), &write, 0, step));
+            senders.run(60);
+            assert_eq!(
+                (senders.served.len(), senders.closed.len()),
+                (count, 0),
+                "{megabytes} MB, {tenants} users"
+            );
+        }
+    }
+}
+
+#[test]
+fn clients_that_stop_amid_huge_requests_do_not_hold_up_their_users_others_for_good() {
+    for sent in [3 << 20, 99 << 20] {
+        let (mut senders, huge) = (Senders::new(), write_of(100 << 20));
+        (0..100).for_each(|_| senders.add(user("ann"), &huge, sent, 0));
+        senders.run(1);
+        senders.add(user("ann"), &write_of(1 << 20), 0, 1 << 20);
+        senders.run(11);
+        assert_eq!(senders.served, [100]);
+    }
+}
+
+#[test]
+fn users_who_trickle_huge_requests_do_not_hold_up_another() {
+    let (mut senders, huge) = (Senders::new(), write_of(100 << 20));
+    (0..100).for_each(|number| senders.add(user(number % 5), &huge, 90 << 20, 10_000));
+    senders.run(5);
+    senders.add(user("honest"), &write_of(14 << 20), 0, 14 << 20);
+    senders.run(1);
+    assert_eq!(senders.served, [100]);
+}
+
+#[test]
+fn unread_replies_go_before_writes_that_are_held_back() {
+    let mut scheduler = crowd();
+    for id in 900..1000 {
+        let pipe = Pipe { unwritten_bytes: 3 << 20, ..Pipe::default() };
+        scheduler.open(Moment::START, ConnectionId(id), user(id), pipe);
+    }
+    assert_eq!(served(scheduler, Duration::ZERO).len(), 900);
 }

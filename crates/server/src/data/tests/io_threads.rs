@@ -34,6 +34,7 @@ fn the_rules_for_clients_hold_with_an_io_thread() {
     a_hang_up_during_a_long_poll_is_noticed();
     a_muted_client_is_answered_but_not_read();
     what_was_produced_without_acks_before_a_hang_up_still_goes_in();
+    a_dismissed_client_hears_of_it_at_once_and_its_writes_that_are_held_back_still_go_in();
     writes_whose_answers_nobody_will_hear_are_dropped();
     producers_take_turns_when_room_is_short_and_others_do_not_wait();
     one_producer_cannot_have_unboundedly_many_requests_unanswered();
