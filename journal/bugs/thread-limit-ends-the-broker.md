@@ -1,17 +1,17 @@
 # thread-limit-ends-the-broker
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** A broker aborts if it cannot start a thread.
-
-**Met:** in rare faults.
-
-**Test:** `thread-limit-ends-the-broker`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `thread-limit-ends-the-broker`: P36. Each broker has a user of its own, who may have two tasks more than it has when idle. Clients then write and read. On 0.3.0 it says: "with a limit of 8 tasks, 3 of 3 brokers end with -6: ['the system allows another thread: Os ']"
+**How it showed.** Three brokers could each have two tasks more than when idle. Under load all three aborted.
 
-**Cause, and a fix to try:** `Workers::run` in `server/src/workers.rs`; `flush` in `server/src/data/mod.rs`. Keep the work queued.
+**The cause.** Threads are started when there is work, and a refusal was a panic.
 
-No fix has been tried.
+**The fix.** One thread is started beforehand, and does the work of any that the system refuses, a piece for each in turn (`server/src/workers.rs`). It logs a warning, and tries again after each piece. An I/O thread counts only once it runs. The object store's own threads start with the broker.
+
+Only to keep the work queued would have left a pool without any thread waiting for good.
+
+**The tests.** The case of this name, and `work_is_done_in_order_though_the_system_allows_no_thread`.
+
+**The cost.** One more thread that sleeps. At the limit, a sync may wait behind another pool's job.

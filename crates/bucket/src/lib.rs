@@ -32,6 +32,11 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder.build().expect("the system allows another thread")
 });
 
+/// Otherwise the first call does, and panics if the system refuses them by then.
+pub fn start_threads() {
+    LazyLock::force(&RUNTIME);
+}
+
 #[derive(Clone)]
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,

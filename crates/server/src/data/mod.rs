@@ -106,7 +106,7 @@ impl DataLoop {
             disk: DiskLanes::new(disk, reactor.mailbox()),
             object_store: None,
             passwords: Workers::new("passwords", 1),
-            io_threads: IoThreads::for_spare_cores(),
+            io_threads: IoThreads::for_spare_cores(reactor.mailbox()),
             bulk: BulkConnections::new(reactor.mailbox()),
             reactor,
             control,
@@ -439,15 +439,6 @@ impl DataLoop {
     /// Links first: what they carry has further to go.
     fn flush(&mut self, now: Moment) {
         self.clients.move_connections(now, self.reactor.registry(), &mut self.io_threads);
-        for thread in self.io_threads.new.drain(..) {
-            let (cpu_nanos, back) = (Arc::clone(&self.io_threads.cpu_nanos), self.reactor.mailbox());
-            let run =
-                move || thread.run(cpu_nanos, |reports| back.send(DataMail::Reports(Box::new(reports))));
-            thread::Builder::new()
-                .name("sockets".into())
-                .spawn(run)
-                .expect("the system allows another thread");
-        }
         let jobs = self.io_threads.send(self.plane.pace(now));
         self.plane.note_socket_jobs(jobs);
         self.links.here.flush();

@@ -10,7 +10,6 @@ use shoal_node::tier::{Job, MOST_JOBS, ObjectStore};
 
 use crate::events::Mailbox;
 use crate::mail::DataMail;
-use crate::process;
 use crate::workers::Workers;
 
 pub struct ObjectStoreLane {
@@ -24,14 +23,14 @@ struct Store(Bucket);
 
 impl ObjectStoreLane {
     pub fn new(bucket: Bucket, done: Mailbox<DataMail>) -> Self {
-        Self { store: Store(bucket), done, workers: Workers::new("tier", MOST_JOBS) }
+        shoal_bucket::start_threads();
+        // After an outage, uploads would take every core from the writers.
+        Self { store: Store(bucket), done, workers: Workers::of_low_priority("tier", MOST_JOBS) }
     }
 
     pub fn run(&self, job: Job) {
         let (store, done) = (self.store.clone(), self.done.clone());
         self.workers.run(move || {
-            // After an outage, uploads would take every core from the writers.
-            process::lower_thread_priority();
             done.send(DataMail::Input(DataInput::ObjectStore(job.run(&store))));
         });
     }

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use shoal_node::ParseJob;
 
+use crate::clock;
 use crate::events::Mailbox;
 use crate::mail::DataMail;
 use crate::workers::Workers;
-use crate::{clock, process};
 
 /// The CPU time in which one request's batches must decompress.
 const TIME_TO_DECOMPRESS: Duration = Duration::from_millis(500);
@@ -26,13 +26,12 @@ impl ParsePool {
     }
 
     pub fn new(threads: usize, done: Mailbox<DataMail>) -> Self {
-        Self { workers: Workers::new("parser", threads), done }
+        Self { workers: Workers::of_low_priority("parser", threads), done }
     }
 
     pub fn run(&self, job: ParseJob) {
         let done = self.done.clone();
         self.workers.run(move || {
-            process::lower_thread_priority();
             let began = clock::moment();
             let parsed = job.run(&clock::cpu_limit(TIME_TO_DECOMPRESS));
             done.send(DataMail::Parsed(Box::new(parsed), clock::moment() - began));

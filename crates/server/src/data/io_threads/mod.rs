@@ -11,10 +11,10 @@ mod demand;
 mod messages;
 mod thread;
 
-use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
+use std::{io, mem};
 
 use shoal_base::Moment;
 use shoal_node::ConnectionId;
@@ -26,6 +26,7 @@ pub use self::thread::IoThread;
 use super::connection::Connection;
 use crate::clock;
 use crate::events::Mailbox;
+use crate::mail::DataMail;
 
 /// Beyond this, the data thread is the limit.
 pub const MOST_THREADS: usize = 8;
@@ -48,14 +49,16 @@ pub struct IoThreads {
     crowded_until: Moment,
     /// Each with this turn's orders.
     threads: Vec<(Mailbox<Orders>, Orders)>,
-    /// Those that have yet to be set running.
+    /// Where they report. Without it they are not set running, and a test takes their turns.
+    data_thread: Option<Mailbox<DataMail>>,
     pub new: Vec<IoThread>,
-    pub cpu_nanos: Arc<AtomicU64>,
+    cpu_nanos: Arc<AtomicU64>,
 }
 
 impl IoThreads {
-    pub fn for_spare_cores() -> Self {
-        Self::up_to(std::thread::available_parallelism().map_or(0, |cores| cores.get() - 1).min(MOST_THREADS))
+    pub fn for_spare_cores(data_thread: Mailbox<DataMail>) -> Self {
+        let spare = std::thread::available_parallelism().map_or(0, |cores| cores.get() - 1);
+        Self { data_thread: Some(data_thread), ..Self::up_to(spare.min(MOST_THREADS)) }
     }
 
     pub fn up_to(most: usize) -> Self {
@@ -63,6 +66,7 @@ impl IoThreads {
             demand: Demand::up_to(most),
             crowded_until: Moment::START,
             threads: Vec::new(),
+            data_thread: None,
             new: Vec::new(),
             cpu_nanos: Arc::default(),
         }
@@ -97,12 +101,24 @@ impl IoThreads {
     /// Returns how many of them there are, since the system may refuse one.
     fn make(&mut self, wanted: usize) -> usize {
         while self.threads.len() < wanted.min(self.demand.most)
-            && let Ok(thread) = IoThread::new()
+            && let Ok(mailbox) = self.start_one()
         {
-            self.threads.push((thread.mailbox(), Orders::default()));
-            self.new.push(thread);
+            self.threads.push((mailbox, Orders::default()));
         }
         wanted.min(self.threads.len())
+    }
+
+    fn start_one(&mut self) -> io::Result<Mailbox<Orders>> {
+        let thread = IoThread::new()?;
+        let (mailbox, cpu_nanos) = (thread.mailbox(), Arc::clone(&self.cpu_nanos));
+        if let Some(back) = self.data_thread.clone() {
+            let run =
+                move || thread.run(cpu_nanos, |reports| back.send(DataMail::Reports(Box::new(reports))));
+            std::thread::Builder::new().name("sockets".into()).spawn(run)?;
+        } else {
+            self.new.push(thread);
+        }
+        Ok(mailbox)
     }
 
     /// With a single thread, the links are the data thread's share of the work.
