@@ -1,17 +1,15 @@
 # kafkajs-stops-at-emptied-batches
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** KafkaJS stops for good at tens of thousands of batches in a row that compaction has emptied.
-
-**Met:** in rare faults.
-
-**Test:** `kafkajs-stops-at-emptied-batches`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** an independent check of 0.3.0.
 
-- `kafkajs-stops-at-emptied-batches`: P59. 50,000 short-lived idempotent producers each write one key of a compacted topic. The control has 5,000. On 0.3.0 it says: "in 30 s and 13287 fetches KafkaJS gets only ['first']"
+**How it showed.** 50,000 short-lived idempotent producers each wrote the same key of a compacted topic. In 30 s and 13,287 fetches, KafkaJS did not get past their batches.
 
-**Cause, and a fix to try:** `passed_bytes` in `api/src/data/fetch/cursor.rs`. Read on to a record.
+**The cause.** A fetch passes over only so many batches without records, and then sends the last. KafkaJS does not move on for such a batch, and kafka-go is not sent it.
 
-No fix has been tried.
+**The fix** (`api/src/data/fetch/bookmarks.rs`). The broker remembers how far the fetch got. If the connection asks for the same offset again, with the same isolation and under the same leader epoch, it goes on from there. To read on to a record within one fetch would have been work without a bound.
+
+**The tests.** The case of this name, and `a_client_that_asks_again_gets_past_more_emptied_batches_than_one_fetch_passes`.
+
+**The cost.** Up to 32,768 bookmarks, of about 200 bytes each.

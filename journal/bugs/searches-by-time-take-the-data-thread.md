@@ -1,18 +1,15 @@
 # searches-by-time-take-the-data-thread
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** One user's searches by time can make others' writes wait a second.
-
-**Met:** under attack.
-
-**Test:** `searches-by-time-take-the-data-thread`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `searches-by-time-take-the-data-thread`: A user stores one gzip batch of 50 kB in each of 40 partitions; its first record has 24 million headers. On one connection it keeps asking for the second record by time, while another user writes. On 0.3.0 it says: "the other user's median write took 1031 ms, and status --load does not name the cause"
+**How it showed.** A user kept searching 40 gzip batches of 50 kB, whose first records had 24 million headers. Another user's median write took 1,031 ms.
 
-- **Cause.** `Lookups::poll` in `api/src/data/list_offsets.rs` opens a whole batch in every turn, outside the scheduler.
-- **Fix.** Charge the time to the user, or search on the parse pool.
+**The cause.** A search went on in every turn, outside the scheduler, and a write needs about five turns.
 
-No fix has been tried.
+**The fix** (`api/src/data/search_time.rs`). After a turn of over 10 ms in which searches did much, all searches pause for as long as it took, and that user's for three times as long. Whoever has searched least lately goes first.
+
+**The tests.** The case of this name, and `searches_whose_batches_take_long_get_a_quarter_of_the_time`.
+
+**The cost.** Searches through such batches take four times as long. A write may still wait for the one batch that is open, of 64 MiB at most, as for any request that is under way.

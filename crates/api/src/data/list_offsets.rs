@@ -4,14 +4,13 @@
 //!
 //! A look-up by time may need the disk. A request works through its partitions in order and parks at the
 //! first that must wait, while the disk works for the next few too. It also parks when searching has
-//! had its share of a poll, since every partition may have a large batch to decompress.
+//! had its share of a poll, since every partition may have a large batch to decompress, and during the pauses of [`SearchTime`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::mem;
 use std::task::Poll;
 use std::time::Duration;
 
-use shoal_base::{Batch, LeaderEpoch, Moment, Now, Offset, PartitionId};
+use shoal_base::{Account, Batch, LeaderEpoch, Moment, Now, Offset, PartitionId, earliest};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
@@ -23,6 +22,7 @@ use shoal_replication::{Arrival, Claim, Isolation, Leading, Offsets, Pick, Read,
 
 use super::isolation_of;
 use super::leadership::{leading_in, pass_barrier};
+use super::search_time::SearchTime;
 use crate::admin::repeated;
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
@@ -102,7 +102,8 @@ struct Lookup {
     arrival: Arrival,
     /// When it is next looked at, if nothing wakes it.
     alarm: Moment,
-    is_postponed: bool,
+    /// Its place among the postponed. It gets a new one whenever it has searched.
+    ticket: u64,
 }
 
 /// Words the answers, of which there is one to each question.
@@ -115,9 +116,11 @@ pub(crate) struct Lookups {
     woken: VecDeque<ConnectionId>,
     /// What searches have gone through in this poll, or between two polls.
     searched_bytes: usize,
-    /// The requests that stopped for that reason, and when the last of them did.
-    postponed: Vec<ConnectionId>,
+    /// The requests that stopped for that reason or for a pause, by user and ticket, and when the last of them did.
+    postponed: BTreeMap<Account, BTreeMap<u64, ConnectionId>>,
     postponed_at: Moment,
+    last_ticket: u64,
+    time: SearchTime,
     alarms: Alarms,
 }
 
@@ -138,7 +141,9 @@ impl Lookups {
             }
         }
         let (answers, arrived, alarm) = (Vec::new(), now.at, now.at);
-        let lookup = Lookup { to, questions, answers, respond, arrived, arrival, alarm, is_postponed: false };
+        self.last_ticket += 1;
+        let lookup =
+            Lookup { to, questions, answers, respond, arrived, arrival, alarm, ticket: self.last_ticket };
         self.advance(now, lookup, replicas, connections);
     }
 
@@ -152,16 +157,10 @@ impl Lookups {
     }
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+        self.time.advance(now.at);
         // Those that got nowhere last time go first, and the one that used up the share goes last.
-        let mut postponed = mem::take(&mut self.postponed);
-        let first = postponed.len().min(1);
-        postponed.rotate_left(first);
-        for connection in postponed {
-            if let Some((_, lookup)) = self.parked.get_mut(&connection) {
-                lookup.is_postponed = false;
-                self.woken.push_back(connection);
-            }
-        }
+        let resumed = self.postponed.extract_if(.., |&user, _| self.time.pause_ends(user) <= now.at);
+        self.woken.extend(BTreeMap::from_iter(resumed.flat_map(|(_, tickets)| tickets)).into_values());
         self.searched_bytes = 0;
         while let Some(connection) = self.woken.pop_front().or_else(|| self.alarms.take_due(now.at)) {
             if let Some(lookup) = self.unpark(connection) {
@@ -172,13 +171,21 @@ impl Lookups {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        if self.postponed.is_empty() { self.alarms.next() } else { Some(self.postponed_at) }
+        let resumed = self.postponed.keys().map(|&user| self.time.pause_ends(user).max(self.postponed_at));
+        earliest([resumed.min(), self.alarms.next(), self.time.deadline()])
     }
 
     fn unpark(&mut self, connection: ConnectionId) -> Option<Lookup> {
         let (id, lookup) = self.parked.remove(&connection)?;
         self.watchers.remove(&(id, connection));
         self.alarms.cancel(lookup.alarm, connection);
+        let user = lookup.to.rights.account();
+        if let Some(tickets) = self.postponed.get_mut(&user) {
+            tickets.remove(&lookup.ticket);
+            if tickets.is_empty() {
+                self.postponed.remove(&user);
+            }
+        }
         Some(lookup)
     }
 
@@ -190,7 +197,10 @@ impl Lookups {
         connections: &mut Connections,
     ) {
         let reader = Reader::Client(lookup.to.connection.0);
+        let user = lookup.to.rights.account();
+        self.time.advance(now.at);
         while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
+            let mut is_postponed = false;
             lookup.alarm = lookup.arrived + PATIENCE;
             let answer = match (question.awaits_barrier(now, replicas, lookup.arrival), question.wanted) {
                 (Err(error), _) => Err(error),
@@ -202,7 +212,18 @@ impl Lookups {
                     question.start(is_local, now, replicas, lookup.arrived, &mut lookup.alarm)
                 }
                 (_, Wanted::Time(time, isolation)) => {
-                    question.at_time(time, isolation, reader, replicas, &mut self.searched_bytes)
+                    let is_paused = now.at < self.time.pause_ends(user);
+                    let before = if is_paused { SEARCH_BYTES_A_POLL } else { self.searched_bytes };
+                    let mut after = before;
+                    let found = question.at_time(time, isolation, reader, replicas, &mut after);
+                    if after > before {
+                        self.searched_bytes = after;
+                        self.time.spend(user, after - before);
+                        self.last_ticket += 1;
+                        lookup.ticket = self.last_ticket;
+                    }
+                    is_postponed = after >= SEARCH_BYTES_A_POLL;
+                    found
                 }
                 (_, Wanted::EndOfEpoch(asked)) => question.end_of_epoch(asked, replicas),
                 (_, Wanted::WholeLog) => Ok(Some(NOTHING)),
@@ -211,10 +232,8 @@ impl Lookups {
                 (Some(answer), _) => lookup.answers.push(answer),
                 (None, Ok(id)) if now.at < lookup.arrived + PATIENCE => {
                     let connection = lookup.to.connection;
-                    if self.searched_bytes >= SEARCH_BYTES_A_POLL
-                        && !mem::replace(&mut lookup.is_postponed, true)
-                    {
-                        self.postponed.push(connection);
+                    if is_postponed {
+                        self.postponed.entry(user).or_default().insert(lookup.ticket, connection);
                         self.postponed_at = now.at;
                     }
                     let next = lookup.questions[lookup.answers.len()..].iter().take(READS_AHEAD);

@@ -12,6 +12,7 @@ mod offset_for_leader_epoch;
 mod pace;
 mod produce;
 mod recompression;
+mod search_time;
 mod split_sends;
 mod throttling;
 mod timestamps;

@@ -1,6 +1,6 @@
 use std::task::Poll;
 
-use shoal_base::TopicId;
+use shoal_base::{Sequence, TopicId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::FetchRequest;
 use shoal_kafka_codec::messages::fetch_request::ForgottenTopic;
@@ -248,14 +248,20 @@ fn old_records_get_their_turn_when_new_ones_would_fill_the_response() {
 
 /// A compacted partition with values at offsets 0 and 2, whose last write, at 3, was a tombstone that has gone.
 fn ending_in_an_emptied_batch() -> Cluster {
+    compacted(|cluster| {
+        for (key, value) in [(b"a", Some(&b"1"[..])), (b"b", Some(b"1")), (b"c", Some(b"1")), (b"b", None)] {
+            write_keyed(cluster, key, value);
+        }
+    })
+}
+
+fn compacted(write: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::with_limits(1, Limits::tiny);
     let settings = [("cleanup.policy", "compact"), ("segment.ms", "5000"), ("delete.retention.ms", "1000")];
     let config =
         TopicConfig::parse(settings.map(|(name, value)| (name.into(), value.into())).into()).unwrap();
     cluster.commit([Record::TopicConfigured(TopicId(0), Box::new(config))]);
-    for (key, value) in [(b"a", Some(&b"1"[..])), (b"b", Some(b"1")), (b"c", Some(b"1")), (b"b", None)] {
-        write_keyed(&mut cluster, key, value);
-    }
+    write(&mut cluster);
     for _ in 0..6000 {
         cluster.now.unix_ms += 10;
         cluster.wait(10);
@@ -287,6 +293,26 @@ fn an_emptied_batch_at_the_end_does_not_cut_a_long_poll_short() {
     assert!(cluster.frame(client).is_none());
     cluster.wait(10);
     assert_eq!(fetched(&cluster.receive::<FetchRequest>(client, 17).unwrap()), [(0, 0, vec![3])]);
+}
+
+/// As KafkaJS does after an answer without records.
+#[test]
+fn a_client_that_asks_again_gets_past_more_emptied_batches_than_one_fetch_passes() {
+    let mut cluster = compacted(|cluster| {
+        for producer in 0..20 {
+            let mut builder = BatchBuilder::default();
+            builder.push(1, Some(b"k"), Some(b"v"));
+            cluster.write(
+                0,
+                &builder.finish(Codec::None, Some(Sequence { producer, epoch: 0, first: 0, last: 0 })),
+            );
+        }
+    });
+    let (client, mut request) = (cluster.connect(0), fetch(&[(0, 0)]));
+    request.topics[0].partitions[0].partition_max_bytes = 100;
+    let answers = [(); 20].map(|()| fetched(&cluster.call(client, 11, &request)).remove(0).2);
+    assert!(answers[0] < vec![19], "one fetch passes them all");
+    assert_eq!(answers[19], [19]);
 }
 
 /// It would go back to offset 1.

@@ -160,6 +160,31 @@ fn a_search_through_many_large_batches_takes_several_polls() {
 }
 
 #[test]
+fn searches_whose_batches_take_long_get_a_quarter_of_the_time() {
+    let mut cluster = Cluster::new(12);
+    let large = batch(&[7], 20 << 20, Codec::Zstd, None);
+    (0..12).for_each(|index| assert_eq!(cluster.write(index, &large).error_code, 0));
+    let request = of(|it: &mut ListOffsetsRequest| {
+        add(&mut it.topics).name = topic();
+        (0..12).for_each(|index| add(&mut it.topics[0].partitions).partition_index = index);
+    });
+    let client = cluster.connect(0);
+    cluster.send(client, 7, &request);
+    let (turn, mut pauses) = (Duration::from_millis(100), 0);
+    loop {
+        cluster.now.at = cluster.now.at + turn;
+        assert_eq!(poll_once(&mut cluster), 0);
+        cluster.now.at = cluster.now.at + 3 * turn;
+        assert_eq!(cluster.brokers[0].api.deadline(), Some(cluster.now.at));
+        pauses += 1;
+        if poll_once(&mut cluster) == 1 {
+            break;
+        }
+    }
+    assert!((2..12).contains(&pauses), "{pauses}");
+}
+
+#[test]
 fn a_search_ends_with_its_connection() {
     let mut cluster = Cluster::new(1);
     cluster.silent = true;

@@ -9,6 +9,7 @@ use shoal_kafka_codec::messages::fetch_request::FetchPartition;
 use shoal_metadata::{Image, Operation, Topic};
 use shoal_replication::{Arrival, Claim, Isolation, Offsets, Pick, Read, Reader, Replicas};
 
+use super::bookmarks::Asked;
 use super::budget::Budget;
 use super::racks::Whereabouts;
 use super::{Context, Place, Watch};
@@ -316,7 +317,34 @@ impl Cursor {
         {
             return Ok(Progress::Unconfirmed { until });
         }
-        self.read(id, offsets.end_for(terms.isolation), cx.replicas, part, terms)
+        self.read_from_bookmark(cx, id, offsets.end_for(terms.isolation), part, terms)
+    }
+
+    fn read_from_bookmark(
+        &mut self,
+        cx: &mut Context<'_>,
+        id: PartitionId,
+        end: Offset,
+        part: &mut Part,
+        terms: &mut Terms,
+    ) -> Result<Progress, ErrorCode> {
+        let (connection, offset, &mut Terms { isolation, is_mirror, .. }) =
+            (self.place.0, self.offset, &mut *terms);
+        let asked = |replicas: &Replicas| {
+            replicas.leader_of(id).filter(|_| !is_mirror).map(|(_, epoch)| Asked { offset, isolation, epoch })
+        };
+        if part.batches.is_empty() && cx.bookmarks.has_any(connection) {
+            let last = asked(cx.replicas).and_then(|asked| cx.bookmarks.get(connection, id, asked));
+            part.batches.extend(last.filter(|last| last.end_offset() <= end));
+        }
+        let progress = self.read(id, end, cx.replicas, part, terms)?;
+        if !part.has_records()
+            && let Some(last) = part.batches.last().filter(|last| last.end_offset() < end)
+            && let Some(asked) = asked(cx.replicas)
+        {
+            cx.bookmarks.set(connection, id, asked, last);
+        }
+        Ok(progress)
     }
 
     /// Judges the consumer's offset, and sets the bounds that it is told.

@@ -6,6 +6,7 @@
 //! sessions need no eviction policy, and no client can touch another's. A fetch without a session gets
 //! one that lasts until it is answered.
 
+mod bookmarks;
 mod budget;
 mod cursor;
 mod kafka_go;
@@ -28,6 +29,7 @@ use shoal_kafka_codec::messages::{FetchRequest, FetchResponse};
 use shoal_metadata::{Delta, Image, MIRROR_TAG, QuotaKey};
 use shoal_replication::{Reader, Replicas};
 
+use self::bookmarks::Bookmarks;
 use self::budget::{Budget, LargeResponses};
 use self::cursor::Terms;
 use self::kafkajs::Rejoins;
@@ -78,6 +80,7 @@ struct Context<'a> {
     replicas: &'a mut Replicas,
     watch: &'a mut Watch,
     racks: &'a mut Racks,
+    bookmarks: &'a mut Bookmarks,
     by_topic: &'a mut TopicMeter,
 }
 
@@ -99,6 +102,7 @@ pub(crate) struct Fetches {
     nudges: Nudges,
     rejoins: Option<Rejoins>,
     racks: Racks,
+    bookmarks: Bookmarks,
     short_polls: ShortPolls,
     /// Since when every response to the connection has lacked some end.
     endless_since: FxHashMap<ConnectionId, Moment>,
@@ -193,6 +197,7 @@ impl Fetches {
             nudges: Nudges::default(),
             rejoins: None,
             racks: Racks::default(),
+            bookmarks: Bookmarks::default(),
             short_polls: ShortPolls::default(),
             endless_since: FxHashMap::default(),
         }
@@ -224,6 +229,7 @@ impl Fetches {
         self.forget(connection);
         self.large_responses.forget(connection);
         self.endless_since.remove(&connection);
+        self.bookmarks.forget(connection);
         self.gone.push(connection);
     }
 
@@ -332,6 +338,7 @@ impl Fetches {
                 replicas,
                 watch: &mut self.watch,
                 racks: &mut self.racks,
+                bookmarks: &mut self.bookmarks,
                 by_topic: &mut connections.by_topic,
             },
             may_hold,
