@@ -1,19 +1,15 @@
 # replay-of-mixed-batches-takes-twice-the-memory
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** A replay of small and large batches from the object store takes twice the stated memory.
-
-**Met:** in one fault.
-
-**Test:** `replay-of-mixed-batches-takes-twice-the-memory`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of 0.3.0.
 
-- `replay-of-mixed-batches-takes-twice-the-memory`: One consumer reads 700 MB in 300 partitions from the store. Batches have 3.5 KB, and one in 60 has 5 KB. In the control all have 5 KB. On 0.3.0 it says: "the broker took 752 MiB more, where 256 and 128 are promised"
+**How it showed.** A consumer read 700 MB from the object store, in batches of 3.5 kB with one of 5 kB in 60. The broker took 752 MiB more, where 384 are promised.
 
-- **Cause.** `Block::read` in `tier/src/object.rs` copies small batches and shares large ones. One shared batch keeps the whole load in memory, beside the copies.
-  `Cache::insert` counts only the pieces' lengths.
-- **Fix.** Copy all of a load's batches or none, or count the load that a block keeps.
+**The cause.** Small batches were copied and large ones shared. One shared batch kept its whole load alive, and the cache counted only the batches.
 
-No fix has been tried.
+**The fix.** `Block::read` in `tier/src/object.rs` copies all.
+
+**The tests.** The case of this name, and `no_batch_of_a_block_keeps_its_load_alive`.
+
+**The cost.** One more copy of large batches, on the threads that read the store. We did not measure that.

@@ -15,8 +15,8 @@ use crate::name::Name;
 
 /// A block ends with the batch that reaches this size.
 const BLOCK_BYTES: Threshold<usize> = threshold!("tier: bytes of a block", 256 << 10, 64);
-/// A smaller batch would be copied on its way to a socket anyway.
-const SHARED_FROM: usize = 4 << 10;
+/// A larger batch would leave too much of a pack unused.
+const PACKED_BELOW: usize = 16 << 10;
 
 pub struct Contents {
     pub pieces: Vec<Batches>,
@@ -89,7 +89,8 @@ impl Index {
 }
 
 impl Block {
-    /// The batches that end by `until`. `None` if it is corrupt.
+    /// The batches that end by `until`. `None` if it is corrupt. They are copies, since the cache counts and evicts each block by
+    /// itself, and one shared batch would keep a whole load alive.
     pub fn read(&self, mut bytes: Bytes, until: Offset) -> Option<Vec<Batches>> {
         if crc32c(&bytes) != self.checksum {
             return None;
@@ -98,8 +99,8 @@ impl Block {
         while !bytes.is_empty() {
             match Batch::split_from(&mut bytes).ok()? {
                 batch if batch.header().end_offset() > until => break,
-                batch if batch.len() < SHARED_FROM => packer.copy(&batch),
-                batch => packer.share(batch),
+                batch if batch.len() < PACKED_BELOW => packer.copy(&batch),
+                batch => packer.share(Batch::of_verified(Bytes::copy_from_slice(&batch))),
             }
         }
         Some(packer.finish())
@@ -108,3 +109,28 @@ impl Block {
 
 #[cfg(test)]
 shoal_golden::pin!("tier": Index, Name);
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{LeaderEpoch, NewBatch};
+
+    use super::*;
+
+    #[test]
+    fn no_batch_of_a_block_keeps_its_load_alive() {
+        let batch = |(offset, size)| {
+            NewBatch::wrap(&vec![0; size], 1, 0, None).place(offset, LeaderEpoch(0)).to_vec()
+        };
+        let load = Bytes::from([(0, 3500), (1, 5000), (2, 100_000)].map(batch).concat());
+        let block = Block {
+            end: 3,
+            position: 0,
+            bytes: load.len() as u32,
+            max_timestamp: 0,
+            checksum: crc32c(&load),
+        };
+        let pieces = block.read(load.clone(), 3).unwrap();
+        assert!(pieces.iter().flat_map(|it| it.bytes()).eq(&load));
+        assert!(load.is_unique());
+    }
+}

@@ -16,6 +16,10 @@ pub const LARGEST_FRAME: usize = 128 << 20;
 const FULL_FRAME: Threshold<usize> = threshold!("replication: bytes of a full frame", 8 << 20, 256);
 /// A frame begins with room for twice the last, up to this. A longer one goes on in a new piece, which saves copying it.
 const MOST_RESERVED: usize = 256 << 10;
+/// A batch that shares its frame keeps all of that alive, and a log's tail counts only the batch.
+const MOST_HELD_TO_COUNTED: usize = 4;
+/// A short frame may itself share all that one read has brought.
+const LEAST_ALLOCATION: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct FrameWriter {
@@ -81,32 +85,51 @@ pub struct Append {
     pub batch: Batch,
 }
 
-pub struct FrameReader(pub Bytes);
+pub struct FrameReader {
+    rest: Bytes,
+    /// The size from which a batch may keep the frame's memory alive.
+    shared_from: usize,
+}
 
 impl FrameReader {
+    pub fn new(frame: Bytes) -> Self {
+        Self { shared_from: frame.len().max(LEAST_ALLOCATION) / MOST_HELD_TO_COUNTED, rest: frame }
+    }
+
     pub fn message(&mut self) -> Result<Option<Message>, BadFrame> {
-        if self.0.is_empty() {
+        if self.rest.is_empty() {
             return Ok(None);
         }
-        let (message, rest) = postcard::take_from_bytes(&self.0)?;
-        self.0.advance(self.0.len() - rest.len());
+        let (message, rest) = postcard::take_from_bytes(&self.rest)?;
+        self.rest.advance(self.rest.len() - rest.len());
         Ok(Some(message))
     }
 
     pub fn batch(&mut self) -> Result<Batch, BadFrame> {
-        let size = BatchHeader::read(&self.0)?.size();
-        if size >= SHARED_FROM.get() || Store::copies_batch_of(size) {
-            return Ok(Batch::split_from(&mut self.0)?);
+        let size = BatchHeader::read(&self.rest)?.size();
+        if size >= self.shared_from || Store::copies_batch_of(size) {
+            return Ok(Batch::split_from(&mut self.rest)?);
         }
-        let batch = Batch::copy_from(&self.0)?;
-        self.0.advance(batch.len());
+        let batch = Batch::copy_from(&self.rest)?;
+        self.rest.advance(batch.len());
         Ok(batch)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use shoal_base::{LeaderEpoch, NewBatch};
+
     use super::*;
+
+    #[test]
+    fn only_a_batch_that_is_much_of_its_frame_keeps_that_alive() {
+        let batch = |size| NewBatch::wrap(&vec![0; size], 1, 0, None).place(0, LeaderEpoch(0)).to_vec();
+        let frame = Bytes::from([16_400, 200_000, 1 << 20].map(batch).concat());
+        let mut reader = FrameReader::new(frame.clone());
+        let are_shared = [(); 3].map(|()| frame.as_ptr_range().contains(&reader.batch().unwrap().as_ptr()));
+        assert_eq!(are_shared, [false, false, true]);
+    }
 
     #[test]
     fn a_turn_that_says_more_than_a_frame_holds_makes_several() {
@@ -115,7 +138,7 @@ mod tests {
         let mut read = 0;
         for frame in writer.take() {
             assert!(frame.len() < FULL_FRAME.get() + 100);
-            let mut reader = FrameReader(frame.into_pieces().flatten().collect());
+            let mut reader = FrameReader::new(frame.into_pieces().flatten().collect());
             read += std::iter::from_fn(|| reader.message().unwrap()).count();
         }
         assert_eq!(read, count);

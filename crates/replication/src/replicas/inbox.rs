@@ -52,7 +52,7 @@ impl Replicas {
         if !self.cx.links.is_open(link) {
             return;
         }
-        let mut frame = FrameReader(frame);
+        let mut frame = FrameReader::new(frame);
         let Some(from) = self.cx.links.owner(link).or_else(|| self.greet(link, &mut frame)) else {
             return self.cx.links.hang_up(link, &self.cx.clock);
         };
