@@ -33,6 +33,8 @@ const PAUSE_PER_BROKER: Duration = ms(100);
 const PAUSES_AN_ANSWER_LASTS: u32 = 3;
 /// A cluster with fewer voters also asks other brokers.
 const FEWEST_ASKED: usize = 3;
+/// For so long brokers tell those that start of a setback of the clocks. It may as well have been their correction.
+const SETBACK_IS_TOLD_FOR: Duration = Duration::from_hours(7 * 24);
 
 pub struct Clocks {
     me: Sender,
@@ -50,6 +52,8 @@ pub struct Clocks {
     lag_ms: i64,
     /// If all clocks have been set since, this may be the right one.
     first_agreed: Option<(i64, Moment)>,
+    /// The date from which most clocks were set back, in this run or before it, and until when that is passed on.
+    setback: Option<((i64, Moment), Moment)>,
     started: Now,
     /// `None` once enough clocks have answered.
     pending_until: Option<Moment>,
@@ -77,6 +81,7 @@ impl Clocks {
             last_agreed: None,
             lag_ms: 0,
             first_agreed: None,
+            setback: None,
             started: now,
             pending_until: Some(now.at),
             has_news: false,
@@ -111,6 +116,30 @@ impl Clocks {
         }
     }
 
+    pub fn tell_of_setback(&self, now: Moment, echo: Reading) -> Option<Body> {
+        let (unix_ms, until) = self.before_setback(now)?;
+        Some(Body::DateBeforeSetback { echo, unix_ms, lasts_ms: (until - now).as_millis() as u64 })
+    }
+
+    /// Its time counts from the question, so passing it to and fro does not lengthen that.
+    pub fn handle_setback(&mut self, now: Moment, asked_at: Moment, unix_ms: i64, lasts_ms: u64) {
+        self.note_setback(now, unix_ms, asked_at + SETBACK_IS_TOLD_FOR.min(ms(lasts_ms)));
+    }
+
+    fn note_setback(&mut self, now: Moment, unix_ms: i64, until: Moment) {
+        let is_news = self.setback.is_none_or(|(known, told_until)| {
+            let known = carry_on(known, now);
+            known.abs_diff(unix_ms) > WRONG_MS && (known < unix_ms || told_until <= now)
+        });
+        if is_news {
+            self.setback = Some(((unix_ms, now), until));
+        }
+    }
+
+    fn before_setback(&self, now: Moment) -> Option<(i64, Moment)> {
+        self.setback.filter(|&(_, until)| now < until).map(|(date, until)| (carry_on(date, now), until))
+    }
+
     pub fn has_news(&self) -> bool {
         self.has_news
     }
@@ -142,7 +171,11 @@ impl Clocks {
             let own = (ahead_ms.unsigned_abs() <= TOLERANCE_MS).then_some(now.unix_ms);
             let first = carry_on(*self.first_agreed.get_or_insert((unix_ms, now.at)), now.at);
             let before_a_leap = Some(first).filter(|first| first.abs_diff(unix_ms) > WRONG_MS);
-            let possible_ms = span(agreeing.iter().copied().chain(own).chain(before_a_leap));
+            if before_a_leap > Some(unix_ms) {
+                self.note_setback(now.at, first, now.at + SETBACK_IS_TOLD_FOR);
+            }
+            let told = self.before_setback(now.at).map(|(date, _)| date);
+            let possible_ms = span(agreeing.iter().copied().chain(own).chain(before_a_leap).chain(told));
             (self.last_agreed, self.disputed_since) = (Some((unix_ms, now.at)), None);
             let slowest = self.answers.values().map(|&(_, _, took)| took).max().unwrap_or_default();
             self.lag_ms = slowest.as_millis() as i64;
@@ -168,7 +201,8 @@ impl Clocks {
     fn guess(&self, now: Now, readings: &[i64]) -> Date {
         let carried = self.last_agreed.map(|date| carry_on(date, now.at));
         let first = carry_on(self.first_agreed.unwrap_or((self.started.unix_ms, self.started.at)), now.at);
-        let known = span(readings.iter().copied().chain([now.unix_ms, first]).chain(carried));
+        let told = self.before_setback(now.at).map(|(date, _)| date);
+        let known = span(readings.iter().copied().chain([now.unix_ms, first]).chain(carried).chain(told));
         let pending = self.panel.len() > 1 && self.pending_until.is_some_and(|until| now.at < until);
         let (unix_ms, possible_ms) = match (self.panel.len(), carried) {
             (1, _) => (now.unix_ms, known),
@@ -334,6 +368,34 @@ mod tests {
         keeper.set_date(clocks.compare(now, None).date);
         assert_eq!(keeper.timestamp(now), TRUE_MS + 700);
         assert_eq!(keeper.time(now).unix_ms, TRUE_MS, "timestamps expire by the earliest that it may be");
+    }
+
+    #[test]
+    fn a_broker_that_starts_after_all_clocks_were_set_back_takes_the_true_date_for_a_week() {
+        let at = |passed_ms: i64| Moment::START + ms(passed_ms as u64);
+        let is_true_date_possible = |clocks: &mut Clocks, passed_ms: i64, error_ms: i64| {
+            let now = Now { at: at(passed_ms), unix_ms: TRUE_MS + passed_ms + error_ms };
+            [1, 2].into_iter().for_each(|id| clocks.handle_answer(now, sender(id).id, now.at, now.unix_ms));
+            clocks.compare(now, None).date.possible_ms.contains(&(TRUE_MS + passed_ms))
+        };
+        let start =
+            || Clocks { panel: (0..3).map(sender).collect(), ..Clocks::new(sender(0), Now::default()) };
+        let (mut witness, mut newcomer, error_ms) = (start(), start(), -7_200_000);
+        assert!(
+            is_true_date_possible(&mut witness, 0, 0) && is_true_date_possible(&mut witness, 1000, error_ms)
+        );
+        assert!(!is_true_date_possible(&mut newcomer, 2000, error_ms));
+
+        let echo = Reading { incarnation: Incarnation(1), at: at(2000) };
+        let Some(Body::DateBeforeSetback { unix_ms, lasts_ms, .. }) = witness.tell_of_setback(echo.at, echo)
+        else {
+            panic!("the witness tells nothing")
+        };
+        newcomer.handle_setback(echo.at, echo.at, unix_ms, lasts_ms);
+        assert!(is_true_date_possible(&mut newcomer, WEEK_MS, error_ms));
+        assert!(!is_true_date_possible(&mut newcomer, WEEK_MS + 1000, error_ms));
+        assert!(is_true_date_possible(&mut witness, WEEK_MS + 1000, error_ms));
+        assert!(witness.tell_of_setback(at(WEEK_MS + 1000), echo).is_none());
     }
 
     #[test]

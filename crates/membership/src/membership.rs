@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, HealthReport, Moment, Now, PeerHealth, Sender, Stall, earliest, encode};
+use shoal_base::{BrokerId, HealthReport, Moment, Now, PeerHealth, Sender, Stall, Version, earliest, encode};
 use shoal_metadata::{BrokerState, Image};
 
 use crate::clocks::{Clocks, Comparison};
@@ -161,10 +161,18 @@ impl Membership {
                 self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
             }
             (Body::AskDate(echo), _) if self.replies.len() < MOST_REPLIES => {
+                let setback = self
+                    .clocks
+                    .tell_of_setback(now.at, echo)
+                    .filter(|_| self.image.version >= Version::THIRD);
+                self.replies.extend(setback.map(|body| (way, from.address, body)));
                 self.replies.push((way, from.address, Body::Date { echo, unix_ms: now.unix_ms }));
             }
             (Body::Date { echo, unix_ms }, _) if echo.incarnation == mine => {
                 self.clocks.handle_answer(now, from.id, echo.at, unix_ms);
+            }
+            (Body::DateBeforeSetback { echo, unix_ms, lasts_ms }, _) if echo.incarnation == mine => {
+                self.clocks.handle_setback(now.at, echo.at, unix_ms, lasts_ms);
             }
             (Body::UdpIsBlocked, _) => self.fallback.handle_blocked(now.at, from.address),
             // Meant for an earlier run of ours, or for a role that we do not have.

@@ -53,6 +53,13 @@ pub enum Body {
     Health(Box<HealthReport>),
     /// From a witness: your pongs reach me only by TCP, so use that for whatever you tell me.
     UdpIsBlocked,
+    /// Comes before a `Date`, from cluster version 11: what the clocks would read if most had not been set back.
+    DateBeforeSetback {
+        echo: Reading,
+        unix_ms: i64,
+        /// For how much longer it is to be passed on.
+        lasts_ms: u64,
+    },
 }
 
 /// A clock reading, which only the process that took it can read. Whatever echoes it is younger.

@@ -1,0 +1,11 @@
+# clocks-that-were-always-behind-refuse-right-timestamps
+
+**Status:** open, not reproduced. **Kind:** E.
+
+**What is left:** If most clocks are over an hour behind when all brokers start, or have been for a week when one does, right timestamps are refused. Set the clocks, or raise `message.timestamp.after.max.ms`.
+
+**Met:** in rare faults.
+
+**Found by:** reading, with the fix of [right-timestamps-are-refused](right-timestamps-are-refused.md).
+
+**Cause.** Nothing then tells such a timestamp from that of a client whose clock is ahead.
