@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (563)
+## Fixed (578)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -24,8 +24,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [copied-logs-pass-for-moved](copied-logs-pass-for-moved.md),
   [copy-from-before-a-clean-stop-passes-for-a-move](copy-from-before-a-clean-stop-passes-for-a-move.md),
   [copy-of-a-tiered-topic-loses-its-retention](copy-of-a-tiered-topic-loses-its-retention.md), [crossed-list-changes](crossed-list-changes.md),
-  [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md), [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md),
-  [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
+  [crowd-is-dropped-not-held-back](crowd-is-dropped-not-held-back.md), [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
+  [cut-copy-keeps-its-holes](cut-copy-keeps-its-holes.md), [cut-off-retention](cut-off-retention.md), [damage-destroys-the-rest](damage-destroys-the-rest.md),
   [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
   [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
   [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
@@ -204,7 +204,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
-  [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md), [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
+  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md),
+  [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
   [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
   [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
@@ -234,7 +235,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [single-copy-stalls-while-the-source-deletes](single-copy-stalls-while-the-source-deletes.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md),
   [stop-before-the-raise-is-not-believed](stop-before-the-raise-is-not-believed.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
-  [sync-while-loading](sync-while-loading.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
+  [sync-while-loading](sync-while-loading.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
+  [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
   [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md),
   [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
   [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
@@ -242,10 +244,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [why-refuses-for-a-partition-without-a-commit](why-refuses-for-a-partition-without-a-commit.md),
   [young-store-without-checkpoints-cannot-start](young-store-without-checkpoints-cannot-start.md).
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md),
-  [carriage-returns-hide-a-files-settings](carriage-returns-hide-a-files-settings.md),
+  [audit-lines-are-lost](audit-lines-are-lost.md), [carriage-returns-hide-a-files-settings](carriage-returns-hide-a-files-settings.md),
+  [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md), [certificates-go-by-one-clock](certificates-go-by-one-clock.md),
   [config-value-forges-an-audit-line](config-value-forges-an-audit-line.md), [costly-chain](costly-chain.md), [crowd-lock-out](crowd-lock-out.md),
-  [crowded-dashboard](crowded-dashboard.md), [data-folder-is-open-to-all](data-folder-is-open-to-all.md),
-  [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md), [deleted-onlooker](deleted-onlooker.md),
+  [crowded-dashboard](crowded-dashboard.md), [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md),
+  [data-folder-is-open-to-all](data-folder-is-open-to-all.md), [deleted-groups-leave-no-audit-line](deleted-groups-leave-no-audit-line.md),
+  [deleted-onlooker](deleted-onlooker.md), [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md),
   [deleted-user-stays-in](deleted-user-stays-in.md),
   [denial-by-kafkas-name-for-a-certificate-does-not-bind](denial-by-kafkas-name-for-a-certificate-does-not-bind.md),
   [denial-with-kafkas-escapes-does-not-bind](denial-with-kafkas-escapes-does-not-bind.md), [free-answers](free-answers.md),
@@ -255,11 +259,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-password-stays](old-password-stays.md), [one-open-broker](one-open-broker.md),
   [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
   [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
-  [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md),
-  [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md), [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md),
-  [revoked-admin](revoked-admin.md), [second-whole-restore-brings-a-deleted-user-back](second-whole-restore-brings-a-deleted-user-back.md),
+  [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [pages-show-lag-to-a-denied-host](pages-show-lag-to-a-denied-host.md),
+  [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md),
+  [quota-of-another](quota-of-another.md), [reader-demotes](reader-demotes.md), [revoked-admin](revoked-admin.md),
+  [second-whole-restore-brings-a-deleted-user-back](second-whole-restore-brings-a-deleted-user-back.md),
   [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [stranger-demotes](stranger-demotes.md),
-  [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
+  [super-user-by-kafkas-name-is-bound](super-user-by-kafkas-name-is-bound.md), [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
 - **Other broken promises:** [added-partitions-fail-a-send-of-kafkajs](added-partitions-fail-a-send-of-kafkajs.md), [anchors-window](anchors-window.md),
   [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md), [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md),
   [blind-witness](blind-witness.md), [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
@@ -286,9 +291,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
   [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
   [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
-  [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md), [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md),
-  [idle-consumers-wake-each-other](idle-consumers-wake-each-other.md), [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md),
-  [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
+  [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
+  [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-consumers-wake-each-other](idle-consumers-wake-each-other.md),
+  [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md), [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
   [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
   [kafkajs-is-refused-for-good-over-a-header](kafkajs-is-refused-for-good-over-a-header.md),
   [kafkajs-standby-cannot-send-offsets](kafkajs-standby-cannot-send-offsets.md),
@@ -309,28 +314,31 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [overloaded-proxy](overloaded-proxy.md), [pattern-dialect](pattern-dialect.md), [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md),
   [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md),
   [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md),
-  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
+  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
   [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
   [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
   [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
   [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
+  [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [retired-address-admitted](retired-address-admitted.md),
   [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md), [revoked-fetch](revoked-fetch.md),
-  [rivals-both-make-way](rivals-both-make-way.md), [runbook-waits-for-ever](runbook-waits-for-ever.md), [seed-name-is-gone](seed-name-is-gone.md),
-  [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
-  [slow-broker-fails-readiness](slow-broker-fails-readiness.md), [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md),
-  [slow-network-drops-followers](slow-network-drops-followers.md), [slower-disk-carousel](slower-disk-carousel.md),
-  [slower-disk-then-blackout](slower-disk-then-blackout.md), [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
-  [start-blames-the-write](start-blames-the-write.md), [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md),
-  [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md), [tickles-starve](tickles-starve.md),
-  [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md), [two-clean-stops](two-clean-stops.md),
-  [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
+  [right-timestamps-are-refused](right-timestamps-are-refused.md), [rivals-both-make-way](rivals-both-make-way.md),
+  [runbook-waits-for-ever](runbook-waits-for-ever.md), [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
+  [seed-name-is-gone](seed-name-is-gone.md), [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md),
+  [slow-and-lossy-leader](slow-and-lossy-leader.md), [slow-broker-fails-readiness](slow-broker-fails-readiness.md),
+  [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [slow-network-drops-followers](slow-network-drops-followers.md),
+  [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
+  [small-mismatches-with-kafka](small-mismatches-with-kafka.md), [start-blames-the-write](start-blames-the-write.md),
+  [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md), [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md),
+  [tickles-starve](tickles-starve.md), [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md),
+  [two-clean-stops](two-clean-stops.md), [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-ends-anonymous-producers](upgrade-ends-anonymous-producers.md),
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
 
-## Partly fixed (37)
+## Partly fixed (39)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -347,10 +355,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md),
-  [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
+  [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md), [producer-ids-run-out](producer-ids-run-out.md),
   [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
 - **Security holes:** [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
-  [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md),
+  [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md), [old-password-after-a-crash](old-password-after-a-crash.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
 - **Other broken promises:** [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md), [flood-refuses-writes](flood-refuses-writes.md),
@@ -370,10 +378,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (47)
+## There was no time for these (33)
 
-- **Lost data:** [crowd-of-huge-writes-is-dropped](crowd-of-huge-writes-is-dropped.md),
-  [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
+- **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md),
   [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md),
   [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md), [seal-can-be-forged](seal-can-be-forged.md),
@@ -385,27 +392,19 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [half-deaf-voter](half-deaf-voter.md),
   [hang-up-ends-the-admin-of-an-older-sarama](hang-up-ends-the-admin-of-an-older-sarama.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
-  [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [leader-must-compact-first](leader-must-compact-first.md),
-  [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [no-controller-unexplained](no-controller-unexplained.md),
-  [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
+  [leader-must-compact-first](leader-must-compact-first.md), [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md),
+  [no-controller-unexplained](no-controller-unexplained.md), [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [paused-broker-does-not-follow-voters-that-went-back](paused-broker-does-not-follow-voters-that-went-back.md),
   [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
-  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md),
   [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
-- **Security holes:** [audit-lines-are-lost](audit-lines-are-lost.md), [bounds-can-be-passed](bounds-can-be-passed.md),
-  [certificates-cannot-be-revoked](certificates-cannot-be-revoked.md), [certificates-go-by-one-clock](certificates-go-by-one-clock.md),
-  [cut-off-broker-keeps-acls](cut-off-broker-keeps-acls.md), [deleted-user-reads-behind-a-cut](deleted-user-reads-behind-a-cut.md),
-  [old-password-after-a-crash](old-password-after-a-crash.md).
+- **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [demoted-leader-keeps-it](demoted-leader-keeps-it.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
-  [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
-  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
-  [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
-  [right-timestamps-are-refused](right-timestamps-are-refused.md), [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md).
+  [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
 
-## No test shows these yet (25)
+## No test shows these yet (26)
 
 - **Lost data:** [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md), [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
@@ -417,10 +416,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md), [other-false-alarms](other-false-alarms.md),
   [second-given-up-offsets-count](second-given-up-offsets-count.md).
 - **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
-  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [producer-ids-run-out](producer-ids-run-out.md),
-  [start-is-refused-for-good](start-is-refused-for-good.md), [starved-writes-expire](starved-writes-expire.md).
-- **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
+  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [start-is-refused-for-good](start-is-refused-for-good.md),
+  [starved-writes-expire](starved-writes-expire.md).
+- **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
+  [waiting-audit-lines-end-with-their-broker](waiting-audit-lines-end-with-their-broker.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
+  [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [follower-with-slow-syncs-leaves-at-once](follower-with-slow-syncs-leaves-at-once.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md),
   [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md), [rare-seeds-stall](rare-seeds-stall.md),
