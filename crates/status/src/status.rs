@@ -27,6 +27,8 @@ pub struct Viewpoint<'a> {
     /// It leads a partition of that coordinator's topic with a record that makes no sense to it.
     pub cannot_read_groups: bool,
     pub cannot_read_transactions: bool,
+    /// No controller has confirmed its users and ACLs for too long.
+    pub rights_have_lapsed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

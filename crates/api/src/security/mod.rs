@@ -5,7 +5,9 @@
 
 mod acls;
 pub(crate) mod audit;
+mod audit_progress;
 mod guards;
+mod lease;
 mod login;
 mod password_checks;
 mod policy;
@@ -15,7 +17,9 @@ mod token_sessions;
 mod unheard;
 mod users;
 
+pub use audit_progress::AuditProgress;
 pub(crate) use guards::Guarded;
+pub(crate) use lease::Lease;
 pub(crate) use login::{Logins, is_for_strangers};
 pub use password_checks::{CheckedPassword, PasswordCheck};
 pub use policy::{Passwords, Policy};
