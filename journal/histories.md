@@ -78,7 +78,7 @@ The script for this failed at one commit and passed at the next, which had only 
 So a tail keeps the fingerprints of the batches that it evicts before they are committed: 24 bytes each, for 1,024 at most. A log that evicts only committed batches allocates nothing.
 Both failures are gone, and `stalls::a_follower_whose_reads_hang_shows_the_writes_that_were_under_way` fails without the change.
 
-The disk is still read if [the broker has restarted since](bugs/hung-reads-stall-a-comparison.md), if more batches were under way, or if it evicted a batch as committed that the other side knows neither as committed nor by its pair.
+A checkpoint [keeps them through a restart](bugs/hung-reads-stall-a-comparison.md). The disk is still read if more batches were under way, or if it evicted a batch as committed that the other side knows neither as committed nor by its pair.
 
 ## Wrong guesses
 

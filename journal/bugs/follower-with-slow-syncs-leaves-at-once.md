@@ -1,14 +1,16 @@
 # follower-with-slow-syncs-leaves-at-once
 
-**Status:** open, not reproduced. **Kind:** E.
-
-**What is left:** A follower whose syncs take 300 ms can be out of the in-sync set after the first write.
-
-**Met:** in overload.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** a run of all the cases.
 
-`every-copy-syncs-first` needs that follower in sync for one write, and so cannot check its promise. On one machine it missed that premise in all of six runs, and in all of four on 0.3.0. No cause was traced, and the case is unchanged.
+**How it showed.** `every-copy-syncs-first` often said that its slow follower had left at once. It had not: it stayed in sync while writes got REQUEST_TIMED_OUT, beside two prompt copies.
 
-**What was tried.** The same fault with a single write with `acks=-1`, in three runs on a busy machine. In two the follower was still in sync after it. The other failed before it looked, in a step that was not identified.
-In a fourth, the first write took 2.1 s and the next three got REQUEST_TIMED_OUT, while the follower stayed in sync. So the words of `every-copy-syncs-first` may mislead: it also says them if no write is acknowledged.
+**The causes.** A leader gave a follower `follower.lag.max.ms` for each of a write's two rounds, and failed the write after 2.8 s in all. So a follower could be on time and still fail every write, unless the controller sidelined it.
+The case got there because it delayed every `pwrite` of the journal's thread by 300 ms, and a sync makes several.
+
+**The fix.** Once a write is within 250 ms of failing, its leader drops a follower that is 250 ms behind, if enough others are prompt. The case now delays only syncs, as it always said.
+
+**The tests.** `stalls::a_follower_that_can_be_spared_makes_no_write_overdue`, which failed with syncs of 1 s.
+
+**The cost.** Such a partition is short of a copy until the follower is prompt again.

@@ -1,28 +1,19 @@
 # hung-reads-stall-a-comparison
 
-**Status:** open, no time. **Kind:** C.
-
-**What is left:** If a broker restarts amid a write and its disk's reads then hang, it cannot prove to its leader that it has that write. A partition that needs it as its second copy takes no writes until the disk reads again. Nothing is lost. Move that copy to another broker. `stalls::so_does_one_that_has_restarted_since` is expected to fail.
-
-**Met:** in rare faults.
-
-**Test:** `so_does_one_that_has_restarted_since`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** reading [the comparison of logs](../histories.md#comparing-on-a-disk-whose-reads-hang).
 
-A log keeps the fingerprints of the uncommitted batches that it evicts, but only in memory. We tried a partition of two copies with hung reads on one, at 12 moments amid a write for each row.
+**How it showed.** The follower of two copies restarted amid a write, and its disk's reads then hung. At 6 of 12 moments the partition took no more writes.
 
-| The hung reads are on | What happens then | Runs that stall |
-|---|---|--:|
-| either | Its connections are reset | 0 of 24 |
-| the leader | It restarts, or its follower does | 0 of 24 |
-| the follower | It restarts | 6 of 12 |
-| the follower | Its leader restarts | 6 of 12 |
+**The cause.** It could not show its leader that it had that write. A log kept the fingerprints of the uncommitted batches that it evicted, but only in memory.
 
-The last row was not traced. It stalls just when the old leader's disk was the slow one, so probably that lacks a batch which only the hung disk can send, and no comparison is to blame.
+**The fix.** From cluster version 11 the checkpoint has the fingerprints of the uncommitted batches that are in segments.
 
-| Option, none of them built | |
-|---|---|
-| Read those batches at the start | A start reads no segment, and would hang in place of the comparison. |
-| Keep the fingerprints in the checkpoint | It would mend the third row, for 24 bytes a batch under way. It would be a last field with `Tail::evicted` and the flushed batches above the high watermark, from which a start fills `evicted` again. That is the design to build, at the next cluster version: the bytes of this one are frozen. |
-| Skip the comparison | It is the only guard against a reverted machine. |
+Reading those batches at the start would only hang there, and the comparison cannot be skipped, since it is the only guard against a reverted machine.
+
+**The test.** `stalls::so_does_one_that_has_restarted_since`.
+
+**The cost.** At most 30 bytes of checkpoint for each such batch.
+
+[A like stall](hung-follower-beside-a-restarted-leader.md) has another cause.

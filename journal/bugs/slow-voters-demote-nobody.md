@@ -1,12 +1,6 @@
 # slow-voters-demote-nobody
 
-**Status:** partly fixed. **Kind:** C.
-
-**What is left:** While the disks of most voters are late themselves, nobody is demoted for late work. A leader whose disk crawls gives up a partition only once its writes have been overdue for 5 s, and keeps the rest. Give the voters disks of their own. `open_bugs::slow_voters_demote_nobody` is expected to fail.
-
-**Met:** in overload.
-
-**Test:** `slow_voters_demote_nobody`.
+**Status:** fixed. **Kind:** C.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -22,6 +16,7 @@ A witness whose turns were late also held no late work against anybody.
 - Late turns of its own no longer make a witness excuse the late syncs of another broker's journal.
 
 A witness whose own disk is late still excuses others, since the cause may be shared storage, and demoting most brokers would help nobody.
+But it does not excuse the journal of a leader whose in-sync followers are all on time, since they sync the same writes: `lost_leaders::a_leader_whose_disk_crawls_is_demoted_beside_slow_voters_if_its_followers_are_on_time`.
 
 A leader no longer depends on the witnesses for that: it [resigns](slow-and-lossy-leader.md) a partition whose writes are overdue because of its own disk alone.
 `droughts::so_is_one_whose_disk_crawls_beside_voters_whose_disks_do` failed without that. The 5 s of the second clock [have since been shortened](starved-failover-is-late.md).

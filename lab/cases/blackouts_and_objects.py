@@ -161,6 +161,10 @@ def paused_broker_does_not_follow_voters_that_went_back(cluster):
     time.sleep(8), paused.send_signal(signal.SIGCONT)
     cluster.running = {4: paused} | cluster.running
     time.sleep(3), cli_at(cluster, 1, "losses acknowledge"), place(cluster, "later", [1, 2, 3])
+    if until(10, lambda: paused.poll() is not None):  # as its supervisor would
+        assert paused.returncode and "the voters have lost decisions" in (cluster.folder / "4.log").read_text()
+        cluster.start(4)
+        assert until(30, lambda: len(cluster.read("t")) == 100), "records are lost"
     if not until(60, lambda: "later" in cli_at(cluster, 4, "topic list").stdout and cluster.http(4, "/readyz")):
         said = cli_at(cluster, 4, "status").stdout.splitlines()[0]
         cluster.end(4), cluster.start(4)

@@ -70,7 +70,8 @@ def every_copy_syncs_first(cluster):
     """P1 and P4. The syncs of one follower take 300 ms. No write is acknowledged sooner while that follower is in sync."""
     _, _, follower = hundred_records(cluster)
     assert cluster.cli("settings set slow.broker.detection.enable=false").returncode == 0
-    cluster.harm(follower, delay_ms=300, thread=b"journal"), time.sleep(1)
+    cluster.sync_ms[follower] = 300
+    cluster.harm(follower), time.sleep(1)
     waits = []
     for acks in (-1, 1) * 5:
         with connect(cluster.leader("t")) as link:

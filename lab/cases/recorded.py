@@ -370,13 +370,21 @@ def concurrent_changes_of_a_list_are_refused(cluster):
     return set_at_once(cluster, "cleanup.policy", lambda n: ["delete", "compact", "compact,delete"][n % 3])
 
 
-def set_at_once(cluster, name, value):
+@case
+def overlapping_changes_are_refused(cluster):
+    """The same if each client also sets a config of its own."""
+    own = ["retention.ms", "retention.bytes", "segment.ms", "delete.retention.ms"]
+    return set_at_once(cluster, "max.message.bytes", lambda n: str(10**6 + n), own)
+
+
+def set_at_once(cluster, name, value, beside=()):
     cluster.grow(3), cluster.create("t")
 
     def change(client):
         with connect(client % 3 + 1) as link:
             settings = (string(name) + b"\0" + string(value(client * 100 + n)) for n in range(100))
-            bodies = (array([b"\2" + string("t") + array([setting])]) + b"\0" for setting in settings)
+            own = [string(it) + b"\0" + string(str(10**9)) for it in beside[client : client + 1]]
+            bodies = (array([b"\2" + string("t") + array([setting, *own])]) + b"\0" for setting in settings)
             return [call(link, frame(44, 0, body)).take("iih")[2] for body in bodies]
 
     with ThreadPoolExecutor(4 if FAULT else 1) as pool:

@@ -24,7 +24,7 @@ use smallvec::SmallVec;
 
 use crate::draft::Draft;
 use crate::resignation::Resignations;
-use crate::{absentees, disks, election_histories, floors, leadership, words};
+use crate::{absentees, disks, election_histories, floors, health, leadership, words};
 
 const EPOCH_LEAP: u32 = 10_000;
 
@@ -81,7 +81,9 @@ impl Reports {
             let reports = self.all_of(draft.image(), id);
             floors::even_out(draft, id, &report, &reports);
             let mut after = before.clone();
-            for equal in after.replicas.iter_mut().filter(|it| self.is_equal(draft.image(), it, &report)) {
+            for equal in
+                after.replicas.iter_mut().filter(|it| self.is_equal(draft.image(), &before, it, &report))
+            {
                 equal.replica_state = ReplicaState::Trusted;
             }
             let epoch = self.crown(draft, id, &before, after, winner);
@@ -185,18 +187,22 @@ impl Reports {
     }
 
     /// Whether the replica has the winner's very log, so that it can succeed a winner that dies before it has vouched.
-    fn is_equal(&self, image: &Image, replica: &Replica, winner: &LogReport) -> bool {
-        let contents = |it: &LogReport| (it.reach(), it.last_epoch, it.start, it.promised, it.committed);
+    fn is_equal(&self, image: &Image, partition: &Partition, replica: &Replica, winner: &LogReport) -> bool {
+        let contents = |it: &LogReport| (it.end, it.last_epoch, it.start, it.promised, it.committed);
         let is_whole = |it: &LogReport| it.stamp.is_some() && it.last_epoch.is_some() && !it.was_trusted;
         // Lost decisions may have given an epoch out twice, and records that were given up leave holes.
         let may_differ = image.losses().are_settings_in_doubt() || !image.skips(winner.partition).is_empty();
+        let alike = |broker| {
+            self.of(image, winner.partition, broker)
+                .filter(|it| is_whole(it) && contents(it) == contents(winner))
+        };
+        // A log with other records could outrank a trusted one that has an earlier stamp than the winner's.
+        let are_all_alike = || partition.in_sync().all(|broker| alike(broker).is_some());
         replica.is_in_sync()
             && !may_differ
             && image.has_sound_disk(replica)
             && image.broker(replica.broker).is_some_and(|it| it.is_live() && it.unreadable.copies == 0)
-            && self
-                .of(image, winner.partition, replica.broker)
-                .is_some_and(|it| is_whole(&it) && contents(&it) == contents(winner))
+            && alike(replica.broker).is_some_and(|it| it.stamp == winner.stamp || are_all_alike())
     }
 
     /// Whether some copy, in sync or not, knows of committed records beyond this log's end.
@@ -259,6 +265,7 @@ impl Reports {
             draft.image().broker_state(broker) == Some(BrokerState::Demoted(Work::Reads))
                 && partition.replica(broker).is_some_and(|it| it.replica_state == ReplicaState::Trusted)
                 && !draft.image().is_gone(broker)
+                && health::can_elect_another(draft, partition)
         };
         self.furthest(draft, id, partition, |broker| !is_shunned(broker))
             .or_else(|| self.furthest(draft, id, partition, |broker| !is_of_no_use(broker)))
@@ -298,6 +305,11 @@ impl Reports {
         let is_awaited = |it| self.of(image, id, it).is_none() && !self.is_excused(draft, id, it);
         let wins = if members().any(|member| holds_all(member) && is_covered(member)) {
             true
+        } else if members().any(|it| holds_all(it) && draft.is_demoted(it.broker))
+            && !health::can_elect_another(draft, partition)
+        {
+            // A leader makes way for a lone follower only to be compared with it, and so is never excused.
+            false
         } else if have_all_restarted && partition.holders().any(is_awaited) {
             mark!("controller: restarted replicas wait for one that is down", if !image.awaited_by(partition).is_empty());
             false

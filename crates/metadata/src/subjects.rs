@@ -2,8 +2,6 @@
 //!
 //! Requests whose order makes no difference have no subject in common, so that they cost each other nothing.
 
-use std::collections::BTreeMap;
-
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId, TopicId, encode};
@@ -31,6 +29,8 @@ enum Subject<'a> {
         name: Option<&'a str>,
         operation: Option<Operation>,
     },
+    /// Besides its `Config`, if a list was set and not merely edited.
+    WholeList(TopicId, &'a str),
 }
 
 impl Subject<'_> {
@@ -66,8 +66,9 @@ impl Subjects {
                 keys(Settings::KEYS, |name| *replace || changes.contains_key(name)).map(Setting),
             ),
             Admin::ConfigureTopic { topic, changes, replace } => {
-                let named = keys(TopicConfig::KEYS, |name| *replace || changes.contains_key(name));
-                Self::overwritten(named.map(|name| Config(*topic, name)))
+                let named = || keys(TopicConfig::KEYS, |name| *replace || changes.contains_key(name));
+                let lists = named().filter(|name| is_list(name)).map(|name| WholeList(*topic, name));
+                Self::overwritten(named().map(|name| Config(*topic, name)).chain(lists))
             }
             Admin::EditTopicLists { topic, changes, edits } => {
                 let named =
@@ -108,14 +109,10 @@ impl Subjects {
     /// Whether another connection's decision after this index has set all that the change would set. Just before that decision,
     /// the change would have made no difference to anybody.
     pub fn are_overwritten(image: &Image, admin: &Admin, author: Author, after: u64) -> bool {
-        let sets_values = match admin {
-            Admin::ConfigureCluster { changes, replace: false } => !names_list(Settings::KEYS, changes),
-            Admin::ConfigureTopic { changes, replace: false, .. } => !names_list(TopicConfig::KEYS, changes),
-            Admin::ConfigureCluster { .. } | Admin::ConfigureTopic { .. } | Admin::ChangeQuotas { .. } => {
-                true
-            }
-            _ => false,
-        };
+        let sets_values = matches!(
+            admin,
+            Admin::ConfigureCluster { .. } | Admin::ConfigureTopic { .. } | Admin::ChangeQuotas { .. }
+        );
         let mut indexes =
             Self::of(image, admin).decided.into_iter().map(|it| image.fences.known_against(author, it));
         sets_values && indexes.next().is_some_and(|first| first > after && indexes.all(|it| it == first))
@@ -149,9 +146,8 @@ fn keys<T>(all: &[ConfigKey<T>], is_changed: impl Fn(&str) -> bool) -> impl Iter
     all.iter().map(|key| key.name).filter(move |name| is_changed(name))
 }
 
-/// A decision may only have added to a list.
-fn names_list<T, V>(all: &[ConfigKey<T>], changes: &BTreeMap<String, V>) -> bool {
-    all.iter().any(|key| matches!(key.kind, ConfigKind::List) && changes.contains_key(key.name))
+fn is_list(name: &str) -> bool {
+    TopicConfig::KEYS.iter().any(|key| key.name == name && matches!(key.kind, ConfigKind::List))
 }
 
 fn deletion_by(filter: &AclFilter) -> Subject<'_> {

@@ -87,6 +87,11 @@ impl Image {
             format!(
                 "waiting for {down} to return, which may hold more: {up} came back with a restored or copied disk"
             ) + &if_this_lasts
+        } else if up.is_empty() && down.iter().all(|&broker| self.is_gone(broker)) {
+            format!(
+                "waiting for `shoal force-leader`, unless {} returns after all: every in-sync replica is gone",
+                list(&down, "or")
+            )
         } else if up.is_empty() {
             format!("waiting for {} to return: no in-sync replica is up", list(&down, "or"))
         } else if awaited.is_empty() {

@@ -65,6 +65,8 @@ pub enum Message {
     Transfer(Session, u64, Transfer),
     /// Since version 10.
     Transaction(Box<TransactionMessage>),
+    /// Since version 11. Your large packets reach me.
+    Sounded,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId, crc32c, decode, or_default};
 use shoal_disk::{Disk, File};
 
-use crate::log::{Provenance, SavedLog, SharedTransactions};
+use crate::log::{Fingerprint, Provenance, SavedLog, SharedTransactions};
 use crate::lost;
 use crate::trouble::{OtherVersion, Trouble};
 use crate::wal::Mark;
@@ -42,6 +42,9 @@ pub(crate) struct Checkpoint {
     /// Since version 11, of the tiered logs that have deleted records.
     #[serde(deserialize_with = "or_default")]
     pub tier_starts: Vec<(PartitionId, Offset)>,
+    /// Since version 11, of the batches in segments that are not committed.
+    #[serde(deserialize_with = "or_default")]
+    pub fingerprints: Vec<(PartitionId, Vec<Fingerprint>)>,
 }
 
 impl Checkpoint {
@@ -58,6 +61,7 @@ impl Checkpoint {
         unerased_since_ms: None,
         transactions: Vec::new(),
         tier_starts: Vec::new(),
+        fingerprints: Vec::new(),
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.

@@ -2,10 +2,11 @@
 //! once for each version in use, and shared by every response until the image changes them.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_base::{BrokerId, TopicId};
+use shoal_base::{BrokerId, Moment, TopicId};
 use shoal_kafka_codec::messages::MetadataRequest;
 use shoal_kafka_codec::{ErrorCode, Header, Writer};
 use shoal_metadata::{Broker, Delta, Image, Operation, Partition, ResourceKind, Topic};
@@ -20,6 +21,8 @@ use crate::topics::{self, TopicKey};
 
 /// In place of the operations that the client is authorised for.
 const NOT_TOLD: i32 = i32::MIN;
+/// By then a run that has died in a blackout is replaced or fenced. One that is still unheard is only cut off from the controller.
+const UNHEARD_ARE_DOUBTED_FOR: Duration = Duration::from_secs(5);
 
 impl Handler for MetadataRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -42,7 +45,7 @@ impl Handler for MetadataRequest {
         // KafkaJS, which names no software, would be content with no leader for minutes.
         let hides_leaders =
             !replicas.beyond_a_cut().is_empty() && api.connections.has_named_software(to.connection);
-        let cache = api.metadata.of(to.listener, hides_leaders, replicas);
+        let cache = api.metadata.of(now.at, to.listener, hides_leaders, replicas);
         writer.share(&cache.brokers(header, image));
         if header.version >= 1 {
             writer.i32(controller.0);
@@ -129,15 +132,18 @@ fn asked(request: &MetadataRequest, version: i16) -> Option<BTreeSet<TopicKey>> 
 }
 
 #[derive(Default)]
-pub(crate) struct MetadataCache(FxHashMap<(Option<&'static str>, bool), Pieces>);
+pub(crate) struct MetadataCache {
+    pieces: FxHashMap<(Option<&'static str>, bool), Pieces>,
+    first_asked: Option<Moment>,
+}
 
 impl MetadataCache {
     pub fn invalidate(&mut self, delta: &Delta) {
         // Every partition lists which of its replicas are offline.
         if delta.everything || !delta.brokers.is_empty() {
-            self.0.clear();
+            self.pieces.clear();
         }
-        for pieces in self.0.values_mut() {
+        for pieces in self.pieces.values_mut() {
             for topic in delta.topics.iter().chain(&delta.stirred_topics) {
                 pieces.topics.remove(topic);
                 pieces.all_topics.0.clear();
@@ -147,15 +153,24 @@ impl MetadataCache {
 
     fn of(
         &mut self,
+        now: Moment,
         listener: Option<&'static str>,
         hides_leaders: bool,
         replicas: &Replicas,
     ) -> &mut Pieces {
         let beyond_a_cut = replicas.beyond_a_cut();
-        self.0.retain(|_, pieces| pieces.beyond_a_cut == beyond_a_cut);
-        let blank =
-            || Pieces { listener, hides_leaders, beyond_a_cut: beyond_a_cut.to_vec(), ..Pieces::default() };
-        self.0.entry((listener, hides_leaders)).or_insert_with(blank)
+        let has_just_started = now < *self.first_asked.get_or_insert(now) + UNHEARD_ARE_DOUBTED_FOR;
+        let unheard =
+            Vec::from_iter(replicas.image().unheard().iter().copied().take_while(|_| has_just_started));
+        self.pieces.retain(|_, pieces| pieces.beyond_a_cut == beyond_a_cut && pieces.unheard == unheard);
+        let blank = || Pieces {
+            listener,
+            hides_leaders,
+            beyond_a_cut: beyond_a_cut.to_vec(),
+            unheard,
+            ..Pieces::default()
+        };
+        self.pieces.entry((listener, hides_leaders)).or_insert_with(blank)
     }
 }
 
@@ -167,6 +182,8 @@ struct Pieces {
     hides_leaders: bool,
     /// As when the pieces were made.
     beyond_a_cut: Vec<BrokerId>,
+    /// They are not named as leaders, since their runs have probably died in the blackout that this one has come out of.
+    unheard: Vec<BrokerId>,
     /// Filled on first use.
     live: FxHashSet<BrokerId>,
     brokers: Encodings,
@@ -233,6 +250,7 @@ impl Pieces {
                     index,
                     partition,
                     &self.live,
+                    &self.unheard,
                     self.hides_leaders && replicas.leads_in_vain(partition),
                 )
             });
@@ -284,9 +302,10 @@ fn write_partition(
     index: u32,
     partition: &Partition,
     live: &FxHashSet<BrokerId>,
+    unheard: &[BrokerId],
     hides_leader: bool,
 ) {
-    let leader = partition.leader.filter(|leader| live.contains(leader));
+    let leader = partition.leader.filter(|leader| live.contains(leader) && !unheard.contains(leader));
     writer.error(leader.is_none().then_some(ErrorCode::LeaderNotAvailable));
     writer.i32(index as i32);
     // Java would connect here again at once, and so never ask another broker.

@@ -104,7 +104,7 @@ pub fn readmit(draft: &mut Draft, id: BrokerId) {
 
 /// A demoted broker still leads a settled partition only if every serving member of the ISR has restarted, and it
 /// may be unable to vouch for them. If two of them have their disks, the partition gets a leaderless epoch instead,
-/// in which one of them wins if it has all that the leader may have committed.
+/// in which one of them wins if it has all that the leader may have committed. One is enough if the leader can report that.
 pub fn make_way_for_restarted(draft: &Draft, partition: &mut Partition) {
     if partition.leader.is_some_and(|leader| must_make_way(draft, partition, leader)) {
         mark!("controller: a demoted leader makes way for restarted replicas");
@@ -113,16 +113,24 @@ pub fn make_way_for_restarted(draft: &Draft, partition: &mut Partition) {
 }
 
 pub fn must_make_way(draft: &Draft, partition: &Partition, broker: BrokerId) -> bool {
-    draft.is_demoted(broker) && can_elect_another(draft, partition)
+    let can_report = !matches!(
+        draft.image().broker_state(broker),
+        Some(BrokerState::Demoted(Work::Metadata | Work::DataThread))
+    );
+    draft.is_demoted(broker) && have_their_disks(draft, partition, if can_report { 1 } else { 2 })
 }
 
 /// Whether two members besides the leader have their disks, of which one serves and the other is at worst full.
 pub fn can_elect_another(draft: &Draft, partition: &Partition) -> bool {
+    have_their_disks(draft, partition, 2)
+}
+
+fn have_their_disks(draft: &Draft, partition: &Partition, fewest: usize) -> bool {
     let followers = partition.replicas.iter().filter(|it| Some(it.broker) != partition.leader);
     let reports = |it| draft.is_serving(it) || draft.image().broker_state(it) == Some(BrokerState::Full);
     let can_vouch = |it: &&Replica| it.is_in_sync() && it.missing_disk.is_none() && reports(it.broker);
     let mut witnesses = followers.filter(can_vouch);
-    witnesses.clone().count() >= 2
+    witnesses.clone().count() >= fewest
         && witnesses.clone().any(|it| draft.is_serving(it.broker))
         && witnesses.any(|it| !draft.image().may_be_old(it.broker))
 }

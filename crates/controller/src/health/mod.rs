@@ -160,9 +160,18 @@ impl Health {
                 && self.recent_stall(draft.now(), *voter).is_some_and(explains)
         };
         let others = self.voters.iter().copied().filter(|&voter| voter != id && draft.image().is_live(voter));
-        let is_common = 2 * others.clone().filter(is_late).count() >= others.count();
+        let is_common = 2 * others.clone().filter(is_late).count() >= others.count()
+            && !(stall.work == Work::Wal && self.are_followers_on_time(draft, id));
         mark!("controller: a stall that most voters share demotes nobody", if is_common);
         is_common
+    }
+
+    /// They sync the same writes as their leader, so shared storage would make them late too.
+    fn are_followers_on_time(&self, draft: &Draft, leader: BrokerId) -> bool {
+        let led = draft.image().partitions().filter(|(_, partition)| partition.leader == Some(leader));
+        let mut followers = led.flat_map(|(_, it)| it.in_sync()).filter(|&it| it != leader).peekable();
+        followers.peek().is_some()
+            && followers.all(|it| draft.is_serving(it) && self.recent_stall(draft.now(), it).is_none())
     }
 
     fn recent_stall(&self, now: Moment, id: BrokerId) -> Option<Stall> {

@@ -179,3 +179,14 @@ fn a_dead_broker_holds_expiry_after_a_blackout_only_until_a_disk_runs_short() {
         assert_eq!(world.image.holds_expiry(), is_held);
     }
 }
+
+#[test]
+fn a_partition_whose_members_are_all_gone_names_the_override() {
+    let mut world = world();
+    world.fence([1, 2, 3]);
+    for broker in [1, 2, 3] {
+        assert!(world.image.waiting_for(P).unwrap().ends_with("to return: no in-sync replica is up"));
+        world.admin(gone(&world, broker)).unwrap();
+    }
+    assert!(world.image.waiting_for(P).unwrap().starts_with("waiting for `shoal force-leader`"));
+}

@@ -4,6 +4,7 @@
 //! ends when the voter is heard, or when a leader does without excuses. So a command that comes late finds nothing
 //! to excuse, and none outlasts its absence. A voter is left out only while every run that remains excuses it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -69,11 +70,48 @@ impl Consensus {
     /// two can keep each other absent.
     pub(super) fn note_deafness(&mut self, now: Moment, id: BrokerId) {
         let others = || self.voters.iter().filter(|&&it| it != id);
-        let is_deaf = others().all(|&other| self.peers[&id].missed.iter().any(|(it, _)| it.of == other))
-            && others().any(|&third| third != self.me.id && self.is_present(now, third));
+        let is_deaf = others().all(|&other| self.misses(now, id, other))
+            && others().any(|&third| third != self.me.id && self.is_present(now, third))
+            || self.misses_our_circle(now, id);
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.deaf_since = is_deaf.then(|| peer.deaf_since.unwrap_or(now));
         }
+    }
+
+    fn misses(&self, now: Moment, who: BrokerId, whom: BrokerId) -> bool {
+        match self.peers.get(&who) {
+            Some(peer) => peer.missed.iter().any(|(it, _)| it.of == whom),
+            None => self.silent_since(whom).is_some_and(|since| now - since >= SILENCE),
+        }
+    }
+
+    /// If no voter is in touch with all that anybody hears, none can get their votes. The *circle* is then the largest majority
+    /// in which nobody misses another. Its members only come to miss those outside it, so it stays the same.
+    fn misses_our_circle(&self, now: Moment, id: BrokerId) -> bool {
+        if self.peers[&id].missed.is_empty() {
+            return false;
+        }
+        let is_heard = |it: &BrokerId| {
+            *it == self.me.id
+                || !self.is_stuck(*it) && self.peers.get(it).is_some_and(|it| now - it.heard < SILENCE)
+        };
+        let heard = Vec::from_iter(self.voters.iter().copied().filter(is_heard));
+        let is_in_touch = |one, all: &[BrokerId]| {
+            all.iter().all(|&other| !self.misses(now, one, other) && !self.misses(now, other, one))
+        };
+        let mut circles = vec![Vec::new()];
+        for &voter in &heard {
+            let open = circles.iter().filter(|circle| is_in_touch(voter, circle));
+            circles.extend(Vec::from_iter(open.map(|circle| [&circle[..], &[voter]].concat())));
+        }
+        let circle = circles.into_iter().min_by_key(|it| Reverse(it.len())).unwrap_or_default();
+        let is_missed_by_all = |absent| heard.iter().all(|&voter| self.misses(now, voter, absent));
+        let can_one_win = heard.iter().any(|&voter| is_in_touch(voter, &heard))
+            && self.voters.iter().all(|&voter| heard.contains(&voter) || is_missed_by_all(voter));
+        !can_one_win
+            && circle.len() >= majority_of(self.voters.len())
+            && circle.contains(&self.me.id)
+            && circle.iter().any(|&member| self.misses(now, id, member))
     }
 
     fn silent_since(&self, id: BrokerId) -> Option<Moment> {
@@ -199,7 +237,7 @@ impl Consensus {
         };
         let unable = String::from_iter(missing.iter().filter_map(|&id| match self.is_stuck(id) {
             true => Some(format!(" (the disk of {id} hangs or is full)")),
-            false => self.peers.get(&id)?.deaf_since.map(|_| format!(" ({id} hears no other voter)")),
+            false => self.peers.get(&id)?.deaf_since.map(|_| format!(" ({id} hears too few of the others)")),
         }));
         Some(format!("voters {} to return{unable}, because {why}; {advice}", listed(missing)))
     }

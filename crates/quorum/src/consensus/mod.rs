@@ -88,7 +88,7 @@ struct Peer {
     heard: Moment,
     /// Since when it has said that it can promise nothing.
     stuck_since: Option<Moment>,
-    /// Since when it has said that it hears no other voter, while we heard a third.
+    /// Since when it has said that it hears too few of the other voters.
     deaf_since: Option<Moment>,
     trusted: bool,
     blank: bool,

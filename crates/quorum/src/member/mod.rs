@@ -202,6 +202,7 @@ impl Member {
             Body::Call { witnessed, .. } => {
                 self.hear_witness(from, witnessed);
                 self.outbox.push((from.address, self.answer_call(now)));
+                self.outbox.extend(self.refute(witnessed).map(|answer| (from.address, answer)));
                 // A broker that has moved can be asked only where it calls from.
                 let on_record = self.state.address_of(from.id);
                 self.call_roll(on_record.filter(|it| self.absent().contains(it)).map(|_| from.address));
@@ -227,6 +228,7 @@ impl Member {
                 self.outbox.extend(answer.map(|answer| (from.address, answer)));
             }
             Body::Committed(run) => {
+                self.compare_histories(now, from, &run);
                 if self.consensus.learn(now, run) {
                     self.catch_up.note_delivery(from.id);
                 } else {
@@ -393,6 +395,7 @@ impl Member {
         if expected.is_some_and(|expected| now - expected > OWN_STALL) {
             self.consensus.excuse_silence(now);
         }
+        self.check_not_refuted()?;
         self.apply(now)?;
         self.take_over(time)?;
         self.bear_witness(time);
@@ -401,8 +404,7 @@ impl Member {
             && controller != self.me
         {
             // Our first calls may have missed it, and only a controller can raise the alarm.
-            let (dialed, witnessed) = (controller.address, self.witness.knows);
-            self.outbox.push((dialed, Body::Call { dialed, witnessed }));
+            self.call_as_witness(controller);
         }
         self.review_roll();
         if self.controller(now).is_some_and(|it| it != self.me)

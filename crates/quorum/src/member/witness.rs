@@ -4,6 +4,9 @@
 //! had got: a broker without a vote has that beside its identity, a machine in its memo, and a late voter in its log. Each
 //! says so whenever it calls. A leader that turns out to lack such a decision raises the alarm, and an only voter does not stand.
 //!
+//! A run without a vote that has applied such a decision is then told so, and ends. All that it holds in memory rests on that
+//! history, and its replicas may be trusted on record only because the voters have forgotten that they fell behind.
+//!
 //! After a blackout the metadata lists the brokers that are [unheard](shoal_metadata::Image::unheard). The leader calls
 //! their roll, and tells the controller who has answered.
 
@@ -14,11 +17,13 @@ use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender};
 use shoal_metadata::Record;
 
 use super::Member;
-use crate::log::Position;
+use crate::log::{Position, Run};
+use crate::message::Body;
 use crate::state::Change;
 
 /// A decision is written down this much later, together with all that follow it meanwhile.
 const WRITE_AFTER: Duration = Duration::from_secs(1);
+const ENTRY_COMES_WITHIN: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -30,6 +35,10 @@ pub struct Witness {
     accusation: Option<(BrokerId, Position, u64)>,
     /// The last term in which we have proposed the alarm.
     alarmed_in: u64,
+    /// The controller has shown that our state is of a lost history.
+    is_refuted: bool,
+    /// By when we should have applied an entry of the present controller.
+    entry_due: Option<Moment>,
     /// The furthest word that came before this run had registered, for the case that it is elected meanwhile.
     early_word: Option<(BrokerId, Position)>,
     /// The runs that we have heard as the leader, of brokers that are unheard on record.
@@ -70,6 +79,49 @@ impl Member {
         }
     }
 
+    /// Once the alarm is on record, we answer a witness of a lost decision with a place at which our log differs, and no entries.
+    pub(super) fn refute(&self, decision: Position) -> Option<Body> {
+        let is_on_record =
+            self.consensus.leading() == Some(self.witness.alarmed_in) && self.consensus.can_propose();
+        let after = self.consensus.log().position(decision.index.min(self.state.index()))?;
+        (is_on_record && after != decision).then(|| Body::Committed(Run { after, entries: Vec::new() }))
+    }
+
+    /// Whoever has other decisions than ours may have the lost ones, so only the controller's answer counts.
+    pub(super) fn compare_histories(&mut self, now: Moment, from: Sender, committed: &Run) {
+        let differs = committed.after.index <= self.state.index() && self.state.lacks(committed.after);
+        let is_answer = committed.entries.is_empty() && self.controller(now) == Some(from);
+        self.witness.is_refuted |= differs && is_answer && !self.consensus.is_voter();
+    }
+
+    /// Every reign begins with an entry. If none of this one's ever fits, our state may be of a lost history.
+    fn check_that_entries_come(&mut self, now: Moment) {
+        let newer = self.heartbeats.current(now).filter(|(it, _)| it.term > self.state.term);
+        let Some((heartbeat, _)) = newer.filter(|_| !self.consensus.is_voter()) else {
+            return self.witness.entry_due = None;
+        };
+        if *self.witness.entry_due.get_or_insert(now + ENTRY_COMES_WITHIN) <= now {
+            self.witness.entry_due = None;
+            self.call_as_witness(heartbeat.controller);
+        }
+    }
+
+    pub(super) fn call_as_witness(&mut self, controller: Sender) {
+        let (dialed, witnessed) = (controller.address, self.witness.knows);
+        self.outbox.push((dialed, Body::Call { dialed, witnessed }));
+    }
+
+    pub(super) fn check_not_refuted(&self) -> Result<(), String> {
+        match self.witness.is_refuted {
+            true => {
+                Err("the voters have lost decisions that this process has acted on, as when their disks are \
+                         restored; start it again to rejoin"
+                    .to_owned())
+            }
+            false => Ok(()),
+        }
+    }
+
     pub(super) fn bear_witness(&mut self, time: Now) {
         let image = &self.state.image;
         let is_registered = image.is_current(self.me.id, self.me.incarnation);
@@ -82,6 +134,7 @@ impl Member {
         if let Some((who, decision)) = self.witness.early_word.filter(|_| !is_registered) {
             self.compare_with_log(who, decision);
         }
+        self.check_that_entries_come(time.at);
         self.write_down(time.at);
         self.raise_alarm(time);
         self.ask_the_unheard(time.at);

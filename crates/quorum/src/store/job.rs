@@ -5,6 +5,7 @@ use std::io;
 use shoal_base::{ClusterId, Incarnation, Version, encode};
 use shoal_disk::{Disk, File, Reserve, raise_format};
 
+use super::memo::Memo;
 use super::{IDENTITY, Identity, LOG, Origin, Step, frames, memo};
 use crate::log::Position;
 use crate::state::{State, pack};
@@ -74,10 +75,8 @@ impl Writes {
         if let Some(version) = self.new_version {
             raise_format(disk, version)?;
         }
-        let length = self.log.as_ref().map(|(place, step)| self.write_log(disk, place, step)).transpose()?;
-        if let Some((_, step)) = &self.log {
-            memo::leave(disk, &self.line, step.hard_state, step.run.end(), self.shared, self.applied);
-        }
+        let length =
+            self.log.as_ref().map(|(place, step)| self.write_with_memo(disk, place, step)).transpose()?;
         if self.witnessed_changed {
             memo::take_back(disk, self.identity.cluster, self.identity.witnessed);
         }
@@ -90,6 +89,18 @@ impl Writes {
             replace(disk, IDENTITY, &bytes.repeat(2))?;
         }
         Ok(length)
+    }
+
+    fn write_with_memo(&self, disk: &dyn Disk, place: &Place, step: &Step) -> Result<u64, Failure> {
+        let memo = Memo {
+            line: self.line.clone(),
+            hard_state: step.hard_state,
+            log_end: step.run.end(),
+            shared: self.shared,
+            applied: self.applied,
+        };
+        memo::announce(disk, &memo, matches!(place, Place::At(_)).then_some(step.run.after));
+        self.write_log(disk, place, step).inspect(|_| memo::leave(disk, &memo))
     }
 
     fn write_log(&self, disk: &dyn Disk, place: &Place, step: &Step) -> Result<u64, Failure> {

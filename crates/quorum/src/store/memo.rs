@@ -3,6 +3,9 @@
 //! After each sync of the log, and before anything is promised on it, a memo is left in the machine's memory. A run
 //! that finds on its disk all that the memo names has forgotten nothing, and is an *heir* of the run that left it.
 //! `consensus/heirs.rs` says when that counts.
+//!
+//! A write that cuts or rewrites the log may remove the entry that the memo names. So its own memo is first put behind
+//! that one, and a disk need honour only either.
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{ClusterId, Incarnation, decode, encode, or_default};
@@ -16,14 +19,14 @@ use crate::state::State;
 pub const LONGEST_LINE: usize = 4;
 
 #[derive(Serialize, Deserialize)]
-struct Memo {
-    line: Vec<Incarnation>,
-    hard_state: HardState,
-    log_end: Position,
+pub struct Memo {
+    pub line: Vec<Incarnation>,
+    pub hard_state: HardState,
+    pub log_end: Position,
     /// The cluster, if it had several voters.
-    shared: Option<ClusterId>,
+    pub shared: Option<ClusterId>,
     #[serde(deserialize_with = "or_default")]
-    applied: Position,
+    pub applied: Position,
 }
 
 pub fn shared(state: &State) -> Option<ClusterId> {
@@ -31,12 +34,28 @@ pub fn shared(state: &State) -> Option<ClusterId> {
 }
 
 fn read(disk: &dyn Disk) -> Option<Memo> {
-    decode(frames::take(&mut disk.memo().as_slice())?.payload).ok()
+    read_both(disk).next()
+}
+
+/// The memo, and then any that was announced.
+fn read_both(disk: &dyn Disk) -> impl Iterator<Item = Memo> {
+    let bytes = disk.memo();
+    let mut rest = bytes.as_slice();
+    [(); 2].map(|()| decode(frames::take(&mut rest)?.payload).ok()).into_iter().map_while(|memo| memo)
+}
+
+/// The machine keeps what lies beyond the bytes that are written, so an empty frame stands for no announcement.
+fn write(disk: &dyn Disk, memo: &Memo, announced: Option<&Memo>) {
+    let mut bytes = Vec::new();
+    frames::push(&mut bytes, &encode(memo));
+    frames::push(&mut bytes, &announced.map(encode).unwrap_or_default());
+    disk.leave_memo(&bytes);
 }
 
 /// Whether the machine has seen this cluster go on beyond this disk, and with other voters.
 pub fn knows_of_later_voters(disk: &dyn Disk, stored: &Stored) -> bool {
-    read(disk)
+    read_both(disk)
+        .min_by_key(|it| it.log_end)
         .is_some_and(|it| it.shared == Some(stored.state.image.cluster) && it.log_end > stored.log.end())
 }
 
@@ -45,17 +64,15 @@ pub fn last_decision(disk: &dyn Disk) -> Option<(ClusterId, Position)> {
     read(disk).and_then(|memo| Some((memo.shared?, memo.applied)))
 }
 
-pub fn leave(
-    disk: &dyn Disk,
-    line: &[Incarnation],
-    hard_state: HardState,
-    log_end: Position,
-    shared: Option<ClusterId>,
-    applied: Position,
-) {
-    let mut bytes = Vec::new();
-    frames::push(&mut bytes, &encode(&Memo { line: line.to_vec(), hard_state, log_end, shared, applied }));
-    disk.leave_memo(&bytes);
+pub fn leave(disk: &dyn Disk, memo: &Memo) {
+    write(disk, memo, None);
+}
+
+/// To be called before the write that `coming` will follow. It leaves the log alone up to `keeps`, or else rewrites it.
+pub fn announce(disk: &dyn Disk, coming: &Memo, keeps: Option<Position>) {
+    if let Some(last) = read(disk).filter(|last| Some(last.log_end) != keeps) {
+        write(disk, &last, Some(coming));
+    }
 }
 
 /// Only a write of the log leaves a new memo. So without this, a machine whose broker has lost its vote would bear witness
@@ -63,14 +80,14 @@ pub fn leave(
 pub fn take_back(disk: &dyn Disk, cluster: ClusterId, witnessed: Position) {
     let is_beyond =
         |it: &Memo| it.shared == Some(cluster) && (1..=it.applied.index).contains(&witnessed.index);
-    if let Some(Memo { line, hard_state, log_end, shared, .. }) = read(disk).filter(is_beyond) {
-        leave(disk, &line, hard_state, log_end, shared, witnessed);
+    if let Some(memo) = read(disk).filter(is_beyond) {
+        leave(disk, &Memo { applied: witnessed, ..memo });
     }
 }
 
 /// The line that this run continues, with itself at the end. It is empty if the disk may have forgotten something.
 pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarnation> {
-    let Some(Memo { mut line, shared, applied, .. }) = read(disk).filter(|it| it.is_honoured_by(stored))
+    let Some(Memo { mut line, shared, applied, .. }) = read_both(disk).find(|it| it.is_honoured_by(stored))
     else {
         return Vec::new();
     };
@@ -80,7 +97,8 @@ pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarna
     }
     line.truncate(LONGEST_LINE - 1);
     line.push(me);
-    leave(disk, &line, stored.hard_state, stored.log.end(), shared, applied);
+    let (hard_state, log_end) = (stored.hard_state, stored.log.end());
+    leave(disk, &Memo { line: line.clone(), hard_state, log_end, shared, applied });
     line
 }
 

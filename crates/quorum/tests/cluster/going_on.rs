@@ -272,3 +272,62 @@ impl World {
         self.start(heir);
     }
 }
+
+/// Voters 3 and 4 each hear only these, so no candidate gets every vote. Over TCP such a cut is mutual.
+fn half_deaf(heard: [&[usize]; 2], is_mutual: bool) -> World {
+    let mut world = World::formed(1, 5, 5);
+    for (deaf, heard) in [3, 4].into_iter().zip(heard) {
+        world.cuts.extend((0..5).filter(|n| *n != deaf && !heard.contains(n)).map(|n| (n, deaf)));
+    }
+    if is_mutual {
+        world.cuts.extend(world.cuts.clone().into_iter().map(|(from, to)| (to, from)));
+    }
+    blackout_without(&mut world, &[]);
+    world.run(ms(8000));
+    assert_eq!(world.leader(), None, "an absent voter was outvoted");
+    world
+}
+
+#[test]
+fn voters_that_hear_only_some_of_the_others_can_be_excused() {
+    let (one, two) = ([&[0][..], &[1]], [&[0, 1][..], &[2, 3]]);
+    for (heard, is_mutual) in [(one, false), (one, true), (two, false), (two, true)] {
+        let mut world = half_deaf(heard, is_mutual);
+        let absences = world.quorum(0).status(world.time()).absences;
+        let named = Absence::voters(&absences);
+        assert!(!named.is_empty() && named.iter().all(|it| *it >= id(3)), "{named:?}");
+        world.with(0, |process, now| process.quorum.excuse(now, &absences));
+        world.until(ms(5000), |world| world.leader().is_some_and(|n| world.quorum(n).is_trusted()));
+    }
+}
+
+#[test]
+fn a_voter_that_hears_again_is_no_longer_missed() {
+    let mut world = half_deaf([&[0], &[1]], false);
+    world.cut_power(4);
+    world.cuts.clear();
+    await_absences(&mut world, &[4]);
+}
+
+#[test]
+fn whatever_links_are_cut_a_majority_that_is_in_touch_can_go_on() {
+    let links = Vec::from_iter((0..5).flat_map(|one| (0..one).map(move |other| (one, other))));
+    for pattern in 0..1_u32 << links.len() {
+        let cut = links.iter().enumerate().filter(|(bit, _)| pattern >> bit & 1 == 1);
+        let cuts = BTreeSet::from_iter(cut.flat_map(|(_, &(one, other))| [(one, other), (other, one)]));
+        let is_whole = |a, b, c| [(a, b), (b, c), (a, c)].iter().all(|link| !cuts.contains(link));
+        if !links.iter().any(|&(a, b)| (0..b).any(|c| is_whole(a, b, c))) {
+            continue;
+        }
+        let mut world = World::formed(1, 5, 5);
+        world.cuts = cuts;
+        blackout_without(&mut world, &[]);
+        world.run(ms(8000));
+        for n in 0..5 {
+            let absences = world.quorum(n).status(world.time()).absences;
+            world.with(n, |process, now| process.quorum.excuse(now, &absences));
+        }
+        world.run(ms(5000));
+        assert!(world.leader().is_some(), "{:?}", world.cuts);
+    }
+}

@@ -1,6 +1,9 @@
 //! A voter whose machine vouches for its disk counts at once, and no other does.
 
-use shoal_disk::{Disk, MemoryDisk};
+use std::io;
+use std::sync::Arc;
+
+use shoal_disk::{Disk, File, MemoryDisk};
 
 use crate::world::{World, id, ms};
 
@@ -127,4 +130,72 @@ fn a_voter_stays_an_heir_however_often_it_is_restarted_alone() {
     }
     world.start(second);
     world.settle();
+}
+
+/// Of a process that dies between its next write and the memo that follows that.
+struct Dying {
+    disk: MemoryDisk,
+    calls_before: u64,
+}
+
+impl Disk for Dying {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.disk.open(name)
+    }
+    fn open_existing(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.disk.open_existing(name)
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.disk.list()
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.disk.remove(name)
+    }
+    fn sync_names(&self) -> io::Result<()> {
+        self.disk.sync_names()
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.disk.free_bytes()
+    }
+    fn memo(&self) -> Vec<u8> {
+        self.disk.memo()
+    }
+    fn leave_memo(&self, bytes: &[u8]) {
+        if self.disk.calls() == self.calls_before {
+            self.disk.leave_memo(bytes);
+        }
+    }
+    fn discard_memo(&self) {
+        self.disk.discard_memo()
+    }
+}
+
+/// If it has missed many decisions, it is sent a snapshot.
+#[test]
+fn a_voter_that_dies_just_as_it_cuts_or_rewrites_its_log_is_an_heir() {
+    for (missed, earlier_jobs) in [0, 1100].into_iter().flat_map(|missed| (0..2).map(move |it| (missed, it)))
+    {
+        let (mut world, [deposed, ..]) = formed::<3>();
+        world.isolate(&[deposed]);
+        world.decide(deposed, vec![]);
+        world.run(ms(5000));
+        (0..missed).for_each(|_| _ = world.commit(vec![]));
+        world.cuts.clear();
+        let is_writing = |world: &World| world.machines[deposed].process.as_ref().unwrap().job.is_some();
+        for _ in 0..earlier_jobs {
+            let calls = world.machines[deposed].disk.calls();
+            world.until(ms(2000), |world| world.machines[deposed].disk.calls() > calls);
+        }
+        world.until(ms(2000), is_writing);
+
+        let machine = &mut world.machines[deposed];
+        let job = machine.process.take().unwrap().job.unwrap();
+        job.run(&Dying { disk: machine.disk.clone(), calls_before: machine.disk.calls() });
+        world.cut_power(world.leader().unwrap());
+        world.start(deposed);
+        world.settle();
+    }
 }

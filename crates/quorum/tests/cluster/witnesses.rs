@@ -280,3 +280,24 @@ fn a_witness_that_cannot_write_its_word_down_goes_on_and_its_folder_stays_sound(
         world.settle();
     }
 }
+
+/// The lost history may be the shorter one, or the longer.
+#[test]
+fn a_run_that_has_applied_lost_decisions_raises_the_alarm_and_ends() {
+    for lost in [1, 40] {
+        let mut world = World::formed(1, 4, 3);
+        let copies = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
+        (0..lost).for_each(|_| _ = world.commit(vec![]));
+        world.run(ms(1500));
+        world.machines[3].paused_until = world.now + ms(8000);
+        (0..3).for_each(|n| world.cut_power(n));
+        world.ledger = Default::default();
+        world.ledger.may_have_gone_back = true;
+        restore(&mut world, 3, copies);
+        world.until(ms(20_000), |world| world.machines[3].last_words.is_some());
+        assert!(has_alarm(&world) && world.running().count() == 3);
+        world.start(3);
+        world.settle();
+        assert_eq!(world.running().count(), 4);
+    }
+}

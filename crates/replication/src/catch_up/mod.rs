@@ -9,6 +9,7 @@ pub mod pace;
 mod receiver;
 mod rounds;
 mod sender;
+mod sounding;
 pub mod window;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use shoal_base::{BrokerId, Moment};
 
 use self::receiver::Receivers;
 use self::sender::Sender;
+use self::sounding::Soundings;
 use self::window::RANGE_BYTES;
 use crate::context::Context;
 use crate::message::{Session, Transfer};
@@ -31,6 +33,7 @@ const MOST_RANGES: usize = 128;
 pub struct CatchUp {
     senders: BTreeMap<BrokerId, Sender>,
     pub receivers: Receivers,
+    pub soundings: Soundings,
     transfers_begun: u64,
     /// Counts the polls that sent something, so that each follower in turn goes first.
     turn: usize,
@@ -40,13 +43,14 @@ pub struct CatchUp {
 
 impl CatchUp {
     pub fn needs_review(&self) -> bool {
-        !self.senders.is_empty() || !self.receivers.is_empty()
+        !self.senders.is_empty() || !self.receivers.is_empty() || !self.soundings.is_empty()
     }
 
     /// Answers [`Output::DialBulk`].
     pub fn handle_dialed(&mut self, cx: &mut Context, address: SocketAddr, connection: Option<LinkId>) {
         match self.senders.values_mut().find(|sender| sender.connections.is_dialing(address)) {
             Some(sender) => sender.handle_dialed(cx, connection),
+            None if connection.is_some_and(|it| self.soundings.handle_dialed(address, it)) => {}
             None => connection.into_iter().for_each(|it| cx.links.hang_up(it, &cx.clock)),
         }
     }
@@ -81,6 +85,7 @@ impl CatchUp {
             self.senders.values_mut().for_each(|sender| sender.handle_loaded(&range));
         }
         self.senders.retain(|_, sender| sender.is_of_use(cx));
+        self.soundings.poll(cx, outputs);
         self.due = None;
 
         let is_behind =

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use shoal_base::{BrokerId, Offset, PartitionId, Sender, mark};
 use shoal_storage::ReceivedRange;
 
+use super::sounding;
 use crate::context::Context;
 use crate::message::{Message, RangeHead, Session, Transfer, TransferAnswer};
 use crate::role::{Role, Roles};
@@ -78,6 +79,9 @@ impl Receivers {
     /// From a connection that another broker has dialled for its transfers.
     pub fn handle_frame(&mut self, cx: &mut Context, roles: &Roles, frame: Bytes) {
         let Ok((head, batches)) = postcard::take_from_bytes::<RangeHead>(&frame) else { return };
+        if head.transfer == sounding::NUMBER {
+            return sounding::answer(cx, &head);
+        }
         let (id, batches) = (head.partition, frame.slice_ref(batches));
         let is_for = |it: &Receiver| {
             (head.runs, head.transfer) == ((it.leader.incarnation, cx.me.incarnation), it.number)

@@ -172,7 +172,10 @@ impl Leader {
     fn fitness(&self, cx: &mut Context, follower: &Progress, lag: Duration, needed: bool) -> Fitness {
         // A third copy is worth waiting for. Whether one broker is to blame is for the controller to say.
         let longest = cx.image.settings().longest_follower_lag;
+        // A follower can be on time in each of a write's two rounds, and still have it fail.
+        let is_write_failing = self.writes.longest_wait(cx.now.at) > GIVE_UP - SLOW;
         let timeouts = match (follower.replica_state, &follower.feed) {
+            (ReplicaState::Trusted, Feed::Streaming { .. }) if is_write_failing => longest.min(SLOW),
             (ReplicaState::Trusted, Feed::Streaming { .. }) => longest,
             (ReplicaState::Trusted, Feed::None) if !follower.is_full => longest.min(NEW_SESSION),
             _ => SLOW,

@@ -282,6 +282,11 @@ impl Peer {
         self.rest.is_some_and(|(until, _)| now < until)
     }
 
+    /// Large packets still do not reach it.
+    pub fn rest_on(&mut self, now: Moment) {
+        self.rest.iter_mut().for_each(|(until, _)| *until = now + RESTS[1]);
+    }
+
     pub(super) fn disconnected(&mut self, now: Moment) {
         let oldest_round = self.link.take().and_then(|link| Some(link.backlog.rounds.front()?.sent_at));
         if oldest_round.is_some_and(|sent_at| now - sent_at > UNREACHABLE / 2) {

@@ -218,6 +218,7 @@ impl Replicas {
                     self.catch_up.handle_transfer(cx, &mut self.roles, from, session, number, said)
                 }
                 Message::Transaction(said) => self.transaction_messages.push_back((from, *said)),
+                Message::Sounded => self.catch_up.soundings.handle_answer(from),
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }
         }

@@ -278,21 +278,33 @@ impl Tail {
     pub fn evict(&mut self, offset: Offset, committed: Offset) {
         let count = self.first_ending_after(offset).min(self.flushed);
         self.from = count.checked_sub(1).map_or(self.from, |last| self.batches[last].end);
-        self.keep_fingerprints(count, committed);
+        self.evicted = self.fingerprints_through(count, committed);
         self.drop_first(count);
     }
 
     /// The next leader compares the batches that are not committed, and must be able to when this disk's reads hang.
-    fn keep_fingerprints(&mut self, count: usize, committed: Offset) {
-        self.evicted.retain(|it| it.end > committed);
+    fn fingerprints_through(&self, count: usize, committed: Offset) -> Vec<Fingerprint> {
+        let mut kept = Vec::from_iter(self.evicted.iter().copied().filter(|it| it.end > committed));
         for number in self.first_ending_after(committed).max(count.saturating_sub(FINGERPRINTS_KEPT))..count {
             match Fingerprint::of(BatchHeader::of_verified(self.bytes_of(&self.batches[number]))) {
-                Some(fingerprint) => self.evicted.push(fingerprint),
-                None => self.evicted.clear(),
+                Some(fingerprint) => kept.push(fingerprint),
+                None => kept.clear(),
             }
         }
-        self.evicted.drain(..self.evicted.len().saturating_sub(FINGERPRINTS_KEPT));
-        self.evicted.shrink_to_fit();
+        kept.drain(..kept.len().saturating_sub(FINGERPRINTS_KEPT));
+        kept.shrink_to_fit();
+        kept
+    }
+
+    /// For a checkpoint, since a restart evicts all that is flushed.
+    pub fn flushed_fingerprints(&self, committed: Offset) -> Vec<Fingerprint> {
+        self.fingerprints_through(self.flushed, committed)
+    }
+
+    pub fn restore_fingerprints(&mut self, flushed: Vec<Fingerprint>) {
+        if flushed.last().is_some_and(|last| last.end == self.from) {
+            self.evicted = flushed;
+        }
     }
 
     pub fn evicted_fingerprints(&self, from: Offset) -> &[Fingerprint] {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Moment, earliest, mark};
+use shoal_base::{Moment, Version, earliest, mark};
 
 use super::Store;
 use crate::background::Garbage;
@@ -184,6 +184,11 @@ impl Store {
                 .iter()
                 .map(|(&id, log)| (id, log.tier_start()))
                 .filter(|it| it.1 > 0)
+                .collect(),
+            fingerprints: (self.logs.iter())
+                .filter(|(_, log)| log.committed() < log.end() && self.wal.version() >= Version::THIRD)
+                .map(|(&id, log)| (id, log.tail.flushed_fingerprints(log.committed())))
+                .filter(|it| !it.1.is_empty())
                 .collect(),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo, erases);

@@ -104,6 +104,7 @@ impl Store {
             unerased_since_ms,
             transactions,
             tier_starts,
+            fingerprints,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -153,6 +154,9 @@ impl Store {
         }
         for (id, transactions) in transactions {
             store.logs.entry(id).and_modify(|log| log.set_transactions(transactions));
+        }
+        for (id, flushed) in fingerprints {
+            store.logs.entry(id).and_modify(|log| log.tail.restore_fingerprints(flushed));
         }
 
         let was_used = has_checkpoint || Identity::read(disk)?.disk.is_some();

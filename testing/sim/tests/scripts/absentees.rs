@@ -1,5 +1,6 @@
 //! Restarted replicas wait for an absent one, and what makes that wait rare.
 
+use kafka_protocol::messages::MetadataRequest;
 use shoal_base::BrokerId;
 use shoal_metadata::ReplicaState;
 use shoal_sim::{Drive, Sim, TopicPartition, secs};
@@ -130,7 +131,7 @@ fn reboots_in_turn_need_no_operator_beside_a_machine_that_is_down() {
 }
 
 /// The winner of the election after a blackout never reaches its followers.
-async fn lose_the_winner(sim: &shoal_sim::Sim, partition: &shoal_sim::TopicPartition) {
+async fn elect_beyond_a_cut(sim: &Sim, partition: &TopicPartition) {
     let epoch = sim.state_of(partition).unwrap().epoch;
     blackout(sim);
     sim.cut(&[A], &[B, C]);
@@ -138,6 +139,10 @@ async fn lose_the_winner(sim: &shoal_sim::Sim, partition: &shoal_sim::TopicParti
     let has_registered = |broker| sim.image_of(broker).is_some_and(|image| image.index > 0);
     let has_won = || sim.state_of(partition).is_some_and(|it| it.leader == Some(A) && it.epoch > epoch);
     sim.expect(FAILOVER, "A is elected", || [A, B, C].into_iter().all(has_registered) && has_won()).await;
+}
+
+async fn lose_the_winner(sim: &Sim, partition: &TopicPartition) {
+    elect_beyond_a_cut(sim, partition).await;
     sim.cut_power(A);
 }
 
@@ -161,5 +166,50 @@ fn shorter_logs_succeed_a_leader_that_dies_just_after_a_blackout() {
         lose_the_winner(sim, &partition).await;
         sim.expect(FAILOVER, "a shorter log leads", || sim.leader_of(&partition).is_some_and(|it| it != A))
             .await;
+    });
+}
+
+#[test]
+fn a_run_that_has_died_in_a_blackout_is_not_named_as_leader() {
+    for late in [A, B] {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            let named = async || {
+                let request = MetadataRequest::default().with_topics(None);
+                let answer = sim.connect(BrokerId(0)).call(&request, 12, secs(1)).await.ok()?;
+                let topic = answer.topics.iter().find(|it| it.name == Some(partition.topic_name()))?;
+                Some(BrokerId(topic.partitions[0].leader_id.0)).filter(|it| it.0 >= 0)
+            };
+            blackout(sim);
+            sim.all_but(&[late]).into_iter().for_each(|broker| sim.start(broker));
+            sim.spawn(async move |sim| {
+                sim.sleep(secs(1)).await;
+                sim.start(late);
+            });
+            let leader = sim.within(FAILOVER, "a leader is named", async {
+                loop {
+                    match named().await {
+                        Some(leader) => break leader,
+                        None => sim.sleep(shoal_sim::ms(1)).await,
+                    }
+                }
+            });
+            let leader = leader.await;
+            assert!(sim.is_up(leader), "a dead run is named");
+            sim.cut_power(leader);
+            assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+        });
+    }
+}
+
+/// The first winner has stamped its log, and the others have not.
+#[test]
+fn equal_records_succeed_a_leader_that_dies_just_after_two_blackouts() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        elect_beyond_a_cut(sim, &partition).await;
+        sim.sleep(secs(1)).await;
+        lose_the_winner(sim, &partition).await;
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
     });
 }

@@ -2,7 +2,7 @@
 
 use shoal_base::{BrokerId, Version, Versions};
 use shoal_metadata::ReplicaState;
-use shoal_sim::{Cut, HANG, JobKind, Producer, Setup, Sim, TopicPartition, ms, script, secs};
+use shoal_sim::{Cut, Drive, HANG, JobKind, Producer, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
 
@@ -378,10 +378,11 @@ fn a_lone_restarted_follower_is_due_to_lead_only_once_its_useless_leader_has_end
 }
 
 /// A's link to B carries small writes, and the large records that A lacks of another topic. Counts the stalls of 80 s.
-fn stalls_beside_lost_large_packets(most: usize) {
-    apart(async move |sim| {
+#[test]
+fn a_copy_that_cannot_catch_up_never_holds_up_the_small_writes_on_its_link() {
+    apart(async |sim| {
         let (_, mut small) = written(sim, "t", &[A, B]).await;
-        let (_, mut large) = written(sim, "large", &[B, C, A]).await;
+        let (behind, mut large) = written(sim, "large", &[B, C, A]).await;
         sim.filter(&[B, C], &[A], Cut::LargePackets);
         write_large(&mut large).await;
         small.record_bytes = 20;
@@ -392,19 +393,11 @@ fn stalls_beside_lost_large_packets(most: usize) {
             stalls += usize::from(at > began + secs(20) && sim.now() > at + secs(1));
             sim.sleep(ms(50)).await;
         }
-        assert!(stalls <= most, "small writes stood {stalls} times");
+        assert!(stalls == 0, "small writes stood {stalls} times");
+        sim.heal();
+        let has_caught_up = || sim.state_of(&behind).is_some_and(|it| it.in_sync().count() == 3);
+        sim.expect(FOR_GOOD, "the copy catches up once large packets pass", has_caught_up).await;
     });
-}
-
-#[test]
-fn a_copy_that_cannot_catch_up_seldom_holds_up_the_small_writes_on_its_link() {
-    stalls_beside_lost_large_packets(3);
-}
-
-#[test]
-#[should_panic(expected = "small writes stood")]
-fn a_copy_that_cannot_catch_up_never_holds_up_the_small_writes_on_its_link() {
-    stalls_beside_lost_large_packets(0);
 }
 
 #[test]
@@ -415,5 +408,52 @@ fn a_leader_that_never_reached_the_equal_logs_of_its_election_makes_way_for_them
         sim.cut(&[A], &[B, C]);
         sim.brokers().into_iter().for_each(|broker| sim.start(broker));
         sim.within(FAILOVER, "writes resume", producer.write()).await;
+    });
+}
+
+#[test]
+fn a_demoted_leader_makes_way_for_a_lone_restarted_follower() {
+    apart(async |sim| {
+        let (partition, _) = written(sim, "t", &[A, B]).await;
+        sim.crash(B);
+        sim.hang_disk(A, Drive::Logs);
+        sim.cut(&[A], &[B]);
+        sim.start(B);
+        let what = "the restarted replica leads in place of a useless leader";
+        sim.expect(secs(14), what, || sim.leader_of(&partition) == Some(B)).await;
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_crawls_is_demoted_beside_slow_voters_if_its_followers_are_on_time() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        written(sim, "u", &sim.voters()).await;
+        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Wal, ms(2500)));
+        sim.sleep(secs(10)).await;
+        sim.delay_jobs(A, JobKind::Wal, ms(2500));
+        producer.enqueue(1).await;
+        let what = "a leader whose disk crawls is replaced beside voters whose disks do";
+        sim.expect(FAILOVER, what, || sim.leader_of(&partition) != Some(A)).await;
+    });
+}
+
+#[test]
+fn a_lone_follower_on_an_old_disk_never_succeeds_a_demoted_leader() {
+    apart(async |sim| {
+        sim.configure_cluster(&[("auto.gone.after.ms", "0".to_owned())]).await;
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let backups = crate::restores::back_up(sim);
+        assert_eq!(producer.write().await, 1);
+        sim.cut_power(B);
+        sim.restore(&backups[B.0 as usize], &[Drive::Logs]);
+        sim.hang_disk(A, Drive::Logs);
+        sim.lose_requests(A, |it| matches!(it, shoal_metadata::Request::ReportLogsAndEpochs(_)));
+        sim.cut(&[A], &[B]);
+        sim.start(B);
+        sim.expect_throughout(FOR_GOOD, "B does not lead", || sim.leader_of(&partition) != Some(B)).await;
+        sim.lose_requests(A, |_| false);
+        sim.expect(FAILOVER, "A leads again", || sim.leader_of(&partition) == Some(A)).await;
     });
 }

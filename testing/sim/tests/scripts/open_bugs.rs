@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each story demands what the brief promises, and is expected to fail at that demand.
 //! When one passes, take its mark away, and bring its entry in the journal and the README's known issues up to date.
 
-use shoal_sim::{Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
+use shoal_sim::{Drive, Floating, HookFault, Setup, Sim, TopicPartition, Trouble, ms, script, secs};
 
 use crate::cast::*;
 use crate::starvation::{deafen, failovers};
@@ -85,36 +85,6 @@ fn cut_off_broker_keeps_acls() {
         sim.sleep(secs(30)).await;
         assert!(sim.log_in(sim.controller().unwrap(), "ann").await.is_err());
         assert!(sim.log_in(A, "ann").await.is_err(), "a deleted user is refused behind a cut");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the restarted replica leads in place of a useless leader")]
-fn demoted_leader_keeps_it() {
-    apart(async |sim| {
-        let (partition, _) = written(sim, "t", &[A, B]).await;
-        sim.crash(B);
-        sim.hang_disk(A, Drive::Logs);
-        sim.cut(&[A], &[B]);
-        sim.start(B);
-        let what = "the restarted replica leads in place of a useless leader";
-        sim.expect(secs(14), what, || sim.leader_of(&partition) == Some(B)).await;
-    });
-}
-
-#[test]
-#[should_panic(expected = "a leader whose disk crawls is replaced beside voters whose disks do")]
-fn slow_voters_demote_nobody() {
-    apart(async |sim| {
-        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
-        written(sim, "u", &sim.voters()).await;
-        sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
-        sim.voters().into_iter().for_each(|voter| sim.delay_jobs(voter, JobKind::Wal, ms(2500)));
-        sim.sleep(secs(10)).await;
-        sim.delay_jobs(A, JobKind::Wal, ms(2500));
-        producer.enqueue(1).await;
-        let what = "a leader whose disk crawls is replaced beside voters whose disks do";
-        sim.expect(FAILOVER, what, || sim.leader_of(&partition) != Some(A)).await;
     });
 }
 

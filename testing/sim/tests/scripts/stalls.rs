@@ -344,9 +344,7 @@ fn a_follower_whose_reads_hang_shows_the_writes_that_were_under_way() {
     });
 }
 
-/// A known bug: `journal/bugs/hung-reads-stall-a-comparison.md`.
 #[test]
-#[should_panic(expected = "writes flow")]
 fn so_does_one_that_has_restarted_since() {
     apart(async |sim| {
         let (partition, producer) = written(sim, "t", &[B, A]).await;
@@ -668,4 +666,21 @@ fn a_leader_whose_wal_is_late_for_nearly_three_seconds_again_and_again_is_replac
 #[test]
 fn so_is_one_whose_data_thread_is() {
     is_replaced_if_stalled_again_and_again(|sim| sim.pause_data(A), 2800, |sim| sim.resume(A));
+}
+
+/// It is on time in each of a write's two rounds, and both together take longer than a write may.
+#[test]
+fn a_follower_that_can_be_spared_makes_no_write_overdue() {
+    for sync in (600..2400).step_by(200).map(ms) {
+        apart(async move |sim| {
+            let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
+            sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
+            sim.delay_jobs(C, JobKind::Wal, sync);
+            producer.request_timeout = secs(5);
+            for _ in 0..4 {
+                let outcome = producer.try_write_at(A).await;
+                assert!(outcome.is_ok(), "with syncs of {sync:?}: {outcome:?}");
+            }
+        });
+    }
 }

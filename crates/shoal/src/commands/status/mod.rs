@@ -88,7 +88,7 @@ pub async fn best_informed(client: &Client) -> Result<Status> {
         }
     }
     let worth = |answer: &Result<Status>| {
-        answer.as_ref().ok().map(|it| (it.voters.contains(&it.seen_by), -it.seen_by))
+        answer.as_ref().ok().map(|it| (it.voters.contains(&it.seen_by), !it.absences.is_empty(), -it.seen_by))
     };
     answers.into_iter().max_by_key(worth).expect("there is a default address")
 }
