@@ -4,7 +4,7 @@ The design's rules for old and empty disks (sections 7 and 8) had been traced by
 exhaustively, within small bounds, with stateright. It is a model of the design and shares no code with the broker.
 
     cargo test -p shoal-model -- --nocapture    # 16 s on 32 cores, 118 s of CPU; prints every counter-example
-    cargo test -p shoal-model -- --ignored      # the larger bounds, a few minutes
+    cargo xtask long models                     # the larger bounds, a few minutes
 
 ## Holes in the design
 

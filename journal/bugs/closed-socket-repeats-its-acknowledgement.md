@@ -10,7 +10,7 @@
 
 **The fix.** An acknowledgement proves nothing beyond a second after its answer was sent. So the second deletion needs a proof of its own, which a closed socket does not give.
 
-**The tests.** `hang_ups::an_acknowledgement_that_comes_very_late_may_be_a_closed_sockets_repeat`, and the case of this name. Both fail without the fix.
+**The tests.** `hang_ups::an_acknowledgement_that_comes_very_late_may_be_a_closed_sockets_repeat`, and the case of this name. Both fail without the fix. Only the case is left since `334d4cfa` replaced the mechanism.
 
 **The cost.** [Far clients are refused more often](far-admin-row-times-out.md). An independent check of this fix sent rows of 100 changes, which had all succeeded before. At a round trip of 1.1 s, 3 and 16 were refused, at 1.3 s 25 and 59, and at 1.7 s only 5 succeeded.
 We keep the fix, since a refusal loses nothing.

@@ -10,7 +10,7 @@
 
 **The fix.** A leap stays on record until the clocks agree on a date that is believed.
 
-**The tests.** `clocks::tests::a_dispute_does_not_take_a_leap_off_the_record`, and the case of this name. Both fail without the fix.
+**The tests.** `clocks::tests::a_dispute_does_not_take_a_leap_off_the_record`, and the case of this name. Both fail without the fix. Only the case is left since `f79a3b04` replaced the mechanism.
 
 **What it does not cover.** A leap after which the clocks disagree at once is never put on record, as an independent check of this fix showed. That is listed as left of [clocks-wrong-together](clocks-wrong-together.md). To treat every dispute as a leap would cast doubt on right clocks after quick restarts.
 

@@ -16,7 +16,7 @@ In `drill-deletes-production-objects`, backups are adopted on other machines wit
 
 **Fix.** [The store has an owner](../store-owner.md). An adopted copy lacks its cards, at any cluster version. A clone finds its original's pulse.
 
-**The tests.** That case, `unadopted-copy-deletes-production-objects`, `drill-before-the-raise-deletes-production-objects`, and the scripts of `store_owner`.
+**The tests.** That case, `unadopted-copy-deletes-production-objects`, `drill-before-the-raise-deletes-production-objects`, and the scripts of `store_owner.rs`.
 
 **Why the rest stays.** While the original is silent, its clone sees exactly what a cluster sees that returns from a blackout, and that must need no operator.
 

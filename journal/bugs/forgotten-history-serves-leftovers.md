@@ -11,7 +11,7 @@
 **Found by:** reading, while mending [leftovers-hide-an-object](leftovers-hide-an-object.md).
 
 **How it showed.** A leader's uploads were never recorded, and an override gave their records up. Others took the offsets. When every disk was lost again, the first records were served in their place:
-if they filled a page of names, and if the store had lost the right object. Both are scripts in `tiers_leftovers`, which failed before the fix.
+if they filled a page of names, and if the store had lost the right object. Both are scripts in `tiers_leftovers.rs`, which failed before the fix.
 
 **The cause.** A log that did not remember who wrote an offset took any object for its own, and chose the latest upload that it saw. The model had never combined two losses with a missing object. It finds the bug once it does.
 

@@ -11,6 +11,6 @@
 **The fix** is [the wait for the client's acknowledgement](given-up-change-undoes-a-later-one.md). No change goes in behind a slow request until the client's kernel has taken that answer, so the backlog of a client that has gone does not move.
 A proxy acknowledges in its client's place, and that road is listed as left there.
 
-**The tests.** The two cases of `cases/backlogs.py` failed in 3 runs of 3 on `4cce615`, and held in 3 of 3 with the fix. The unit test is `hang_ups::a_change_that_lay_behind_a_slow_request_…`.
+**The tests.** The two cases of `cases/backlogs.py` failed in 3 runs of 3 on `4cce615`, and held in 3 of 3 with the fix. CI runs `given-up-change-behind-a-long-backlog`. A unit test went with its mechanism, in `334d4cfa`.
 
 **The cost** is told with the fix.

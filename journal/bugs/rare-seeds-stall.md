@@ -104,4 +104,14 @@ The story cut the controller's power 1.5 ms later, and the voters then waited fo
 ## Seed 210096501, at `11325419`
 
 A leader received no metadata, both its followers restarted, and one of those was fenced for its lost address. A leader makes way only for two, so it stayed for 15 s, until it was fenced itself.
-The check failed 0.5 s into the election that followed. It excuses such a leader only if the partition has just one follower, so it looks like a fault of the check. That rests on the trace alone, and nothing is changed.
+The check failed 0.5 s into the election that followed. It excuses such a leader only if the partition has just one follower, so we took it for a fault of the check. It is [the broker's](demoted-leader-returns-beside-a-fenced-follower.md).
+
+## Three seeds of 10,000, at `55896bb3`
+
+Each was traced there, and has a script that showed it on later code.
+
+| Seed | The cause | |
+|---|---|---|
+| 770003679 | [A hole before a gap was mended for ever](hole-before-a-gap-is-mended-for-ever.md). | Fixed |
+| 770008255 | [Damage stopped a new partition](damage-stops-a-new-partition-of-two-copies.md). | Open |
+| 770008831 | [A demoted leader returned](demoted-leader-returns-beside-a-fenced-follower.md). | Open |

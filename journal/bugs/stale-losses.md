@@ -8,4 +8,4 @@ Seen by reading: `shoal losses` and `shoal force-leader` believed any broker, an
 that was no longer the true one.
 
 The list of leaderless partitions now needs an echo ([healthy-from-the-past](healthy-from-the-past.md)). Without a confirmed status, `shoal losses` prints
-what was last known, says so, and fails. The broker's part is tested in `operators::`, and the commands' own part has no test.
+what was last known, says so, and fails. The broker's part is tested in `operators::`, and the commands' own in the case of this name.

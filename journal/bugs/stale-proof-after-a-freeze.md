@@ -10,6 +10,6 @@
 
 **The fix.** It counts from the last look that found it missing, before which it cannot have come.
 
-**The tests.** `hang_ups::an_acknowledgement_that_came_while_the_broker_was_frozen_is_not_taken_for_new`, and the case of this name. Both fail without the fix.
+**The tests.** `hang_ups::an_acknowledgement_that_came_while_the_broker_was_frozen_is_not_taken_for_new`, and the case of this name. Both fail without the fix. Only the case is left since `334d4cfa` replaced the mechanism.
 
 **The cost.** A proof lasts less by the time between two looks.

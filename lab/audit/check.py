@@ -1,4 +1,4 @@
-"""Holds a run's record against each promise. Usage: check.py FOLDER [--short]"""
+"""Holds a run's record against each promise. Usage: check.py FOLDER [--short [FURTHER_CHECK]...]"""
 
 import gc
 import sys
@@ -69,7 +69,9 @@ SHORT = [
     compaction.compaction_keeps_the_order, records.nothing_is_invented, leaders.one_leader_an_epoch, leaders.stale_leaders_refuse,
     leaders.one_order_of_changes, leaders.created_topics_stay, leaders.views_never_go_back, records.once_and_in_order,
     records.committed_offsets_stay, records.the_group_skips_nothing, timing.brokers_do_not_die_by_themselves,
-    followers.followers_deny_no_record, followers.a_consumer_in_a_rack_misses_nothing,
+    followers.followers_deny_no_record, followers.a_consumer_in_a_rack_misses_nothing, records.a_lone_leader_acknowledges_nothing,
+    retention.only_the_retention_in_force_deletes, leaders.restarts_catch_up_before_answering, leaders.brokers_agree_on_replicas,
+    records.no_fetch_is_out_of_range,
 ]
 
 
@@ -77,8 +79,8 @@ def features_of(history):
     return {name: module for name, module in FEATURES.items() if history.run.get(name)}
 
 
-def checks_of(history, short=False):
-    checks = [(promise, check) for promise, check in CHECKS if not short or check in SHORT]
+def checks_of(history, short=False, further=()):
+    checks = [(promise, check) for promise, check in CHECKS if not short or check in SHORT or check.__name__ in further]
     return checks + [(name[:4], check) for name, it in features_of(history).items() for check in it.SHORT + it.LONG * (not short)]
 
 
@@ -124,7 +126,7 @@ def main():
     gc.disable()
     history, verdicts = History(Path(sys.argv[1])), []
     describe(history)
-    for promise, check in checks_of(history, short=sys.argv[2:] == ["--short"]):
+    for promise, check in checks_of(history, short=sys.argv[2:3] == ["--short"], further=sys.argv[3:]):
         verdict, violations = judge(history, check)
         times = f" {len(violations)} times" if violations else ""
         print(f"{promise:>4}  {check.__name__.replace('_', ' '):<42}{history.cases[check.__name__]:>9} cases  {verdict}{times}")

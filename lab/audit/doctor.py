@@ -164,7 +164,9 @@ def stalls_of_2_s_move_no_leader(history):
 
 
 def committed_offsets_stay(history):
-    history.answered("committed")[-1]["offset"] = -1
+    read = history.answered("committed")[-1]
+    first = next(commit for commit in history.notes["commit"] if commit["group"] == read["group"])
+    first["error"], read["offset"] = "closed", first["value"]
 
 
 def brokers_do_not_die_by_themselves(history):

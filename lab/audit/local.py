@@ -32,7 +32,7 @@ def main():
     parser.add_argument("--rate", type=int, default=200)
     parser.add_argument("--flood", type=int, default=40_000)
     parser.add_argument("--large-every", type=int, default=5000)
-    parser.add_argument("--short", action="store_true", help="judge only what a run of a minute can show")
+    parser.add_argument("--short", nargs="*", metavar="CHECK", help="judge only what any run of a minute can show, and these")
     parser.add_argument("--transactions", action="store_true", help="add transactions of both flows")
     parser.add_argument("--tiering", action="store_true", help="add an object store with faults of its own, and tiered topics")
     parser.add_argument("--s3-server", default="target/s3-server/versitygw")
@@ -61,7 +61,8 @@ def main():
     for host in hosts:
         host.wait()
     shutil.rmtree(run.out / "disks")
-    sys.exit(subprocess.run([sys.executable, HERE / "check.py", run.out, *["--short"] * run.short]).returncode)
+    short = [] if run.short is None else ["--short", *run.short]
+    sys.exit(subprocess.run([sys.executable, HERE / "check.py", run.out, *short]).returncode)
 
 
 if __name__ == "__main__":

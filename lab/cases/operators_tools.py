@@ -161,8 +161,21 @@ def promote_keeps_a_commit_that_the_source_has_deleted(cluster):
 @case
 def safe_commit_falls_behind_the_start(cluster):
     """M6. Ten old orders go, the site is lost, and a group with the stock auto.offset.reset fails over early. The control promotes first."""
+    return unless_all_is_redone_from_the_start(cluster, is_start_forced=False)
+
+
+@case
+def safe_commit_falls_behind_a_start_that_had_to_rise(cluster):
+    """As above, but the standby's operator deletes those orders too, so its start cannot wait for the safe commit."""
+    return unless_all_is_redone_from_the_start(cluster, is_start_forced=True)
+
+
+def unless_all_is_redone_from_the_start(cluster, is_start_forced):
     running, second = output_lags(cluster)
     cluster.delete_records("t", 10)
+    if is_start_forced:
+        second.delete_records("t", 10)
+        assert until(10, lambda: min(everything(servers(second), "t")) == (0, 10)), "the standby keeps its start"
     time.sleep(8), running.kill(), cluster.end(1, 2, 3, 4)
     FAULT or do(second, "mirror promote --force --yes")
     redone = take(moved := member(servers(second), **{"auto.offset.reset": "latest"}), 90)

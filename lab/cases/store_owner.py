@@ -55,13 +55,14 @@ def drill_takes_the_store_from_a_real_recovery(cluster):
     assert not FAULT or until(40, lambda: cli_at(cluster, 4, "topic delete t --yes").returncode == 0)
     advice = until(60, lambda: re.search(r"(\S+/owner/given-to-[\d-]+)", cli_at(cluster, 7, "status").stdout))
     assert advice, "the status does not say how to hand the store over"
-    (store / advice[1]).touch(), time.sleep(30)
-    read = cli_at(cluster, 7, "consume t").stdout.split()
-    if read != values:
-        return f"the recovered production reads {len(read)} of its 100 acknowledged records"
-    assert until(30, lambda: "object store" not in cli_at(cluster, 7, "status").stdout), "it has not got the store"
+    (store / advice[1]).touch()
+    for _ in range(2):  # It must read after 15 s, and after the 30 s that the drill may take to begin deleting.
+        time.sleep(15)
+        if (read := cli_at(cluster, 7, "consume t").stdout.split()) != values:
+            return f"the recovered production reads {len(read)} of its 100 acknowledged records"
+    assert until(15, lambda: "object store" not in cli_at(cluster, 7, "status").stdout), "it has not got the store"
     assert cli_at(cluster, 7, "topic delete t --yes").returncode == 0
-    return not until(30, lambda: not files_of_partition(store)) and "the new owner deletes nothing"
+    return not until(15, lambda: not files_of_partition(store)) and "the new owner deletes nothing"
 
 
 @case

@@ -19,7 +19,7 @@ const USAGE: &str = "\
 name a task:
   cargo xtask quick [WORDS]    check Rust's format and lints, and run the tests that need no real cluster
   cargo xtask test [WORDS]     all that CI runs; with words, either runs only the tests whose names hold one
-  cargo xtask long [CHECKS]    every case, fresh inputs, the audit, the storm and every planted bug (hours)
+  cargo xtask long [CHECKS]    every case, model and planted bug, fresh inputs, disasters, the audit and the storm (hours)
   cargo xtask fetch            only fetch what the tests need
   cargo xtask python           only lint and type-check the Python
   cargo xtask fresh [NUMBER]   try new inputs in the property tests, the simulator and the fuzzers, which CI never does

@@ -82,7 +82,7 @@ impl<'a> Trailing<'a> {
         let new = Vec::from_iter(&topics - &std::mem::replace(&mut self.announced, topics.clone()));
         let began = target.tell_commits_copied(&new, &BTreeMap::new(), SLACK).await;
 
-        let before = self.flow.standings();
+        let mut before = self.flow.standings();
         // The source's are read last, so that they are the newer.
         let (present, listed) = (target.groups().await?, source.groups().await?);
         // Commits name their topics, and those names may be other topics' by now, or another cluster's.
@@ -103,6 +103,14 @@ impl<'a> Trailing<'a> {
         let is_all_copied = followed.outline.has_all_of(&outline) && unsound.is_empty();
         if is_all_copied {
             self.all_copied = Instant::now();
+        }
+        // While the safe commits stand still, the target's own operator may delete past them.
+        if self.waiting.is_some() || !is_all_copied {
+            for (key, start) in keys.iter().zip(target.starts_now(keys).await) {
+                if let Some((standing, start)) = before.get_mut(key).zip(start.ok()) {
+                    standing.start = standing.start.max(start);
+                }
+            }
         }
         if self.waiting.is_none()
             && is_all_copied

@@ -52,6 +52,7 @@ impl Strays {
             false
         } else {
             mark!("replication: the metadata has forgotten a topic", if image.topic(id.topic).is_none());
+            mark!("replication: a forgotten topic's id was given out again", if is_foreign);
             match log.label().filter(|_| cx.tiering.has_store() && log.start() > 0) {
                 Some(label) => {
                     let (name, uuid) = (&label.name, label.uuid);

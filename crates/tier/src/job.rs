@@ -390,6 +390,7 @@ impl Place<'_> {
         let is_early = |it: &&Listed| Some(it.name.max_timestamp_before) < time;
         let last = page.chain().next_back().filter(|_| !page.is_whole).filter(is_early);
         if let Some(last) = last {
+            mark!("tier: a search by time bisects the names");
             let (mut low, mut high, step) = (last.name.base, before, ((page.reach() - after) / 2).max(1));
             while high - low > step {
                 let middle = low + (high - low) / 2;

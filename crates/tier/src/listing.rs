@@ -70,6 +70,7 @@ impl Listing {
     /// Returns whether it [is the next](Listed::is_next).
     pub fn push(&mut self, history: &History, name: Name, has_its_size: bool) -> bool {
         let until = name.agrees_until(history);
+        mark!("tier: an object holds records that its partition has lost", if until < name.end && history.remembers_before(name.end));
         let is_next = name.base < until && self.chain().next_back().is_none_or(|it| it.name.end <= name.base);
         self.objects.push(Listed { name, until, has_its_size, is_next });
         is_next

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use shoal_base::{Batches, LeaderEpoch, Offset};
+use shoal_base::{Batches, LeaderEpoch, Offset, mark};
 use shoal_storage::{Fingerprint, History};
 
 use crate::job::{Failure, MOST_KEYS, Outcome, Place};
@@ -96,6 +96,7 @@ impl Place<'_> {
         if self.store.get(&copy, None)? != batches {
             return Err(io::Error::other("a copy was not read back as it was written"));
         }
+        mark!("tier: an object that the log lacks is set aside");
         self.store.put(&self.receipt_of(name), RECEIPT_TEXT.into())
     }
 

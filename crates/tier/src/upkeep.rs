@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Moment, PartitionId, Threshold, TopicId, Version, threshold};
+use shoal_base::{Moment, PartitionId, Threshold, TopicId, Version, mark, threshold};
 use shoal_metadata::{Image, StoreId, TierProposal, TierRequest, Tiers};
 use uuid::Uuid;
 
@@ -90,6 +90,7 @@ impl Upkeep {
         match (self.under_way.take().expect("the lane has one job"), outcome) {
             (Task::Marker(store), Some(_)) => self.found = Some(store),
             (Task::Empty(uuid), Some(Outcome::Finished)) => {
+                mark!("tier: a deleted topic's objects are deleted");
                 let second = Pass::Second(now + Duration::from_secs(SECOND_PASS_S.get()));
                 self.emptying
                     .entry(uuid)

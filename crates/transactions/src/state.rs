@@ -159,6 +159,7 @@ impl State {
     pub fn take_up(&mut self, unix_ms: i64, partition: PartitionId) {
         assert!(self.may_have(partition));
         if !self.is_open() {
+            mark!("transactions: a leader tells of a transaction that began without a write");
             self.began_unix_ms = Some(unix_ms);
         }
         self.open.insert(partition);

@@ -166,11 +166,11 @@ def no_idempotent_write_fails(history):
 
 
 def committed_offsets_stay(history):
-    """One client commits 0, 1, 2... A commit that was never answered may take effect at any later time."""
+    """One client commits 0, 1, 2... It closes each socket before the next commit, so not even an unanswered one may undo that."""
     for group in sorted({commit["group"] for commit in history.notes["commit"]}):
         commits = {commit["value"]: commit for commit in history.notes["commit"] if commit["group"] == group}
         floor = highest_before((commit["at"], value) for value, commit in commits.items() if commit["error"] == 0)
         for read in history.counted(committed_offsets_stay, (r for r in history.answered("committed") if r["group"] == group)):
-            commit = commits.get(read["offset"], {"sent": 0 if read["offset"] == -1 else float("inf"), "error": 0})
-            if commit["sent"] > read["at"] or read["offset"] < floor(read["sent"]) and commit["error"] not in ("silent", "closed"):
+            commit = commits.get(read["offset"], {"sent": 0 if read["offset"] == -1 else float("inf")})
+            if commit["sent"] > read["at"] or read["offset"] < floor(read["sent"]):
                 yield f"{history.when(read['at'])}: {read} after {floor(read['sent'])} was committed"

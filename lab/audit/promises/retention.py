@@ -4,7 +4,6 @@ from promises.records import highest_before
 from record import AGING, SHORT_RETENTION
 
 CLOCKS = 2  # seconds by which a clock may be wrong and pass for right
-LIMBO = 30  # seconds after which a change that failed is taken to have no more effect: more than any fault lasts
 
 
 def short_spells(history, topic):
@@ -12,8 +11,7 @@ def short_spells(history, topic):
     changes = [change for change in history.notes["retention"] if change["topic"] == topic]
     for change in changes:
         if change["short"]:
-            settled = change["at"] + (LIMBO if change["error"] else 0)
-            ends = (later["at"] for later in changes if not later["short"] and not later["error"] and later["sent"] >= settled)
+            ends = (later["at"] for later in changes if not later["short"] and not later["error"] and later["sent"] >= change["at"])
             yield change["sent"], next(ends, float("inf"))
 
 

@@ -43,7 +43,7 @@ holds! {
     three_voters_survive_two_rollbacks_among_rival_candidates: Voters { entries: 1, has_musters: true, ..THREE };
     three_voters_survive_two_rollbacks_with_two_entries: Voters { campaigns: 1, has_musters: true, ..THREE };
     #[ignore = "needs over 9 GB, and has not been finished"]
-    three_voters_survive_two_rollbacks_with_rivals_and_two_entries: Voters { has_musters: true, ..THREE };
+    unfinished_three_voters_survive_two_rollbacks_with_rivals_and_two_entries: Voters { has_musters: true, ..THREE };
     five_voters_survive_two_rollbacks: IN_TURN;
     five_voters_survive_a_rollback_among_rival_candidates: Voters { campaigns: 2, rollbacks: 1, ..FIVE };
     three_voters_survive_as_many_rollbacks: Voters { voters: 3, rollbacks: 3, ..IN_TURN };
@@ -86,9 +86,9 @@ holds! {
     #[ignore = "takes up to a few minutes"]
     three_voters_survive_three_campaigns: Voters { campaigns: 3, rollbacks: 1, ..THREE };
     #[ignore = "needs over 14 GB, and has not been finished"]
-    five_voters_survive_with_two_entries: Voters { entries: 2, ..IN_TURN };
+    unfinished_five_voters_survive_with_two_entries: Voters { entries: 2, ..IN_TURN };
     #[ignore = "needs over ten minutes, and has not been finished"]
-    five_voters_survive_two_rollbacks_among_rival_candidates: Voters { campaigns: 2, ..IN_TURN };
+    unfinished_five_voters_survive_two_rollbacks_among_rival_candidates: Voters { campaigns: 2, ..IN_TURN };
     #[ignore = "takes up to a few minutes"]
     two_anchors_are_lifted_around_an_entry: Voters { entries: 1, ..ANCHORED };
     #[ignore = "takes up to a few minutes"]

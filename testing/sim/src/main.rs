@@ -19,6 +19,9 @@ static ALLOCATOR: MiMalloc = MiMalloc;
 /// time in twenty, and one that 16 reach once in nine million.
 const RARE: u64 = 125;
 
+/// About one seed in 2,000 reaches these, so a test asserts that it does.
+const LEFT_TO_TESTS: &[&str] = &["api: a permit comes after its transaction's marker"];
+
 /// Runs simulated clusters through faults, and checks every promise.
 #[derive(Parser)]
 struct Args {
@@ -94,6 +97,7 @@ fn main() -> ExitCode {
             _ => println!("only {seeds} of the seeds had both {one} and {other}"),
         }
     }
-    let has_missed = marks.iter().any(|it| it.0 == 0) || meetings.iter().any(|it| it.0 == 0);
+    let has_missed = marks.iter().any(|it| it.0 == 0 && !LEFT_TO_TESTS.contains(&it.1))
+        || meetings.iter().any(|it| it.0 == 0);
     if failures.is_empty() && !has_missed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -1,6 +1,6 @@
 //! A few seeded runs. `cargo run -p shoal-sim --profile sim -- 0..2000` does many.
 
-use shoal_sim::{run_calm_seed, run_seed, run_seeds};
+use shoal_sim::{run_calm_seed, run_disaster_seed, run_seed, run_seeds};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -28,4 +28,10 @@ fn one_seed_gives_one_trace() {
         assert!(!fingerprints.contains(&first.fingerprint));
         fingerprints.push(first.fingerprint);
     }
+}
+
+#[test]
+fn tiered_topics_get_over_the_first_disasters() {
+    let (_, failures) = run_seeds(0..100, None, |seed| run_disaster_seed(seed, None));
+    assert!(failures.is_empty(), "{failures:#?}");
 }

@@ -1,23 +1,37 @@
-//! Holds the lists of bugs, and the tests that are expected to fail, to the bugs' entries.
+//! Holds the lists of bugs, and their tests, to the bugs' entries.
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use super::{UNSHOWN, pages, read_all};
 use crate::{output, root};
 
 fn failing_cases() -> BTreeSet<String> {
-    let list = fs::read_to_string(root().join("lab/cases/known-failures.txt")).unwrap();
+    cases_in("known-failures.txt")
+}
+
+fn cases_in(list: &str) -> BTreeSet<String> {
+    let list = fs::read_to_string(root().join("lab/cases").join(list)).unwrap();
     let names = list.lines().filter_map(|line| line.split([' ', ':', '#']).next());
     names.filter(|name| !name.is_empty()).map(String::from).collect()
 }
 
-fn panicking_tests() -> BTreeSet<String> {
+/// The file and the name of each function whose last attribute begins so.
+fn functions_with(attribute: &str) -> Vec<(String, String)> {
     let mut grep = Command::new("git");
-    grep.args(["grep", "-h", "-A1", r"^ *#\[should_panic(expected", "--", "*.rs"]).current_dir(root());
-    let name = |line: &str| Some(line.trim().strip_prefix("fn ")?.split_once('(')?.0.to_owned());
-    output(&mut grep).unwrap().lines().filter_map(name).collect()
+    grep.args(["grep", "-z", "-A1", &format!(r"^ *#\[{attribute}"), "--", "*.rs"]).current_dir(root());
+    let function = |line: &str| {
+        let (file, line) = line.split_once('\0')?;
+        let name = line.trim().trim_start_matches("async ").strip_prefix("fn ")?.split_once('(')?.0;
+        Some((file.to_owned(), name.to_owned()))
+    };
+    output(&mut grep).unwrap().lines().filter_map(function).collect()
+}
+
+fn panicking_tests() -> BTreeSet<String> {
+    functions_with("should_panic(expected").into_iter().map(|(_, name)| name).collect()
 }
 
 #[test]
@@ -50,4 +64,28 @@ fn every_case_that_is_expected_to_fail_has_an_open_bug() {
     let named = read_all().unwrap().into_iter().filter_map(|bug| bug.left).flat_map(|left| left.tests);
     let unlisted = &failing_cases() - &BTreeSet::from_iter(named);
     assert!(unlisted.is_empty(), "no open bug names {unlisted:?} after `**Test:**`");
+}
+
+#[test]
+fn every_fixed_loss_or_wrong_answer_has_a_test_that_ci_runs() {
+    let (cases, tests) = (cases_in("every-run.txt"), ["test]", "tokio::test"].map(functions_with).concat());
+    let is_run = |words: &str| {
+        let wanted = words.rsplit("::").next().unwrap();
+        let is_meant = |(file, name): &(String, String)| match wanted.strip_suffix('…') {
+            Some(beginning) => beginning.contains('_') && name.starts_with(beginning),
+            None => name == wanted || file.contains("/tests") && Path::new(file).ends_with(words),
+        };
+        cases.contains(words) || !words.is_empty() && tests.iter().any(is_meant)
+    };
+    let has_none = |name: &String| {
+        let entry = fs::read_to_string(root().join(format!("journal/bugs/{name}.md"))).unwrap();
+        !is_run(name) && !entry.split('`').skip(1).step_by(2).any(is_run)
+    };
+    let fixed =
+        read_all().unwrap().into_iter().filter(|bug| bug.status.ends_with("fixed") && bug.kind <= "B");
+    let untested = Vec::from_iter(fixed.map(|bug| bug.name).filter(has_none));
+    assert!(
+        untested.is_empty(),
+        "name a Rust test in each entry, or add its case to every-run.txt: {untested:#?}"
+    );
 }

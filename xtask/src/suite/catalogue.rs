@@ -66,14 +66,23 @@ pub fn as_root(tests: fn() -> Result<Vec<Test>>) -> Result<Vec<Test>> {
     Ok(Vec::new())
 }
 
-/// With two short audits, and a short run of the harder target.
+/// With three short audits, and a short run of the harder target.
 pub fn cases_of_every_run() -> Result<Vec<Test>> {
     let mut tests = cases("target/debug/shoal", "--every-run --known-failures")?;
     for (name, flags) in [
-        ("audit", "--seconds 75 --flood 2000"),
-        ("audit-of-features", "--seconds 45 --flood 500 --rate 20 --brokers 3 --transactions --tiering"),
+        ("audit", "--seed 1 --seconds 75 --flood 2000"),
+        (
+            "audit-of-features",
+            "--seed 1 --seconds 45 --flood 500 --rate 20 --brokers 3 --transactions --tiering",
+        ),
+        // The first seed that takes two brokers away at once.
+        (
+            "audit-of-an-upgrade",
+            "one_copy_acknowledges_nothing --seed 5 --seconds 60 --flood 500 --rate 20 --brokers 3 \
+             --upgrade-from target/last-release/shoal",
+        ),
     ] {
-        let command = audit(name, &format!("--shoal target/debug/shoal --short --seed 1 {flags}"))?;
+        let command = audit(name, &format!("--shoal target/debug/shoal --short {flags}"))?;
         tests.push(Test { name: name.into(), command, proof: " held" });
     }
     tests.push(harder_target()?);

@@ -34,9 +34,18 @@ pub fn test(words: &[String]) -> Result<()> {
 
 type Check = fn() -> Result<()>;
 
-const LONG: [(&str, Check); 9] = [
+const LONG: [(&str, Check); 11] = [
     ("cases", || run_tests(catalogue::every_case()?, &[Clock::Real], &[])),
     ("fresh", || fresh::fresh(&[])),
+    ("disasters", || {
+        run(&mut cargo("run --locked --package shoal-sim --profile sim -- 0..5000 --disasters"))
+    }),
+    // Some take gigabytes.
+    ("models", || {
+        run(&mut cargo(
+            "test --locked --no-fail-fast --package shoal-model -- --ignored --skip unfinished_ --test-threads 4",
+        ))
+    }),
     ("audit", || {
         let flags = "--transactions --tiering --upgrade-from target/last-release/shoal";
         run(&mut catalogue::audit("audit", flags)?)

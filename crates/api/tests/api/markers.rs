@@ -190,6 +190,7 @@ fn a_write_never_lands_behind_its_marker() {
     cluster.mark(marker(0, 1, false));
     cluster.rule(serial, permit(1));
     cluster.wait(100);
+    assert_eq!(shoal_base::marks::times_reached("api: a permit comes after its transaction's marker"), 1);
     let (serial, _) = cluster.question();
     cluster.rule(serial, Ruling::NotOpen);
     assert_eq!(cluster.outcome(write), Some(Err(ErrorCode::TransactionAbortable)));

@@ -311,6 +311,19 @@ fn a_transaction_that_no_coordinator_has_on_record_still_times_out() {
 }
 
 #[test]
+fn so_it_does_if_nobody_asks_the_new_coordinator_about_it() {
+    let cluster = &mut cluster();
+    let mut producer = Producer::new(cluster, Implicit);
+    producer.transact(cluster, &[0]);
+    producer.write(cluster, 0).unwrap();
+    cluster.hand_over(cluster.home(), Some(1));
+    cluster.wait(TIMEOUT_MS as u64 + 11_000);
+    let told = "transactions: a leader tells of a transaction that began without a write";
+    assert_eq!((cluster.readable(0), shoal_base::marks::times_reached(told)), ((1, false), 1));
+    assert_eq!(producer.end(cluster, true), Err(ProducerFenced));
+}
+
+#[test]
 fn a_new_coordinator_leaves_an_idle_producer_alone() {
     in_both_flows(|cluster, mut producer| {
         producer.transact(cluster, &[0]);

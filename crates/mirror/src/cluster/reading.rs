@@ -160,6 +160,12 @@ impl Cluster {
         self.offsets(keys, Edge::End, only_committed).await.into_iter().map(|it| Ok(it?.0)).collect()
     }
 
+    /// Likewise.
+    pub(crate) async fn starts_now(&self, keys: &[Key]) -> Vec<Outcome<Offset>> {
+        _ = self.refresh(keys).await;
+        self.offsets(keys, Edge::Start, false).await.into_iter().map(|it| Ok(it?.0)).collect()
+    }
+
     /// Their high watermarks, if one attempt gives all.
     pub(crate) async fn all_ends_now(&self, keys: &[Key]) -> Option<Vec<(Key, Offset)>> {
         let ends = keys.iter().zip(self.ends_now(keys, false).await);

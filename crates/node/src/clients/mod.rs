@@ -15,7 +15,7 @@ use std::io;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment};
+use shoal_base::{Frame, Moment, mark};
 
 pub use self::client::Client;
 pub use self::guests::Guests;
@@ -215,6 +215,7 @@ impl<T: Transport> Moves<T> {
     /// For [`crate::Driver::disconnect`].
     pub fn see_off(&mut self, now: Moment, mut client: Client<T>) {
         if client.is_away() {
+            mark!("node: a connection is closed while an I/O thread has it");
             self.to_recall.push(client.id);
             self.closed.insert(client.id, client);
         } else {

@@ -347,13 +347,13 @@ impl Log {
         Compacted { cleaned: self.state.cleaning.cleaned, purged: self.purged() }
     }
 
-    /// Puts a repaired copy in a segment's place. There is none if compaction has left nothing of it.
-    pub(crate) fn replace_segment(&mut self, old: FileId, new: Option<Segment>, compacted: Compacted) {
+    /// Puts the parts of a repaired copy in a segment's place. There are none if compaction has left nothing of it.
+    pub(crate) fn replace_segment(&mut self, old: FileId, new: &[Segment], compacted: Compacted) {
         let State { segments, cleaning, .. } = &mut self.state;
         let at = segments.iter().position(|it| it.file == old).expect("a repair ends with its segment");
         // The patches say nothing of later tombstones.
         let purged = compacted.purged.min(segments[at].end);
-        segments.splice(at..=at, new);
+        segments.splice(at..=at, new.iter().copied());
         cleaning.cleaned = cleaning.cleaned.min(compacted.cleaned);
         cleaning.purged = cleaning.purged.max(purged);
         self.copied_clean = self.copied_clean.min(compacted.cleaned);

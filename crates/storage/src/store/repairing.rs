@@ -47,6 +47,8 @@ pub(super) struct Repairing {
 
 struct Repair {
     input: Segment,
+    /// Earlier outputs, each of which ends with a hole.
+    finished: Vec<Segment>,
     output: Segment,
     cursor: Offset,
     /// Has yet to be written, and begins no earlier than `cursor`.
@@ -58,12 +60,26 @@ struct Repair {
     /// What was known of the log when it began no longer holds.
     is_called_off: bool,
     last_step: Moment,
-    holes: Vec<Range<Offset>>,
+    holes: Vec<(FileId, Range<Offset>)>,
     /// Where a hole, or a patch that may have holes, was last tried. If the cursor is still there, that failed.
     hole_tried_at: Option<Offset>,
 }
 
 impl Repair {
+    fn garbage(&self) -> impl Iterator<Item = Garbage> {
+        self.finished.iter().chain([&self.output]).map(Garbage::of)
+    }
+
+    /// Within one segment, a read would take that gap for more damage, and have it repaired again.
+    fn has_gap_after_hole(&self) -> bool {
+        let leaves_gap = |patch: &Patch| match patch.batches.first() {
+            Some(first) => self.cursor < first.0.header().base_offset(),
+            None => !patch.is_hole,
+        };
+        self.holes.last().is_some_and(|(file, hole)| *file == self.output.file && hole.end == self.cursor)
+            && self.patch.as_ref().is_some_and(|it| it.offsets.start == self.cursor && leaves_gap(it))
+    }
+
     /// For a patch that is about to be written. Returns whether it may lack records that only this log has had.
     fn take_stock_of(&mut self, patch: &Patch, log: &Log) -> bool {
         self.provenance = self.provenance.resting_on(patch.provenance);
@@ -146,6 +162,7 @@ impl Store {
         let cursor = input.base.min(from);
         repairs.push_back(Repair {
             input,
+            finished: Vec::new(),
             output,
             cursor,
             patch: Some(patch),
@@ -297,10 +314,15 @@ impl Store {
         for _ in 0..self.repairing.repairs.len() {
             let mut repair = self.repairing.repairs.pop_front()?;
             if !self.is_worth_going_on(&repair, now) {
-                self.remove_when_synced([Garbage::of(&repair.output)]);
+                self.remove_when_synced(repair.garbage());
             } else if repair.cursor >= repair.input.end {
                 self.finish_repair(now, repair);
             } else {
+                if repair.has_gap_after_hole() {
+                    let file = self.upkeep.new_file(repair.input.file.partition);
+                    let next = Segment::new(file, repair.cursor, repair.input.created);
+                    repair.finished.push(std::mem::replace(&mut repair.output, next));
+                }
                 let slice = self.plan_slice(&mut repair);
                 self.repairing.in_flight = slice.is_some();
                 self.repairing.repairs.push_back(repair);
@@ -378,12 +400,12 @@ impl Store {
         let at = repairs.iter().position(|repair| repair.output.file == slice.output.file);
         let at = at.expect("no repair ends while a slice is in flight");
         if let Some(trouble) = slice.trouble {
-            repairs.remove(at);
-            self.remove_when_synced([Garbage::of(&slice.output)]);
+            let repair = Repair { output: slice.output, ..repairs.remove(at).expect("it was just found") };
+            self.remove_when_synced(repair.garbage());
             return Err(trouble);
         }
         let repair = &mut repairs[at];
-        repair.holes.extend(slice.makes_hole.then_some(repair.cursor..slice.cursor));
+        repair.holes.extend(slice.makes_hole.then_some((slice.output.file, repair.cursor..slice.cursor)));
         (repair.output, repair.cursor, repair.last_step) = (slice.output, slice.cursor, now);
         slice.flaw.into_iter().for_each(|flaw| self.note_damage(slice.input.file, flaw));
         Ok(())
@@ -392,18 +414,19 @@ impl Store {
     fn finish_repair(
         &mut self,
         now: Moment,
-        Repair { input, output, compacted, provenance, holes, .. }: Repair,
+        Repair { input, finished, output, compacted, provenance, holes, .. }: Repair,
     ) {
         let id = input.file.partition;
         let log = self.logs.get_mut(&id).expect("a repair ends with its log");
         mark!("storage: a damaged segment is repaired");
         tracing::info!("{} is mended, as {}", input.file.log_name(), output.file.log_name());
-        let is_useful = output.size > 0 && output.end > log.start();
-        log.replace_segment(input.file, is_useful.then_some(output.closed()), compacted);
-        holes.into_iter().for_each(|hole| _ = log.note_damage(output.file, hole));
-        self.background.sync_with_checkpoint(output.file);
+        let outputs = finished.into_iter().chain([output]).map(Segment::closed);
+        let (useful, useless): (Vec<_>, Vec<_>) = outputs.partition(|it| it.size > 0 && it.end > log.start());
+        log.replace_segment(input.file, &useful, compacted);
+        holes.into_iter().for_each(|(file, hole)| _ = log.note_damage(file, hole));
+        useful.iter().for_each(|output| self.background.sync_with_checkpoint(output.file));
         self.note_deletion();
-        self.remove_after_checkpoint(now, [input].into_iter().chain((!is_useful).then_some(output)));
+        self.remove_after_checkpoint(now, [input].into_iter().chain(useless));
         self.await_checkpoint(input.file);
         self.set_provenance(id, provenance.resting_on(self.logs[&id].provenance()));
         self.hasten_checkpoint(now);

@@ -111,7 +111,7 @@ impl Billing {
         self.sim.roll(|dice| dice.pick(&self.outputs))
     }
 
-    /// Lost decisions may have let objects expire, which are then missing. Retention is paused, so the operator gives them up.
+    /// Lost decisions may have let objects expire, which are then missing. Retention is paused, so the operator gives up just those.
     pub fn give_up_expired_objects(&self) -> Task {
         let expiring =
             Vec::from_iter(self.outputs.iter().filter(|it| it.topic.starts_with("brief")).cloned());
@@ -120,7 +120,10 @@ impl Billing {
                 for partition in &expiring {
                     let (image, id) = (sim.image(), sim.world().id_of(partition));
                     let bad = id.into_iter().flat_map(|id| image.tiers.bad_objects_of(id));
-                    if let Some(end) = bad.filter(|it| it.is_missing).map(|it| it.offsets.end).max() {
+                    let missing = bad.filter(|it| it.is_missing).map(|it| it.offsets.end).max();
+                    let expired = id.and_then(|id| sim.world().checks.order.lost_start_of_tier(id));
+                    if let Some(end) = missing.min(expired) {
+                        sim.world().tally.add("operator: gives up objects whose expiry was forgotten", 1);
                         _ = sim.delete_records(sim.any_broker(), partition, end).await;
                     }
                 }

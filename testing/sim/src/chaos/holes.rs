@@ -15,6 +15,9 @@ use crate::{Backup, Dice, Drive, JobKind, Sim, TopicPartition, ms, secs};
 
 const TOPIC: &str = "table";
 
+/// The offset of each key's value.
+type Table = BTreeMap<Vec<u8>, Offset>;
+
 struct Story<'a> {
     sim: &'a Sim,
     dice: Dice,
@@ -162,18 +165,36 @@ impl Story<'_> {
         let partition = &self.partition;
         let replicas = self.sim.state_of(partition).expect("it exists").replicas;
         let trusted = replicas.iter().filter(|it| it.replica_state == ReplicaState::Trusted);
-        let tables = Vec::from_iter(trusted.filter_map(|it| Some((it.broker, self.table_of(it.broker)?))));
-        if tables.iter().any(|(_, table)| *table != tables[0].1) {
-            broken!(Offsets, "the trusted copies of {partition} give keys different values: {tables:?}");
+        let mut tables = Vec::from_iter(trusted.map(|it| (it.broker, self.table_of(it.broker))));
+        // Damage that nobody has found yet may hide a later value of any key that is not written again after it.
+        let is_alike = |(_, (one, a)): &(_, (Table, Offset)), (_, (other, b)): &(_, (Table, Offset))| {
+            let is_sure = |it: &(_, &Offset)| it.1 >= a.max(b);
+            one.iter().filter(is_sure).eq(other.iter().filter(is_sure))
+        };
+        while let Some(table) = tables.pop() {
+            if let Some(other) = tables.iter().find(|it| !is_alike(it, &table)) {
+                broken!(
+                    Offsets,
+                    "the trusted copies of {partition} give keys different values: {table:?}, {other:?}"
+                );
+            }
         }
     }
 
-    /// The offset of each key's value. `None` if the copy has damage that nobody has found yet.
-    fn table_of(&self, broker: BrokerId) -> Option<BTreeMap<Vec<u8>, Offset>> {
+    /// With the offset at which the copy's last damage ends.
+    fn table_of(&self, broker: BrokerId) -> (Table, Offset) {
         let (image, mut table) = (self.sim.image(), BTreeMap::new());
         let skips = image.skips(self.sim.world().id_of(&self.partition).expect("it exists"));
         let reads = self.sim.world().reads_of_disk(broker, &self.partition);
-        let batches = reads.into_iter().collect::<Option<Vec<_>>>()?.concat();
+        let sound_from = reads.iter().rposition(Option::is_none).map_or(0, |damaged| {
+            reads[damaged..]
+                .iter()
+                .flatten()
+                .flatten()
+                .next()
+                .map_or(Offset::MAX, |it| it.header().base_offset())
+        });
+        let batches = Vec::from_iter(reads.into_iter().flatten().flatten());
         for batch in batches.iter().filter(|it| !skips.iter().any(|skip| skip.hides(it.header()))) {
             let mut records = Records::of(batch).expect("a client has made it");
             while let Some(record) = records.next_record().expect("a client has made it") {
@@ -185,6 +206,6 @@ impl Story<'_> {
                 };
             }
         }
-        Some(table)
+        (table, sound_from)
     }
 }

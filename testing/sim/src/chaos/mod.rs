@@ -117,6 +117,8 @@ fn draw_thresholds(dice: &mut Dice) -> Lowered {
         "replication: bytes of a range" => 0.75,
         // Nor is an internal topic compacted.
         "coordinator: bytes of a segment" => 0.75,
+        // Nor has a tier more objects than one page names.
+        "tier: bytes of an object" | "tier: names in a page" => 0.75,
         // Only what the control planes carry can be made late.
         "replication: bytes on a link that a message about a transaction follows" => 0.6,
         _ => share,
@@ -189,6 +191,7 @@ async fn storm(sim: Sim, plan: Plan) {
     extras.pause().await;
     sim.audit().await;
     extras.work_through(&sim, endings::tell_one(&sim)).await;
+    tiers::wind_up(&sim).await;
 }
 
 async fn rage_and_heal(sim: &Sim, nemesis: &mut Nemesis, plan: Plan) {

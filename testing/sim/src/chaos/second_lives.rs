@@ -63,6 +63,8 @@ async fn revert(sim: &Sim, victim: BrokerId) {
     }
     sim.cut(&[victim], &holders);
     let was_pinged = sim.world().process(victim).is_some_and(|it| it.control.pongs() > 0);
+    // Its own count excuses only a young run.
+    let was_pinged = was_pinged || sim.world().is_steady(victim);
     sim.revert(&snapshot);
     latecomer.request_timeout = dice.span(ms(2), ms(15));
     _ = latecomer.try_write_at(victim).await;

@@ -1,8 +1,10 @@
 //! Tiered topics in a storm. The object store's troubles come and go beside the storm's faults, and are not among them.
 
 use bytes::Bytes;
+use shoal_base::{Offset, Version};
 
-use crate::{Dice, Sim, StoreWeather, Task, ms, secs};
+use crate::check::TIME_TO_REPAIR;
+use crate::{Dice, Sim, StoreWeather, Task, TopicPartition, ms, secs};
 
 /// Local copies go within the time of a storm.
 fn draw_config(dice: &mut Dice) -> Vec<(&'static str, String)> {
@@ -68,4 +70,44 @@ async fn harm_store(sim: Sim) {
         }
         sim.sleep(dice.up_to(secs(3))).await;
     }
+}
+
+/// A seed's last act. A tiered partition is searched by time and cut, and its topic is deleted. Its records must leave the store.
+pub async fn wind_up(sim: &Sim) {
+    if sim.objects().is_empty() || sim.world().checks.excuses.has_waived_all {
+        return;
+    }
+    sim.heal();
+    sim.settle().await;
+    let (image, dice) = (sim.image(), &mut sim.dice());
+    let with_tier = |it: TopicPartition| Some((image.tiers.get(sim.world().id_of(&it)?)?.offsets(), it));
+    let tiers = sim.partitions().into_iter().filter_map(with_tier).filter(|(offsets, _)| !offsets.is_empty());
+    let Some((offsets, partition)) = tiers.max_by_key(|(offsets, _)| offsets.end - offsets.start) else {
+        return;
+    };
+    let uuid = image.topic_named(&partition.topic).expect("it has a tier").uuid;
+    let mut any_offset = || dice.between(offsets.start as u64, offsets.end as u64 - 1) as Offset;
+    let leader = || sim.leader_of(&partition).unwrap_or(sim.any_broker());
+    let await_erasure = async |end| {
+        while sim.stored_records_before(uuid, partition.index, end) > 0 {
+            sim.sleep(secs(1)).await;
+        }
+        sim.world().tally.add("deletion: stores searched for deleted records", 1);
+    };
+    for _ in 0..3 {
+        sim.look_up_time_of(leader(), &partition, any_offset()).await;
+    }
+    if image.version >= Version::THIRD {
+        let start = any_offset() + 1;
+        sim.within(TIME_TO_REPAIR, "deleted records leave their objects", async {
+            sim.configure_cluster(&[("erasure.deadline.ms", "6000".to_owned())]).await;
+            while sim.delete_records(leader(), &partition, start).await.is_err() {
+                sim.sleep(ms(100)).await;
+            }
+            await_erasure(start).await;
+        })
+        .await;
+    }
+    sim.delete_topic(&partition.topic).await;
+    sim.within(TIME_TO_REPAIR, "a deleted topic's objects go", await_erasure(Offset::MAX)).await;
 }

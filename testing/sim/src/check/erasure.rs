@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shoal_base::{Batch, BatchHeader, BrokerId, Date, Now};
+use shoal_base::{Batch, BatchHeader, BrokerId, Date, Now, Offset, PartitionId};
 use shoal_disk::{Disk, MemoryDisk};
 use shoal_records::Records;
 use shoal_storage::Store;
@@ -20,6 +20,14 @@ impl World {
     /// Lets a copy of the disk run idle until the deadline, and then searches all its bytes for batches.
     pub(super) fn audit_erasure(&mut self, broker: BrokerId) {
         let Remains { mut store, disk, rot, .. } = self.remains_of(broker);
+        // A write that the power cut has torn was not deleted.
+        let uncut = self.machine(broker).device(Drive::Logs).disk.copy();
+        let torn = served_batches(
+            &mut Store::recover_with(&uncut, self.setup.storage).expect("a disk that works recovers"),
+            &uncut,
+            |id| store.log(id).map_or(0, |log| log.end()),
+        );
+        self.tally.add("deletion: torn batches that are not taken for deleted", torn.len() as u64);
         let (deadline, mut now, mut jobs) = (secs(15), Now::default(), Vec::new());
         store.set_erasure_deadline(deadline);
         while now.at - Now::default().at < deadline {
@@ -32,13 +40,7 @@ impl World {
         }
         let (files, copy) = (disk.files(), disk.copy());
         let mut store = Store::recover_with(&copy, self.setup.storage).expect("likewise");
-        let mut served = served_batches(&mut store, &copy);
-        // A write that the power cut has torn was not deleted.
-        let uncut = self.machine(broker).device(Drive::Logs).disk.copy();
-        served.extend(served_batches(
-            &mut Store::recover_with(&uncut, self.setup.storage).expect("likewise"),
-            &uncut,
-        ));
+        let served = &served_batches(&mut store, &copy, |_| 0) | &torn;
         let has_damage =
             rot.is_any() && store.partitions().any(|id| store.log(id).is_some_and(|it| it.is_damaged()));
         // Without peers nothing is repaired, so a harmed file stays, and so do the shared files that it points into.
@@ -65,12 +67,16 @@ impl World {
     }
 }
 
-/// The checksums of the batches that have no record before their log's start.
-fn served_batches(store: &mut Store, disk: &MemoryDisk) -> BTreeSet<u32> {
+/// The checksums of the batches from an offset on that have no record before their log's start.
+fn served_batches(
+    store: &mut Store,
+    disk: &MemoryDisk,
+    from: impl Fn(PartitionId) -> Offset,
+) -> BTreeSet<u32> {
     let mut served = BTreeSet::new();
     for id in Vec::from_iter(store.partitions()) {
         let (start, end) = store.log(id).map_or((0, 0), |log| (log.start(), log.end()));
-        let mut position = start;
+        let mut position = start.max(from(id));
         while position < end {
             let batches = read(store, disk, id, position, end).unwrap_or_default();
             if batches.is_empty() {

@@ -44,6 +44,8 @@ pub struct Liveness {
     has_exited: Vec<bool>,
     /// By broker: whether it has, in that same time, been a fenced voter once `silent.voter.wait.ms` had passed.
     was_given_up: Vec<bool>,
+    /// By broker: whether it has been steady beside a majority of the voters, which has lasted since.
+    had_its_say: Vec<bool>,
     /// The first and the last sight of a fenced voter, with no gap that a controller is sure to have noticed.
     voters_fenced: Option<(Duration, Duration)>,
     /// Since when enough of the voters of the day have been among those.
@@ -64,6 +66,7 @@ impl Liveness {
             kept_out_at: never,
             has_exited: vec![false; brokers],
             was_given_up: vec![false; brokers],
+            had_its_say: vec![false; brokers],
             voters_fenced: None,
             unreadable: BTreeMap::new(),
             majority_since: None,
@@ -99,6 +102,12 @@ impl World {
         let since = self.checks.liveness.majority_since.unwrap_or(now);
         self.checks.liveness.majority_since =
             self.has_majority(|voter| core.contains(&voter)).then_some(since);
+        let has_majority = self.has_steady_majority();
+        for broker in self.brokers() {
+            let is_steady = self.is_steady(broker);
+            let had_its_say = &mut self.checks.liveness.had_its_say[broker.0 as usize];
+            *had_its_say = has_majority && (*had_its_say || is_steady);
+        }
         self.check_leaders();
         self.check_cuts();
     }
@@ -250,11 +259,21 @@ impl World {
         }
     }
 
-    /// Decisions are known to be lost, and a broker that has no replica on record is down, or has the log.
+    /// Decisions are known to be lost, and a broker without a replica on record may have the latest log. Either it has one
+    /// that goes beyond every replica's, or it is down, has had no time to say so, and has not been given up.
     fn may_have_moved(&self, image: &Image, id: PartitionId, partition: &Partition) -> bool {
-        let may_hold =
-            |broker| self.process(broker).is_none_or(|it| it.data.replicas().store().log(id).is_some());
-        image.losses().are_settings_in_doubt()
+        let rank =
+            |broker| self.process(broker)?.data.replicas().store().log(id).map(|it| (it.stamp(), it.end()));
+        let may_hold = |broker| match self.process(broker) {
+            Some(_) => partition.brokers().all(|it| rank(it) < rank(broker)),
+            None => {
+                !self.checks.liveness.had_its_say[broker.0 as usize]
+                    && !image.is_gone(broker)
+                    && image.possible_holders().any(|it| it == broker)
+            }
+        };
+        self.checks.excuses.has_lost_decisions
+            && image.losses().are_settings_in_doubt()
             && !self.checks.has_taken_over
             && self.brokers().any(|broker| partition.replica(broker).is_none() && may_hold(broker))
     }
@@ -300,7 +319,7 @@ impl World {
             || machine.metadata_lag > NEW_LEADER_WITHIN && self.process(broker).is_some_and(is_behind)
     }
 
-    fn is_steady(&self, broker: BrokerId) -> bool {
+    pub(crate) fn is_steady(&self, broker: BrokerId) -> bool {
         self.checks.liveness.steady_since[broker.0 as usize]
             .is_some_and(|since| self.now - since > NEW_LEADER_WITHIN)
     }

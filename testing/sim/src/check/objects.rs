@@ -1,16 +1,20 @@
 //! An object goes only with its records, and what a replica has trimmed is in the store.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use shoal_base::{Batch, BrokerId, Offset, PartitionId};
 use shoal_metadata::StoreTrouble;
+use shoal_records::Records;
 use uuid::Uuid;
 
 use super::deletion::TIME_TO_EXPIRE;
 use super::excuses::name_of;
 use crate::promise::broken;
 use crate::world::World;
-use crate::{Sim, TopicPartition, secs};
+use crate::{Sim, TopicPartition, ms, secs};
 
 /// After a job has met trouble: for the time by which that job was delayed, the longest pause, and a listing.
 const TIME_FOR_THE_STORE: Duration = secs(45);
@@ -35,6 +39,20 @@ impl Key {
             end: end.parse().ok()?,
         })
     }
+}
+
+/// All that a consumer is told of each of the object's records at these offsets, but its headers.
+fn records_in(mut object: Bytes, offsets: Range<Offset>) -> Vec<impl PartialEq> {
+    let mut found = Vec::new();
+    while let Ok(batch) = Batch::split_from(&mut object) {
+        let mut records = Records::of(&batch).expect("a broker has checked it");
+        while let Some(it) = records.next_record().expect("a broker has checked it") {
+            let contents = [it.key, it.value].map(|it| it.map(Vec::from));
+            let record = (it.offset, batch.header().leader_epoch(), it.timestamp, contents);
+            found.extend(offsets.contains(&it.offset).then_some(record));
+        }
+    }
+    found
 }
 
 impl World {
@@ -103,18 +121,18 @@ impl World {
         if let Some(topic) = self.checks.order.newest.topic_with_uuid(key.topic) {
             let partition = TopicPartition { topic: topic.name.as_str().into(), index: key.index };
             self.checks.ledger.clocks.unix_ms = self.unix_ms();
-            // What a sound object of the same history holds may go early.
-            let last_epoch = |object: &str| {
-                let mut bytes = self.bucket.sent.get(object)?.clone();
-                let mut batches = std::iter::from_fn(|| Batch::split_from(&mut bytes).ok());
-                batches.find(|it| key.end <= it.header().end_offset()).map(|it| it.header().leader_epoch())
+            // Records may go early if a sound object has the very same.
+            let records =
+                |object: &str, from| Some(records_in(self.bucket.sent.get(object)?.clone(), from..key.end));
+            let stands_in = |other: &str, base: Offset| {
+                let from = base.max(key.base);
+                self.bucket.is_as_sent(other) && records(other, from) == records(deleted, from)
             };
-            let stands_in =
-                |other: &str| self.bucket.is_as_sent(other) && last_epoch(other) == last_epoch(deleted);
             let others =
                 self.bucket.objects.range(folder.to_owned()..).take_while(|it| it.0.starts_with(folder));
             let held = others.filter_map(|(other, _)| {
-                Key::parse(other).filter(|it| (it.base + 1..=it.end).contains(&key.end) && stands_in(other))
+                Key::parse(other)
+                    .filter(|it| (it.base + 1..=it.end).contains(&key.end) && stands_in(other, it.base))
             });
             self.checks.ledger.check_start(&partition, held.map(|it| it.base).fold(key.end, Offset::min));
         }
@@ -122,6 +140,16 @@ impl World {
 }
 
 impl Sim {
+    /// How many of the partition's records before this offset can be read in the store.
+    pub(crate) fn stored_records_before(&self, topic: Uuid, index: i32, end: Offset) -> usize {
+        let bucket = &self.world().bucket;
+        let is_meant = |key: &&String| {
+            Key::parse(key).is_some_and(|it| (it.topic, it.index) == (topic, index) && it.base <= end)
+        };
+        let objects = bucket.objects.keys().filter(is_meant).filter_map(|key| bucket.sent.get(key));
+        objects.map(|object| records_in(object.clone(), 0..end).len()).sum()
+    }
+
     /// For a healed cluster that takes no more writes. Its tiered topics are uploaded and trimmed, and no alarm is left.
     pub(super) async fn audit_tiers(&self, partitions: &[TopicPartition]) {
         if !self.world().setup.has_object_store {
@@ -140,16 +168,16 @@ impl Sim {
         };
         let since = self.now();
         let mut limit = since + secs(10) + self.world().time_for_tiers(since);
-        let mut ends = std::collections::BTreeMap::new();
+        let ends = || {
+            let keys = self.objects().into_iter().filter_map(|key| Key::parse(&key));
+            keys.map(|it| (it.topic, it.index, it.end))
+        };
+        let (mut uploaded, time_to_upload) =
+            (BTreeSet::from_iter(ends()), ms(10) + self.world().setup.disk_delay);
         loop {
             let tiers = self.image().tiers;
-            // A long log on a slow disk takes the time that it needs.
-            for partition in partitions.iter().filter(|it| is_untrimmed(it).is_some()) {
-                let end = self.world().id_of(partition).and_then(|id| tiers.get(id)).map(|tier| tier.end);
-                if ends.insert(partition, end).is_none_or(|before| before < end) {
-                    limit = limit.max(self.now() + TIME_TO_EXPIRE);
-                }
-            }
+            // Objects may be so small that a log makes thousands.
+            limit += time_to_upload * ends().filter(|&end| uploaded.insert(end)).count() as u32;
             let untrimmed = partitions.iter().find_map(|it| Some((it, is_untrimmed(it)?)));
             if untrimmed.is_none() && tiers.troubles.is_empty() && self.world().object_alarm().is_none() {
                 return;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId, Versions};
+use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, Versions};
 use shoal_metadata::{DiskMark, Image, LogDisk, Partition, Registration, ReplicaState};
 use tracing::info;
 
@@ -53,6 +53,11 @@ impl Order {
 
     pub fn all_images(&self) -> impl Iterator<Item = &Image> {
         self.abandoned.values().chain(self.images.values())
+    }
+
+    /// How far the history before the last loss of decisions had let the partition's objects go.
+    pub fn lost_start_of_tier(&self, id: PartitionId) -> Option<Offset> {
+        self.abandoned.values().filter_map(|image| Some(image.tiers.get(id)?.start)).max()
     }
 
     pub fn was_drained(&self, broker: BrokerId) -> bool {

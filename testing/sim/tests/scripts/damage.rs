@@ -769,3 +769,67 @@ fn short_spells_of_failing_reads_pass_the_audit_although_reads_hang_between_them
         }
     });
 }
+
+/// Both copies lose one record. A has it in a segment of its own, and B cannot tell it from the gap that follows it.
+async fn lose_a_record_before_a_gap(sim: &Sim, may_skip: bool) -> TopicPartition {
+    let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+    (producer.least_record_bytes, producer.record_bytes) = (1100, 1100);
+    for _ in 0..60 {
+        producer.write().await;
+    }
+    sim.configure_topic("t", &[("cleanup.policy", "compact".into()), ("segment.ms", "100".into())]).await;
+    sim.sleep(FOR_GOOD).await;
+    sim.configure_topic("t", &[("segment.bytes", "1024".into())]).await;
+    sim.wipe(A, &[Drive::Logs]);
+    sim.start(A);
+    sim.sleep(FOR_GOOD).await;
+    sim.expect(secs(120), "A leads again", || sim.leader_of(&partition) == Some(A)).await;
+    if may_skip {
+        give_up(sim, &partition, A).await;
+        // It is then not vouched for before the skip, and its copy takes longer to replace than B's to repair.
+        sim.delay_metadata(A, ms(200));
+        sim.delay_jobs(A, JobKind::Segments, ms(100));
+    }
+    let kept = Vec::from_iter(sim.batches_on_disk(B, &partition).iter().map(|it| it.header().base_offset()));
+    let lost = kept.windows(2).find(|it| it[0] + 1 < it[1]).expect("compaction has left gaps")[0];
+    [A, B].into_iter().for_each(|it| sim.damage_batch(it, &partition, lost));
+    _ = sim.fetch_at(A, &partition, lost).await;
+    await_alarm(sim).await;
+    sim.sleep(secs(5)).await;
+    partition
+}
+
+/// Seed 770003679 of 55896bb3.
+#[test]
+fn a_lost_record_before_a_gap_can_be_given_up() {
+    apart(async |sim| {
+        let partition = lose_a_record_before_a_gap(sim, true).await;
+        await_repairing(sim, &partition, &[A, B]).await;
+    });
+}
+
+#[test]
+fn until_then_its_segment_is_mended_only_once() {
+    apart(async |sim| {
+        let partition = lose_a_record_before_a_gap(sim, false).await;
+        let repairs = || shoal_base::marks::times_reached("storage: a damaged segment is repaired");
+        sim.sleep(FOUND).await;
+        assert_eq!(repairs(), 1);
+        give_up(sim, &partition, B).await;
+        await_repairing(sim, &partition, &[A, B]).await;
+    });
+}
+
+/// Seed 770008255 of 55896bb3, and `journal/bugs/damaged-leader-yields-in-vain.md`.
+#[test]
+#[should_panic(expected = "writes go on without the records that nobody acknowledged")]
+fn a_new_partition_needs_no_operator_if_its_follower_was_full_and_its_leader_is_damaged() {
+    apart(async |sim| {
+        sim.leave_room(B, 0);
+        let partition = stillborn(sim, &[A, B]).await;
+        sim.grow_disks();
+        sim.allow_alarms();
+        let what = "writes go on without the records that nobody acknowledged";
+        sim.within(secs(90), what, async { sim.producer(&partition).await.write().await }).await;
+    });
+}

@@ -134,6 +134,22 @@ fn leaders_leave_a_link_that_a_surge_makes_too_narrow_within_two_seconds() {
 }
 
 #[test]
+fn so_do_those_of_a_controller() {
+    script(nine(), async move |sim| {
+        let (load, victim) = (calm_load(sim).await, sim.controller().unwrap());
+        load.records.set(20);
+        Illness::Cap(600_000).befall(sim, victim);
+        sim.sleep(secs(3)).await;
+        assert_eq!(times_lagged(sim), 0);
+        load.records.set(160);
+        let began = sim.now();
+        sim.expect(secs(8), "it leads nothing", || !leads_anything(sim, victim)).await;
+        assert!(sim.now() - began <= secs(2), "the controller's leaders left after {:?}", sim.now() - began);
+        load.stop(sim);
+    });
+}
+
+#[test]
 fn but_not_one_that_carries_nothing_for_two_seconds() {
     for outage in [700, 1400, 2000].map(ms) {
         script(nine(), async move |sim| {

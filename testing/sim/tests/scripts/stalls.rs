@@ -562,6 +562,19 @@ fn a_demoted_leader_makes_way_for_restarted_followers_of_which_one_is_full() {
     });
 }
 
+/// Seeds 210096501 of 11325419 and 770008831 of 55896bb3, and `journal/bugs/demoted-leader-returns-beside-a-fenced-follower.md`.
+#[test]
+#[should_panic(expected = "the one follower that is left leads")]
+fn a_demoted_leader_that_has_made_way_stays_away_if_one_follower_is_fenced() {
+    apart(async |sim| {
+        sim.go_unattended().await;
+        let partition = make_way(sim).await;
+        sim.crash(C);
+        let leads = || sim.leader_of(&partition) == Some(B);
+        sim.expect(FAILOVER, "the one follower that is left leads", leads).await;
+    });
+}
+
 /// Seed 78017661 of eaaf552.
 #[test]
 fn a_reassignment_does_not_bring_back_a_demoted_leader_that_has_made_way() {

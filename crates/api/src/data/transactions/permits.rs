@@ -206,6 +206,7 @@ fn prepare(
         return Err(Refusal::StaleProducerEpoch);
     }
     if number <= transactions.last_number(producer.id) {
+        mark!("api: a permit comes after its transaction's marker");
         return Ok(false);
     }
     if transactions.open().contains_key(&producer.id)

@@ -174,6 +174,34 @@ fn a_gap_that_an_abort_has_left_is_told_at_once() {
     assert_eq!(cluster.write_in(2, client, 2, 5), Some(Err(ErrorCode::UnknownProducerId)));
 }
 
+/// Unlike librdkafka, these may still await the earlier batch's answer from another leader.
+#[test]
+fn other_clients_may_fill_such_a_gap_and_are_told_of_it_after_ten_seconds() {
+    let retry = Some(Err(ErrorCode::RequestTimedOut));
+    for software in [None, Some("apache-kafka-java"), Some("kgo"), Some("sarama")] {
+        let with_a_gap = || {
+            let (mut cluster, client) = after_an_abort();
+            if let Some(name) = software {
+                cluster.call(
+                    client,
+                    3,
+                    &ApiVersionsRequest::default().with_client_software_name(name.into()),
+                );
+            }
+            assert_eq!(cluster.write_in(2, client, 2, 5), retry);
+            (cluster, client)
+        };
+        let (mut cluster, client) = with_a_gap();
+        assert_eq!([1, 2].map(|first| cluster.write_in(2, client, first, 5)), [Some(Ok(2)), Some(Ok(3))]);
+        let (mut cluster, client) = with_a_gap();
+        for second in 1..=10 {
+            cluster.wait(1000);
+            let outcome = if second < 10 { retry } else { Some(Err(ErrorCode::OutOfOrderSequenceNumber)) };
+            assert_eq!(cluster.write_in(2, client, 2, 5), outcome, "{software:?} after {second} s");
+        }
+    }
+}
+
 #[test]
 fn an_evicted_producer_can_begin_a_new_epoch_but_not_repeat_an_old_one() {
     for (version, epoch, is_taken) in [(11, 0, false), (11, 1, true), (12, 1, true)] {

@@ -1,0 +1,16 @@
+# demoted-leader-returns-beside-a-fenced-follower
+
+**Status:** open, no time. **Kind:** E.
+
+**What is left:** A useless leader that has made way for two restarted followers gets its partitions back if one of those is fenced before they elect, even with `auto.gone.after.ms`. Stop it, and the other leads.
+
+**Met:** in rare faults.
+
+**Test:** `a_demoted_leader_that_has_made_way_stays_away_if_one_follower_is_fenced`.
+
+**Found by:** the simulator's seeds 210096501 at `11325419`, and 770008831 at `55896bb3`.
+
+The leader received no metadata, and the follower was fenced for its lost floating address. A leader makes way only for two, so this is [demoted-leader-keeps-it](demoted-leader-keeps-it.md) with a third copy that does not count.
+The one follower could serve reads, and take writes only with `min.insync.replicas=1`.
+
+We had blamed the first seed on the check, which fails only once that leader is fenced too. The wait is real, so the check is unchanged, and such a seed still fails.
