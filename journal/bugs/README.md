@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (578)
+## Fixed (593)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -112,6 +112,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [compressible-backfill-refused](compressible-backfill-refused.md), [consume-skips-partitions](consume-skips-partitions.md),
   [consume-stale-end](consume-stale-end.md), [consumer-at-the-end-is-called-stuck](consumer-at-the-end-is-called-stuck.md),
   [controller-that-commits-nothing-is-healthy](controller-that-commits-nothing-is-healthy.md),
+  [coordinator-has-not-heard-of-a-closing](coordinator-has-not-heard-of-a-closing.md),
   [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
   [deleted-acls-misreported](deleted-acls-misreported.md), [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
@@ -175,7 +176,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [status-misjudges-damage](status-misjudges-damage.md), [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
   [two-survivors-take-over](two-survivors-take-over.md), [unawaited-write-dropped](unawaited-write-dropped.md),
-  [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md), [unset-unknown-name](unset-unknown-name.md),
+  [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
+  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md), [unset-unknown-name](unset-unknown-name.md),
   [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md),
   [verify-passes-a-group-that-went-back-to-the-source](verify-passes-a-group-that-went-back-to-the-source.md),
   [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md),
@@ -183,7 +185,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md),
   [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
-  [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
+  [arrival-cannot-reach-leader](arrival-cannot-reach-leader.md), [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
+  [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
   [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
   [compaction-of-large-keys](compaction-of-large-keys.md), [consume-waits-for-ever](consume-waits-for-ever.md),
@@ -199,15 +202,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
   [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
-  [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
-  [hung-leader-elected-again](hung-leader-elected-again.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
+  [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [half-deaf-voter](half-deaf-voter.md),
+  [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
+  [hole-before-a-gap-is-mended-for-ever](hole-before-a-gap-is-mended-for-ever.md), [hung-leader-elected-again](hung-leader-elected-again.md),
+  [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
   [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md),
   [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
   [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
-  [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
+  [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md),
+  [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lone-survivor-cannot-use-its-deed](lone-survivor-cannot-use-its-deed.md),
   [lying-peer-panics](lying-peer-panics.md), [many-acls-slow-restart](many-acls-slow-restart.md),
@@ -216,16 +222,19 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [moving-leader-stays](moving-leader-stays.md), [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
   [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
-  [new-voter-is-not-answered](new-voter-is-not-answered.md), [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md),
-  [nobody-freezes](nobody-freezes.md), [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md),
-  [odd-session-hangs-broker](odd-session-hangs-broker.md), [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
+  [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
+  [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
+  [odd-answer-to-a-deletion-ends-brokers](odd-answer-to-a-deletion-ends-brokers.md), [odd-session-hangs-broker](odd-session-hangs-broker.md),
+  [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
+  [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
   [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md),
   [open-transaction-stops-a-copy-of-the-last-release](open-transaction-stops-a-copy-of-the-last-release.md), [own-name-is-loopback](own-name-is-loopback.md),
-  [pair-swaps-addresses](pair-swaps-addresses.md), [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md),
-  [promise-displaces-follow](promise-displaces-follow.md), [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md),
-  [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md), [rebuild-fills-all](rebuild-fills-all.md),
-  [recompression-takes-gigabytes](recompression-takes-gigabytes.md),
+  [pair-swaps-addresses](pair-swaps-addresses.md),
+  [paused-broker-does-not-follow-voters-that-went-back](paused-broker-does-not-follow-voters-that-went-back.md),
+  [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
+  [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
+  [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md),
   [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md), [reset-handshake](reset-handshake.md),
   [retention-starves-compaction](retention-starves-compaction.md), [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
   [returning-leader-refuses-every-batch](returning-leader-refuses-every-batch.md), [routers-address](routers-address.md),
@@ -233,7 +242,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
   [single-copy-stalls-behind-a-deletion](single-copy-stalls-behind-a-deletion.md),
   [single-copy-stalls-while-the-source-deletes](single-copy-stalls-while-the-source-deletes.md), [skip-never-fills](skip-never-fills.md),
-  [slow-consumer-starves](slow-consumer-starves.md), [stale-names](stale-names.md),
+  [slow-consumer-starves](slow-consumer-starves.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md), [stale-names](stale-names.md),
   [stop-before-the-raise-is-not-believed](stop-before-the-raise-is-not-believed.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
   [sync-while-loading](sync-while-loading.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
   [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
@@ -278,14 +287,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
   [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
   [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
-  [demoted-leader-comes-back](demoted-leader-comes-back.md),
+  [demoted-leader-comes-back](demoted-leader-comes-back.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md), [drained-broker-rejoins](drained-broker-rejoins.md),
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
   [emptied-log-stays-cramped](emptied-log-stays-cramped.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
   [erasure-skips-objects](erasure-skips-objects.md), [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
-  [fatal-error-is-no-json](fatal-error-is-no-json.md),
+  [fatal-error-is-no-json](fatal-error-is-no-json.md), [follower-with-slow-syncs-leaves-at-once](follower-with-slow-syncs-leaves-at-once.md),
   [forced-promotion-takes-a-finished-group-to-the-start](forced-promotion-takes-a-finished-group-to-the-start.md),
   [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
   [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
@@ -336,9 +345,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [two-clean-stops](two-clean-stops.md), [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-ends-anonymous-producers](upgrade-ends-anonymous-producers.md),
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
-  [user-stops-restarts](user-stops-restarts.md), [woken-broker-says-ready](woken-broker-says-ready.md), [young-gap](young-gap.md).
+  [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
+  [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (39)
+## Partly fixed (42)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -349,15 +359,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
   [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
+  [given-up-transaction-state](given-up-transaction-state.md), [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md),
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
+  [second-given-up-offsets-count](second-given-up-offsets-count.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
 - **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md), [full-cluster-stays-full](full-cluster-stays-full.md),
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
-  [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md), [producer-ids-run-out](producer-ids-run-out.md),
-  [slow-voters-demote-nobody](slow-voters-demote-nobody.md).
-- **Security holes:** [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
+  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md).
+- **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md), [old-password-after-a-crash](old-password-after-a-crash.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
 - **Other broken promises:** [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
@@ -378,7 +389,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (33)
+## There was no time for these (24)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md),
@@ -386,47 +397,37 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md), [seal-can-be-forged](seal-can-be-forged.md),
   [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [given-up-transaction-state](given-up-transaction-state.md), [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md),
-  [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md).
-- **Crashes and hangs:** [assignments-pass-the-limit-of-groups](assignments-pass-the-limit-of-groups.md),
-  [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
-  [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [half-deaf-voter](half-deaf-voter.md),
-  [hang-up-ends-the-admin-of-an-older-sarama](hang-up-ends-the-admin-of-an-older-sarama.md), [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md),
-  [leader-must-compact-first](leader-must-compact-first.md), [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md),
-  [no-controller-unexplained](no-controller-unexplained.md), [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
-  [paused-broker-does-not-follow-voters-that-went-back](paused-broker-does-not-follow-voters-that-went-back.md),
-  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
+  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md).
+- **Crashes and hangs:** [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
+  [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
+  [hang-up-ends-the-admin-of-an-older-sarama](hang-up-ends-the-admin-of-an-older-sarama.md), [leader-must-compact-first](leader-must-compact-first.md),
+  [no-controller-unexplained](no-controller-unexplained.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md),
   [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
-- **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
-  [demoted-leader-keeps-it](demoted-leader-keeps-it.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
-  [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
+  [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md),
+  [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
+  [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
+  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
 
-## No test shows these yet (26)
+## No test shows these yet (21)
 
 - **Lost data:** [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md), [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
-  [coordinator-has-not-heard-of-a-closing](coordinator-has-not-heard-of-a-closing.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
   [forced-tier-tells-a-wrong-end-of-the-sources-epoch](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md),
-  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
-  [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md), [other-false-alarms](other-false-alarms.md),
-  [second-given-up-offsets-count](second-given-up-offsets-count.md).
+  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md), [other-false-alarms](other-false-alarms.md).
 - **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
-  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [start-is-refused-for-good](start-is-refused-for-good.md),
-  [starved-writes-expire](starved-writes-expire.md).
+  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md),
+  [start-is-refused-for-good](start-is-refused-for-good.md), [starved-writes-expire](starved-writes-expire.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
   [waiting-audit-lines-end-with-their-broker](waiting-audit-lines-end-with-their-broker.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
-  [follower-with-slow-syncs-leaves-at-once](follower-with-slow-syncs-leaves-at-once.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md),
   [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md), [rare-seeds-stall](rare-seeds-stall.md),
-  [sometimes-in-time](sometimes-in-time.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
-  [wrong-advice](wrong-advice.md).
+  [sometimes-in-time](sometimes-in-time.md).
 
 ## Limits that no broker can lift (7)
 
