@@ -30,6 +30,11 @@ pub(super) fn tell_what_is_open_again(cx: &mut Context, to: BrokerId, session: S
     }
 }
 
+/// An outdated follower is about to take our batches, among them aborted ones that it had purged and forgotten.
+pub(super) fn tell_before_replacing(cx: &mut Context, to: BrokerId, session: Session, end: Offset) {
+    tell_if(cx, to, session, end, |transactions| !transactions.is_none());
+}
+
 fn tell_if(
     cx: &mut Context,
     to: BrokerId,

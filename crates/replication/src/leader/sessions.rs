@@ -109,7 +109,11 @@ impl Leader {
         let (history, clean_before) = (cx.log(id).history_for(theirs.last), cx.log(id).clean_before());
         let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
         cx.links.send(with, &Message::ToFollower(session, begin));
-        super::markers::tell_what_is_open_again(cx, with, session, theirs);
+        if self.shares_generation_with(cx, with) {
+            super::markers::tell_what_is_open_again(cx, with, session, theirs);
+        } else {
+            super::markers::tell_before_replacing(cx, with, session, theirs.end);
+        }
         self.tell_ages(cx, with, session, theirs.end);
         super::markers::tell_transactions(cx, with, session, theirs.start..theirs.end);
         if self.followers.get_mut(with).is_some_and(|it| !it.is_in_sync()) {

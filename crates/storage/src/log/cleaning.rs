@@ -120,8 +120,15 @@ impl Log {
 
     /// No client is to be served a value that a tombstone before this offset has replaced. The log is compacted that
     /// far without waiting for it to be worth the copying. Only an entry of the WAL raises it, and never past the end.
+    ///
+    /// An election that loses a marker opens a transaction again, and no pass gets beyond that until it has ended. Only a
+    /// leader can tell this from a marker that is yet to be copied.
     pub fn promised(&self) -> Offset {
-        self.state.cleaning.clean_before
+        let promised = self.state.cleaning.clean_before;
+        if !self.leads || promised <= self.last_stable() {
+            return promised;
+        }
+        self.transactions().open().values().map(|open| open.first).fold(promised, Offset::min)
     }
 
     /// The log holds no value that a tombstone before this offset has replaced.
@@ -148,7 +155,7 @@ impl Log {
     pub(super) fn promise(&mut self, before: Offset) {
         // Only what is committed is ever compacted, and only then can we keep the promise.
         self.commit(before);
-        self.state.cleaning.clean_before = self.promised().max(before.min(self.end()));
+        self.state.cleaning.clean_before = self.state.cleaning.clean_before.max(before.min(self.end()));
     }
 
     /// Returns whether that is news.
