@@ -15,7 +15,7 @@ One check in `Api::handle_request` then turns away whoever has a stored password
 | Refuse the login, or answer with an error about rights | Java ends a producer for good on either. |
 | Hang up on the login | KafkaJS takes any break in a SCRAM exchange for a failed login, which it does not retry. An operator could not ask for the status either. |
 
-So the login passes, and gives nothing but the status and the events. Those come from an image by which that user could see them.
+So the login passes, and gives nothing but the status, the events and the names of coordinators, without which KafkaJS may end a consumer for good. Those come from an image by which that user could see them.
 
 **Clocks.** A machine that sleeps may not count that time on its monotonic clock. So the lease also ends when the wall clock says so, but 5 s later. A clock that was merely set costs nothing, since the controller answers in that time.
 A machine that is stopped together with both clocks serves for what was left of its lease.

@@ -63,7 +63,9 @@ def connection_outlives_its_certificate(cluster):
 @case
 def super_user_by_kafkas_name_is_bound(cluster):
     """`--super-users` gives an attribute of a certificate by its number, as Kafka does."""
-    cluster.environment.update(SHOAL_SUPER_USERS="User:admin;User:2.5.4.3=#0c026239", SHOAL_TLS_CLIENT_CA=f"{cluster.folder}/ca.crt")
+    cluster.environment.update(
+        SHOAL_SUPER_USERS="User:admin;User:2.5.4.3=#0c026239", SHOAL_TLS_CLIENT_CA=f"{cluster.folder}/ca.crt"
+    )
     leader = locked(cluster, tls=True)
     issue(cluster, 9, 2)
     return not until(10, lambda: certificate_writes(cluster, leader)) and "the super user may not write"

@@ -261,7 +261,8 @@ impl Api {
         // An operator can always log in and ask what this broker is waiting for. Some clients give up for good on a broken login.
         let needs_metadata = match to.header.key {
             ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate => false,
-            ApiKey::ApiVersions => !self.registered,
+            // KafkaJS ends a consumer for good to which no broker names a coordinator.
+            ApiKey::ApiVersions | ApiKey::FindCoordinator => !self.registered,
             _ => true,
         };
         if needs_metadata && (!self.registered || self.doubts(now.at, &to.rights)) {
