@@ -67,14 +67,20 @@ impl BatchBuilder {
 /// even when no record is left, so consumers step over it and its producer stays known.
 pub fn retain(batch: &Batch, mut keep: impl FnMut(&Record<'_>) -> bool) -> Result<Batch, RecordError> {
     let mut records = Records::of_stored(batch)?;
+    let mut is_kept = false;
     // Only a mirror's batch can have more than one piece.
     let mut sift_piece = |count: &mut i32| {
         let mut kept = Vec::new();
-        while kept.len() <= MAX_INFLATED_BYTES
-            && let Some(record) = records.next_record()?
-        {
-            if keep(&record) {
-                varint::put_bytes(&mut kept, Some(record.encoded));
+        while kept.len() <= MAX_INFLATED_BYTES {
+            if is_kept && let piece @ [_, ..] = records.next_cut_piece()? {
+                kept.extend_from_slice(piece);
+                continue;
+            }
+            let Some(record) = records.next_record()? else { break };
+            is_kept = keep(&record);
+            if is_kept {
+                varint::put(&mut kept, (record.encoded.len() + record.cut_bytes) as i64);
+                kept.extend_from_slice(record.encoded);
                 *count += 1;
             }
         }
@@ -127,4 +133,39 @@ fn seal(mut bytes: Vec<u8>, count: i32) -> Vec<u8> {
     let checksum = crc32c(&bytes[21..]);
     bytes[17..21].copy_from_slice(&checksum.to_be_bytes());
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::LeaderEpoch;
+
+    use super::*;
+
+    /// `journal/bugs/deleted-key-stays-in-a-huge-mirrored-batch.md`
+    #[test]
+    #[should_panic(expected = "the batch cannot be sifted")]
+    fn a_huge_bare_snappy_block_loses_a_record() {
+        let mut builder = BatchBuilder::default();
+        (0..70).for_each(|key| builder.push(0, Some(&[key]), Some(&vec![1; 1 << 20])));
+        let block = snap::raw::Encoder::new().compress_vec(&builder.records).unwrap();
+        let bare = [&builder.finish(Codec::Snappy, None)[..BatchHeader::SIZE], &block].concat();
+        let batch = Batch::copy_from(&seal(bare, 70)).unwrap();
+        retain(&batch, |record| record.offset > 0).expect("the batch cannot be sifted");
+    }
+
+    #[test]
+    fn a_record_that_is_too_large_to_hold_is_kept_whole_or_dropped_whole() {
+        let (huge, mut builder, mut ends) = (b"1234567".repeat(10 << 20), BatchBuilder::default(), vec![0]);
+        for (key, value) in [(b"a", &b"1"[..]), (b"b", &huge), (b"c", b"3")] {
+            builder.push_with_headers(0, Some(key), Some(value), &[("name", b"value")]);
+            ends.push(builder.records.len());
+        }
+        let plain = builder.records.clone();
+        let batch = builder.finish(Codec::Zstd, None).place(0, LeaderEpoch(0));
+        for (number, key) in [b"a", b"b", b"c"].into_iter().enumerate() {
+            let sifted = retain(&batch, |record| record.key != Some(key)).unwrap();
+            let expected = [&plain[..ends[number]], &plain[ends[number + 1]..]].concat();
+            assert!(zstd::decode_all(&sifted[BatchHeader::SIZE..]).unwrap() == expected);
+        }
+    }
 }

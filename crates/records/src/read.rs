@@ -8,10 +8,12 @@ use shoal_base::{BatchError, BatchHeader, Offset};
 use crate::allowance::Timed;
 use crate::{Allowance, Codec, RecordError, varint};
 
-/// No batch of a producer may decompress to more, and no record at all.
+/// No batch of a producer may decompress to more, and no more of any record is held at once.
 pub const MAX_INFLATED_BYTES: usize = 64 << 20;
 /// A mirror's batches are taken as they are.
 const MAX_STORED_BYTES: usize = 1 << 30;
+
+const MALFORMED: RecordError = RecordError::Invalid("a record is malformed");
 
 const READ_AHEAD: usize = 16 << 10;
 /// A window begins with room for this many times its compressed bytes, so that it seldom grows.
@@ -29,6 +31,8 @@ pub struct Record<'a> {
     pub value: Option<&'a [u8]>,
     /// The whole record after its length, headers included.
     pub(crate) encoded: &'a [u8],
+    /// What that lacks. See [`Records::of_stored`].
+    pub(crate) cut_bytes: usize,
     headers: &'a [u8],
 }
 
@@ -43,7 +47,7 @@ impl<'a> Record<'a> {
 
     /// Before any compression.
     pub fn size(&self) -> usize {
-        self.encoded.len()
+        self.encoded.len() + self.cut_bytes
     }
 }
 
@@ -64,7 +68,8 @@ impl<'a> Records<'a> {
         Self::within(batch, Allowance::of(MAX_INFLATED_BYTES))
     }
 
-    /// For a thread that has seconds to spare.
+    /// For a thread that has seconds to spare. Of a compressed record that is larger than [`MAX_INFLATED_BYTES`], it gives only the
+    /// beginning of the value, and no header.
     pub fn of_stored(batch: &'a [u8]) -> Result<Self, RecordError> {
         Self::open(batch, Allowance::of(MAX_STORED_BYTES), MAX_STORED_BYTES)
     }
@@ -92,6 +97,8 @@ impl<'a> Records<'a> {
                     consumed: 0,
                     inflated: 0,
                     limit,
+                    may_cut: most_bytes > MAX_INFLATED_BYTES,
+                    cut_bytes: 0,
                 })
             }
         };
@@ -103,17 +110,22 @@ impl<'a> Records<'a> {
     pub fn next_record(&mut self) -> Result<Option<Record<'_>>, RecordError> {
         let encoded = match &mut self.source {
             Source::Plain([]) => None,
-            Source::Plain(bytes) => Some(varint::take_bytes(bytes)?.unwrap_or_default()),
+            Source::Plain(bytes) => Some((varint::take_bytes(bytes)?.unwrap_or_default(), 0)),
             Source::Packed(window) => window.next_encoded()?,
         };
         match (encoded, self.left) {
             (None, 0) => Ok(None),
-            (Some(encoded), 1..) => {
+            (Some((encoded, cut_bytes)), 1..) => {
                 self.left -= 1;
-                decode(self.header, encoded).map(Some)
+                decode(self.header, encoded, cut_bytes).map(Some)
             }
             _ => Err(RecordError::Invalid("the batch does not hold as many records as it says")),
         }
+    }
+
+    /// The next piece of what was cut from the last record. It is empty once there is no more.
+    pub(crate) fn next_cut_piece(&mut self) -> Result<&[u8], RecordError> {
+        if let Source::Packed(window) = &mut self.source { window.next_cut_piece() } else { Ok(&[]) }
     }
 
     /// The bytes decompressed so far.
@@ -126,12 +138,21 @@ impl<'a> Records<'a> {
 }
 
 #[inline]
-fn decode<'a>(header: BatchHeader<'_>, encoded: &'a [u8]) -> Result<Record<'a>, RecordError> {
-    const MALFORMED: RecordError = RecordError::Invalid("a record is malformed");
+fn decode<'a>(
+    header: BatchHeader<'_>,
+    encoded: &'a [u8],
+    cut_bytes: usize,
+) -> Result<Record<'a>, RecordError> {
     let (_attributes, mut rest) = encoded.split_first().ok_or(MALFORMED)?;
     let created = header.base_timestamp().wrapping_add(varint::take_long(&mut rest)?);
     let offset = header.base_offset().checked_add(varint::take(&mut rest)?).ok_or(MALFORMED)?;
     let key = varint::take_bytes(&mut rest)?;
+    let timestamp = if header.has_log_append_time() { header.max_timestamp() } else { created };
+    if cut_bytes > 0 {
+        let value =
+            usize::try_from(varint::take(&mut rest)?).ok().map(|length| &rest[..length.min(rest.len())]);
+        return Ok(Record { offset, timestamp, key, value, encoded, cut_bytes, headers: &[] });
+    }
     let value = varint::take_bytes(&mut rest)?;
     let count = u32::try_from(varint::take(&mut rest)?).map_err(|_| MALFORMED)?;
     let headers = rest;
@@ -142,8 +163,7 @@ fn decode<'a>(header: BatchHeader<'_>, encoded: &'a [u8]) -> Result<Record<'a>, 
     if !rest.is_empty() {
         return Err(MALFORMED);
     }
-    let timestamp = if header.has_log_append_time() { header.max_timestamp() } else { created };
-    Ok(Record { offset, timestamp, key, value, encoded, headers })
+    Ok(Record { offset, timestamp, key, value, encoded, cut_bytes, headers })
 }
 
 struct Window<'a> {
@@ -154,20 +174,41 @@ struct Window<'a> {
     consumed: usize,
     inflated: usize,
     limit: usize,
+    may_cut: bool,
+    /// What is still unread of the last record.
+    cut_bytes: usize,
 }
 
 impl Window<'_> {
-    fn next_encoded(&mut self) -> Result<Option<&[u8]>, RecordError> {
+    /// With how much is cut from it.
+    fn next_encoded(&mut self) -> Result<Option<(&[u8], usize)>, RecordError> {
+        while self.cut_bytes > 0 {
+            self.next_cut_piece()?;
+        }
         let mut start = self.fill(varint::MAX_SIZE)?;
         if start.is_empty() {
             return Ok(None);
         }
-        let length = varint::take(&mut start)?.clamp(0, MAX_INFLATED_BYTES as i64) as usize;
-        self.fill(varint::MAX_SIZE + length)?;
+        let length = varint::take(&mut start)?.max(0) as usize;
+        self.fill(varint::MAX_SIZE + length.min(MAX_INFLATED_BYTES))?;
         let mut rest = &self.bytes[self.consumed..];
+        if self.may_cut && length > MAX_INFLATED_BYTES {
+            varint::take(&mut rest)?;
+            let head = rest.split_off(..MAX_INFLATED_BYTES).ok_or(MALFORMED)?;
+            (self.consumed, self.cut_bytes) = (self.bytes.len() - rest.len(), length - head.len());
+            return Ok(Some((head, self.cut_bytes)));
+        }
         let encoded = varint::take_bytes(&mut rest)?.unwrap_or_default();
         self.consumed = self.bytes.len() - rest.len();
-        Ok(Some(encoded))
+        Ok(Some((encoded, 0)))
+    }
+
+    fn next_cut_piece(&mut self) -> Result<&[u8], RecordError> {
+        let length = self.cut_bytes.min(LONGEST_STEP);
+        self.fill(length)?;
+        let piece = self.bytes[self.consumed..].get(..length).ok_or(MALFORMED)?;
+        (self.consumed, self.cut_bytes) = (self.consumed + length, self.cut_bytes - length);
+        Ok(piece)
     }
 
     /// The unread bytes: at least `wanted`, unless the stream has ended. Memory grows with what the

@@ -544,32 +544,39 @@ fn a_promise_is_kept_under_another_policy_and_nothing_behind_it_is_compacted() {
 }
 
 /// How many records are left of a batch of 70 MB, and of the next, which deletes one of its keys.
-fn counts_after_a_deletion_from_a_huge_batch(records: u8) -> Vec<i32> {
+/// A further record whose key is that large makes it a batch that cannot be decoded.
+fn counts_after_a_deletion_from_a_huge_batch(records: u8, has_huge_key: bool) -> Vec<i32> {
     let (mut rig, mut builder) =
         (Rig::new(Retention { least_dirty_ppm: 0, ..compacted() }), BatchBuilder::default());
+    if has_huge_key {
+        builder.push(0, Some(&vec![1; 70 << 20]), Some(b"v"));
+    }
     (0..records)
         .for_each(|key| builder.push(0, Some(&[key]), Some(&vec![1; (70 << 20) / usize::from(records)])));
     rig.store.append(rig.now, P, builder.finish(Codec::Zstd, None).place(0, LeaderEpoch(0)));
     put(&mut rig, &[(0, None), (99, Some(1))], Codec::None, None);
     rig.commit_all();
     rig.wait(100);
-    assert_eq!(rig.log().purged(), i64::from(records) + 2);
+    assert_eq!(rig.log().purged(), i64::from(records) + i64::from(has_huge_key) + 2);
     Vec::from_iter(rig.read_all(P).iter().map(|it| it.header().record_count()))
 }
 
 /// `journal/bugs/deleted-key-stays-in-a-huge-mirrored-batch.md`
 #[test]
 fn a_key_stays_deleted_although_its_batch_inflates_beyond_what_a_producer_may_send() {
-    assert!(matches!(counts_after_a_deletion_from_a_huge_batch(1)[..], [1, 2] | [0, 1] | [1]));
+    assert!(matches!(counts_after_a_deletion_from_a_huge_batch(1, true)[..], [2, 2] | [1, 1]));
 }
 
 #[test]
 fn a_huge_batch_loses_a_deleted_value() {
-    assert_eq!(counts_after_a_deletion_from_a_huge_batch(70), [69, 1]);
+    assert_eq!(counts_after_a_deletion_from_a_huge_batch(70, false), [69, 1]);
 }
 
 #[test]
-#[should_panic(expected = "the huge record stays")]
 fn a_huge_record_goes_when_it_is_deleted() {
-    assert_eq!(counts_after_a_deletion_from_a_huge_batch(1).iter().sum::<i32>(), 1, "the huge record stays");
+    assert_eq!(
+        counts_after_a_deletion_from_a_huge_batch(1, false).iter().sum::<i32>(),
+        1,
+        "the huge record stays"
+    );
 }
