@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** E.
 
-**What is left:** A burst that the disks need more than 2.8 s for is refused with a retriable error. A broker takes on 64 MiB at once, so that takes disks which write less than about 25 MB a second. Nothing that was acknowledged is lost. Set quotas. `floods::nor_is_one_that_the_disks_need_seconds_for` is expected to fail.
+**What is left:** A burst is refused with a retriable error if the disks need over half a second for a write of 8 MB, or if only the followers' disks are slow. Nothing that was acknowledged is lost. Set quotas. `floods::nor_is_one_that_the_disks_need_seconds_for` is expected to fail.
 
 **Met:** in overload.
 
@@ -19,6 +19,9 @@ So a flood slowed its own partition to a sixteenth, 20 MB a second here, and kep
 **The fix.** A partition whose producers are waiting for that follower has a queue of its own, whose rounds overlap until half the window is in flight (`replication/src/catch_up/rounds.rs`). The other half is left to partitions that are not behind.
 Rebuilds, and followers that no write waits for, go on as before.
 
+A second fix bounds what is taken on by the speed of the leader's own disk (`Wal::bearable_backlog`). Heavy producers wait while more is unanswered than it writes in 0.75 s, or 8 MiB if that is more.
+`floods::one_that_slow_disks_need_seconds_for_is_held_back_within_a_stock_clients_timeout` shows it for syncs of 150 to 450 ms. At 600 ms, 83 of 100 writes were still refused: five such syncs are longer than a leader waits, and its broker is soon demoted anyway.
+
 **The tests.** `floods::a_burst_that_overflows_the_links_is_not_refused`, in the simulator. Without the fix it refused 34 of 100 writes. The case `overload-refuses-nothing` got 75 and 90 of its 1,200 writes through without the fix, and all of them in five runs of
 five with it, on a very busy machine. Its verdict does depend on the machine's speed.
 
@@ -26,5 +29,8 @@ five with it, on a very busy machine. Its verdict does depend on the machine's s
 
 - We let a broker that may shed load take on only what it had answered in the last second, and 8 MiB at first. 146 writes of the case were acknowledged where 71 had been, and it broke `a_flood_is_shed_though_it_makes_a_disks_syncs_long`.
 - The first form of the fix sent a partition back to the slow queue whenever its batches had left memory. The simulator's test passed, and the case got no more than 702 writes through.
+- To hold writers back only while whole frames queue at the leader's disk left 83 of 100 refused at 600 ms. It does not bound what queues at followers.
 
-**The cost.** During a flood, a write to another partition on the same link may queue behind 8 MiB at the follower, where it was one. We did not measure that.
+A bound by the time that answers take would cover slow followers too. It was not built, since writes that wait for a dead follower would fill it sooner, and shut out sound partitions.
+
+**The cost.** A disk that needs over 100 ms for 8 MB may take a flood more slowly. During a flood, a write to another partition on the same link may queue behind 8 MiB at the follower, where it was one. We did not measure that.

@@ -11,3 +11,5 @@
 **Cause:** On busy cores a flood still gets a broker sidelined. A user with rights made another's write wait 18 s. P89 is broken, and both entries say "fixed".
 
 **A fix to try:** Leave a flood's time out of a broker's lateness.
+
+**Tried:** `stranger-demotes`, `stranger-stalls`, `nobody-freezes` and `nobody-fences` each held once on 32 cores with a load average of over 100. So nothing was changed. The excuse that a broker sends, `kept_busy`, counts processor time, and covers a lateness of twice that at most.

@@ -343,7 +343,13 @@ impl DataPlane {
     pub fn pressure(&self) -> Pressure {
         let image = self.replicas.image();
         let is_demoted = image.broker_state(self.me).is_some_and(|it| it.is_demoted());
-        Pressure { is_congested: self.congested, may_shed: image.settings().shed_load, is_demoted }
+        let bearable_bytes = Some(self.replicas.store().bearable_backlog());
+        Pressure {
+            is_congested: self.congested,
+            bearable_bytes,
+            may_shed: image.settings().shed_load,
+            is_demoted,
+        }
     }
 
     /// For how long the request must be held back, before this is asked again. See [`Api::delay`].

@@ -10,11 +10,16 @@ use shoal_base::Moment;
 
 use super::window::Window;
 
+/// This goes in however slow the disk is, so that one which hangs gets writes refused.
+const LEAST_BYTES: usize = 8 << 20;
+
 /// What the data plane says about taking more writes.
 #[derive(Clone, Copy, Default)]
 pub struct Pressure {
     /// The disk is so far behind that every produce request must wait.
     pub is_congested: bool,
+    /// How much of a flood the disk can have before it, if none is to become overdue.
+    pub bearable_bytes: Option<usize>,
     /// The cluster's settings let a [`Window`] hold heavy producers back.
     pub may_shed: bool,
     /// This broker has lost its leaderships for being slow.
@@ -55,6 +60,8 @@ impl Room {
 
     /// Whether any producer may.
     pub fn is_free(&self) -> bool {
-        self.is_open() && self.window.size().is_none_or(|size| self.in_flight < size)
+        self.is_open()
+            && self.pressure.bearable_bytes.is_none_or(|bytes| self.in_flight < bytes.max(LEAST_BYTES))
+            && self.window.size().is_none_or(|size| self.in_flight < size)
     }
 }

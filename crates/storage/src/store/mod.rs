@@ -309,6 +309,11 @@ impl Store {
         }
     }
 
+    /// With more bytes of writes unanswered, some would become overdue.
+    pub fn bearable_backlog(&self) -> usize {
+        self.wal.bearable_backlog()
+    }
+
     pub fn next_notice(&mut self) -> Option<Notice> {
         self.notices.pop_front()
     }

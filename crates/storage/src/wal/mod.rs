@@ -46,6 +46,8 @@ const HINT_EVERY: Duration = Duration::from_secs(1);
 /// A backlog goes out in frames of about this size. One huge frame would need fresh memory, take longer
 /// for that, and leave a larger backlog still. Much smaller ones spend the disk's time on syncs.
 const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
+/// A write waits behind the backlog twice, for its batch and for its high watermark, and is given up after 2.8 s.
+const LONGEST_BACKLOG: Duration = Duration::from_millis(750);
 const LARGEST_KEPT_BUFFER: usize = 10 << 20;
 /// Two take turns, and large batches are in neither.
 const LARGEST_KEPT_PAYLOAD: usize = 2 << 20;
@@ -147,6 +149,9 @@ pub(crate) struct Wal {
     /// Of all that is gathering, waiting or in flight.
     weight: u64,
     in_flight: bool,
+    began: Moment,
+    /// The weight of the last frame that was synced, and how long it took.
+    last_write: (u64, Duration),
     retry_at: Option<Moment>,
     /// Where each log's unsynced batches began when a write last found no room, and how far we had synced then.
     unstored: Option<(Lsn, BTreeMap<PartitionId, Offset>)>,
@@ -182,6 +187,8 @@ impl Wal {
             waiting: VecDeque::new(),
             weight: 0,
             in_flight: false,
+            began: Moment::START,
+            last_write: (0, Duration::ZERO),
             retry_at: None,
             unstored: None,
             measure_at: Moment::START,
@@ -246,6 +253,13 @@ impl Wal {
 
     pub fn unsynced_weight(&self) -> u64 {
         self.weight
+    }
+
+    /// What the disk writes in [`LONGEST_BACKLOG`]. Until whole frames queue, one is supposed to be as quick as the last write.
+    pub fn bearable_backlog(&self) -> usize {
+        let (weight, took) = self.last_write;
+        let weight = if self.waiting.is_empty() { weight.max(FRAME_WEIGHT.usual) } else { weight };
+        (weight as f64 * LONGEST_BACKLOG.div_duration_f64(took)) as usize
     }
 
     /// Until then no segment may be written. Recovery would take a segment with neither a frame nor a checkpoint
@@ -396,7 +410,7 @@ impl Wal {
             self.retry_at = None;
             return None;
         };
-        self.in_flight = true;
+        (self.in_flight, self.began) = (true, now);
         let (prepared, blocks) = (self.prepared[frame.mark.file], mem::take(&mut self.blocks));
         let (named, growth) = (self.named, self.limits.wal_growth);
         let must_measure = self.measure_at <= now;
@@ -456,6 +470,7 @@ impl Wal {
             self.last_with_records = mark.number;
         }
         self.weight -= weight;
+        self.last_write = (weight, now - self.began);
         self.synced = self.synced.max(last);
         self.spare_payload = payload.take_buffer();
         self.spare_payload.clear();

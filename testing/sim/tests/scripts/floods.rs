@@ -163,7 +163,7 @@ fn strangers_at_thousands_of_addresses_hold_up_no_login_for_a_second() {
 }
 
 /// So many producers write half a megabyte each at once, while the disks take this long for each write of 8 MB or less.
-fn burst(count: usize, sync_takes: Duration) {
+fn burst(count: usize, sync_takes: Duration, timeout: Duration) {
     apart_on(Setup { storage: Limits::default(), ..Setup::of(8) }, async move |sim| {
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
         [A, B, C].into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Wal, sync_takes));
@@ -173,14 +173,14 @@ fn burst(count: usize, sync_takes: Duration) {
         }
         for mut producer in producers {
             (producer.least_record_bytes, producer.record_bytes) = (500_000, 500_001);
-            producer.request_timeout = secs(5);
+            producer.request_timeout = timeout;
             let outcomes = Rc::clone(&outcomes);
             sim.spawn(async move |_| {
                 let outcome = producer.try_write_at(A).await;
                 outcomes.borrow_mut().push(outcome);
             });
         }
-        sim.expect(secs(6), "all are answered", || outcomes.borrow().len() == count).await;
+        sim.expect(timeout + secs(1), "all are answered", || outcomes.borrow().len() == count).await;
         assert_eq!(outcomes.borrow().iter().filter(|it| it.is_err()).count(), 0, "writes are refused");
         assert_eq!(sim.state_of(&partition).unwrap().in_sync().count(), 3);
     });
@@ -188,14 +188,21 @@ fn burst(count: usize, sync_takes: Duration) {
 
 #[test]
 fn a_burst_that_overflows_the_links_is_not_refused() {
-    burst(150, ms(100));
+    burst(150, ms(100), secs(5));
+}
+
+#[test]
+fn one_that_slow_disks_need_seconds_for_is_held_back_within_a_stock_clients_timeout() {
+    for (count, millis) in [(400, 150), (300, 200), (200, 300), (150, 450)] {
+        burst(count, ms(millis), secs(30));
+    }
 }
 
 /// See `journal/bugs/flood-refuses-writes.md`.
 #[test]
 #[should_panic(expected = "writes are refused")]
 fn nor_is_one_that_the_disks_need_seconds_for() {
-    burst(100, ms(600));
+    burst(100, ms(600), secs(5));
 }
 
 /// Seed 78064033 of eaaf552. Each waiting request is looked at every few milliseconds, and here a turn has time for one.
