@@ -52,17 +52,17 @@ use crate::data::{
     Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends,
 };
 use crate::fence::{Point, Probe};
-use crate::groups::{Arrivals, Groups, PastEnds};
+use crate::groups::{Arrivals, Groups, PastEnds, Referrals};
 use crate::handler::{Call, Handler};
 use crate::lists::Lists;
-use crate::security::Logins;
+use crate::security::{Lease, Logins, Rights};
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
 pub use connections::{ConnectionId, Origin};
 pub use data::{GAP_MESSAGE, Recompression};
 pub use failure::EVICTED_MESSAGE;
 pub use request::Request;
-pub use security::{CheckedPassword, PasswordCheck, Passwords, Policy};
+pub use security::{AuditProgress, CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_kafka_codec::Malformed;
 pub use table::supported_versions;
 
@@ -126,6 +126,7 @@ pub struct Api {
     meter: Meter,
     connections: Connections,
     logins: Logins,
+    lease: Lease,
     produces: Produces,
     split_sends: SplitSends,
     participant: Participant,
@@ -146,6 +147,7 @@ pub struct Api {
     groups: Groups,
     arrivals: Arrivals,
     past_ends: PastEnds,
+    referrals: Referrals,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -161,7 +163,9 @@ impl Api {
             troubles: Troubles::default(),
             meter: Meter::default(),
             connections: Connections::default(),
+            forwarded_requests: ForwardedRequests::new(seed, policy.audit.clone()),
             logins: Logins::new(policy),
+            lease: Lease::default(),
             produces: Produces::default(),
             split_sends: SplitSends::default(),
             participant: Participant::new(seed),
@@ -174,12 +178,12 @@ impl Api {
             index: 0,
             gate: Gate::default(),
             probed: BTreeMap::new(),
-            forwarded_requests: ForwardedRequests::new(seed),
             repeated_deletions: RepeatedDeletions::default(),
             lists: Lists::default(),
             groups: Groups::new(seed),
             arrivals: Arrivals::default(),
             past_ends: PastEnds::new(seed),
+            referrals: Referrals::default(),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }
@@ -203,6 +207,7 @@ impl Api {
         self.arrivals.forget(connection);
         self.past_ends.forget(connection);
         self.transactions.hang_ups.forget(connection);
+        self.referrals.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.logins.forget(connection);
@@ -256,14 +261,21 @@ impl Api {
                 .connections
                 .close(to, "its user has no rights, and its request is too large to refuse part by part");
         }
-        // The first administrator needs no image to log in and ask what this broker is waiting for.
-        if !self.registered
-            && !matches!(to.header.key, ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
-        {
+        // An operator can always log in and ask what this broker is waiting for. Some clients give up for good on a broken login.
+        let needs_metadata = match to.header.key {
+            ApiKey::Envelope | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate => false,
+            ApiKey::ApiVersions => !self.registered,
+            _ => true,
+        };
+        if needs_metadata && (!self.registered || self.doubts(now.at, &to.rights)) {
             return request.handler.turn_away(self, Call { now, replicas, to });
         }
         if !table::exists_in(replicas.image().version, to.header.key as i16) {
             return self.connections.close(to, "its request needs a later cluster version");
+        }
+        if (request.requires_read_index() || request.deletes_offsets()) && self.logins.policy.audit.is_full()
+        {
+            return self.connections.close(to, "too much of the audit log waits to be written");
         }
         // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
         if request.read_index_need == ReadIndexNeed::Description
@@ -276,6 +288,11 @@ impl Api {
             Some(probe) => self.run_after(probe, request.handler, to),
             None => self.run(request.handler, Call { now, replicas, to }),
         }
+    }
+
+    /// Whether these may have been taken back unknown to this broker.
+    fn doubts(&self, now: Moment, rights: &Rights) -> bool {
+        (!self.registered || self.lease.has_lapsed(now)) && rights.are_leased()
     }
 
     fn run_after(&mut self, probe: Probe, handler: Box<dyn Handler>, to: Responder) {
@@ -363,6 +380,7 @@ impl Api {
         (self.registered, self.index) = (true, replicas.image().index);
         self.metadata.invalidate(delta);
         self.split_sends.handle_image(now.at, replicas.image(), delta);
+        self.referrals.handle_image(now.at, replicas.image(), delta, &self.connections);
         self.arrivals.handle_image(replicas.image());
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
@@ -391,6 +409,7 @@ impl Api {
         Load {
             traffic: self.meter.total(now.unix_ms).clone(),
             connections: self.connections.len(),
+            rights_lapse_at: self.lease.end(),
             unerased_seconds: replicas.store().unerased_for().map_or(0, |time| time.as_secs().max(1)),
             producer_state_bytes: producers.bytes,
             evicted_producers: producers.evictions,
@@ -398,6 +417,8 @@ impl Api {
             slow_peers: replicas.slow_peers_if_near(now),
             refuses_overdue_writes: replicas.refuses_overdue_writes(),
             has_long_write_stall: replicas.has_long_write_stall(now),
+            cannot_read_groups: self.groups.coordinator.has_unreadable_log(),
+            cannot_read_transactions: self.transactions.coordinator.has_unreadable_log(),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
             shedding: Default::default(),
             busiest: None,
@@ -418,6 +439,12 @@ impl Api {
 
     pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
         self.pace.note_turn();
+        if self.logins.policy.authenticates() && self.lease.poll(now, self.registered, replicas) {
+            tracing::warn!(
+                "no controller has confirmed users and ACLs for too long, so their clients are turned away until one does"
+            );
+            self.connections.hang_up_on_leased_rights();
+        }
         self.groups.inquiries.begin_poll();
         self.transactions.inquiries.begin_poll();
         self.connections.large_answers.clear();
@@ -446,6 +473,7 @@ impl Api {
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.repeated_deletions.poll(now.at, self.quorum.controller);
         self.split_sends.poll(now.at, &mut self.connections);
+        self.referrals.poll(now.at, &mut self.connections);
         self.connections.poll(now.at);
         for output in self.connections.drain() {
             if let Output::Close(connection) = output {
@@ -454,6 +482,7 @@ impl Api {
                 self.gate.forget(connection);
                 self.split_sends.forget(connection);
                 self.transactions.hang_ups.forget(connection);
+                self.referrals.forget(connection);
                 self.probed.remove(&connection);
                 self.groups.coordinator.handle_given_up(connection.0);
             }
@@ -475,9 +504,11 @@ impl Api {
             self.lookups.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
+            self.lease.deadline(),
             self.groups.deadline(),
             self.arrivals.deadline(),
             self.past_ends.deadline(),
+            self.referrals.deadline(),
             self.transactions.deadline(),
             self.offset_permits.deadline(),
         ])
@@ -550,7 +581,7 @@ impl Api {
                 }
                 Notice::Deposed(id) => {
                     groups.handle_deposed(id);
-                    transactions.handle_deposed(id);
+                    transactions.handle_deposed(id, groups.tick());
                     self.turn_away_parked(now, id, replicas);
                     self.fetches.handle_leader_moved(now, replicas.image(), id);
                     self.wake(id);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId, Versions};
+use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, Versions};
 use shoal_metadata::{DiskMark, Image, LogDisk, Partition, Registration, ReplicaState};
 use tracing::info;
 
@@ -37,6 +37,10 @@ impl Order {
         *self = Self { abandoned: std::mem::take(&mut self.images), ..Self::new(self.applied.len()) };
     }
 
+    pub fn has_begun_anew(&self) -> bool {
+        !self.abandoned.is_empty()
+    }
+
     /// Whether nobody has been seen to decide anything since decisions were lost.
     pub fn is_rewound(&self) -> bool {
         self.newest.index == 0 || self.abandoned.get(&self.newest.index) == Some(&self.newest)
@@ -53,6 +57,11 @@ impl Order {
 
     pub fn all_images(&self) -> impl Iterator<Item = &Image> {
         self.abandoned.values().chain(self.images.values())
+    }
+
+    /// How far the history before the last loss of decisions had let the partition's objects go.
+    pub fn lost_start_of_tier(&self, id: PartitionId) -> Option<Offset> {
+        self.abandoned.values().filter_map(|image| Some(image.tiers.get(id)?.start)).max()
     }
 
     pub fn was_drained(&self, broker: BrokerId) -> bool {
