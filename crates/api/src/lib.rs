@@ -552,6 +552,9 @@ impl Api {
                 Notice::Written(waiter, outcome) if shoal_groups::Coordinator::owns(waiter) => {
                     groups.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }
+                Notice::Confirmed(waiter, outcome) if PastEnds::owns(waiter) => {
+                    self.tell_confirmed_end(now, waiter, outcome.is_ok(), replicas);
+                }
                 Notice::Confirmed(waiter, outcome) => {
                     groups.handle_replicated(now, replicas, waiter, outcome.is_ok());
                 }

@@ -26,6 +26,7 @@ pub(crate) use missing_topics::MissingTopics;
 const MOST_ANSWERS_IN_DOUBT: u8 = 5;
 /// The connection may carry writes that succeed. Librdkafka makes the next one at once, unless its last is younger than 10 s.
 const LEAST_STAY_IN_DOUBT: std::time::Duration = std::time::Duration::from_secs(12);
+pub(crate) const CUT_OFF: &str = "this broker is cut off from the cluster";
 
 impl Api {
     /// Hangs up if this broker hears from no other, or gets no metadata. Its image may be long out of date, and a
@@ -33,6 +34,19 @@ impl Api {
     ///
     /// One that hears only some cannot tell whether the rest have a controller. So it answers, but not for ever.
     pub(crate) fn unless_cut_off<'a>(&mut self, call: Call<'a>) -> Option<Call<'a>> {
+        if !self.sends_away(&call) {
+            return Some(call);
+        }
+        match call.to.header.key {
+            // KafkaJS tries its next seed only if the connection fails. Later on, a reset could cost earlier answers.
+            ApiKey::ApiVersions => self.connections.reset(call.to, CUT_OFF),
+            _ => self.connections.close(call.to, CUT_OFF),
+        }
+        None
+    }
+
+    /// The verdict behind [`Self::unless_cut_off`]. To be asked once for a request.
+    pub(crate) fn sends_away(&mut self, call: &Call<'_>) -> bool {
         let in_doubt = self
             .connections
             .count_answers_in_doubt(call.to.connection, !call.replicas.beyond_a_cut().is_empty());
@@ -44,16 +58,7 @@ impl Api {
                     .connections
                     .fence(call.to.connection)
                     .is_some_and(|it| call.now.at - it.opened.at < LEAST_STAY_IN_DOUBT);
-        if !call.replicas.is_cut_off() && !self.troubles.lacks_metadata && may_stay {
-            return Some(call);
-        }
-        let why = "this broker is cut off from the cluster";
-        match call.to.header.key {
-            // KafkaJS tries its next seed only if the connection fails. Later on, a reset could cost earlier answers.
-            ApiKey::ApiVersions => self.connections.reset(call.to, why),
-            _ => self.connections.close(call.to, why),
-        }
-        None
+        call.replicas.is_cut_off() || self.troubles.lacks_metadata || !may_stay
     }
 
     /// Where clients are told to send admin requests. Any broker can take them.

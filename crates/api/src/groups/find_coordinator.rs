@@ -7,6 +7,7 @@ use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Broker, Endpoint, Operation};
 
 use crate::Api;
+use crate::cluster::CUT_OFF;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::transactions::tell_of_search;
@@ -14,10 +15,18 @@ use crate::transactions::tell_of_search;
 const GROUP: i8 = 0;
 const TRANSACTION: i8 = 1;
 const NOBODY: BrokerId = BrokerId(-1);
+const VERSION_OF_KAFKAJS: i16 = 2;
 
 impl Handler for FindCoordinatorRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let Some(Call { now, replicas, to }) = api.unless_cut_off(call) else { return };
+        let (is_sent_away, Call { now, replicas, to }) = (api.sends_away(&call), call);
+        // A consumer of KafkaJS ends for good if every broker hangs up on this. So it first gets the coordinator on record.
+        let needs_answer = self.key_type == GROUP
+            && to.header.version == VERSION_OF_KAFKAJS
+            && !api.connections.has_named_software(to.connection);
+        if is_sent_away && !needs_answer {
+            return api.connections.close(to, CUT_OFF);
+        }
         let (kind, image) = (self.key_type, replicas.image());
         let mut find = |topic, key: &str| {
             let home = shoal_coordinator::home_of(image, topic, key);
@@ -63,7 +72,13 @@ impl Handler for FindCoordinatorRequest {
             let response = response.with_error_code(error_code).with_error_message(error_message);
             response.with_node_id(node_id).with_host(host).with_port(port)
         };
-        api.connections.respond(to, &response);
+        let connection = to.connection;
+        if !is_sent_away || response.error_code == 0 {
+            api.connections.respond(to, &response);
+        }
+        if is_sent_away {
+            api.connections.hang_up(connection, CUT_OFF);
+        }
     }
 }
 

@@ -11,7 +11,8 @@ use shoal_base::{BrokerId, Moment, Now, Offset, PartitionId, TransactionMessage}
 use shoal_groups::Position;
 use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::Image;
-use shoal_replication::Replicas;
+use shoal_replication::{Replicas, Waiter};
+use slab::Slab;
 
 use super::offset_commit::Commit;
 use crate::connections::Responder;
@@ -23,12 +24,15 @@ const ASK_AGAIN: Duration = Duration::from_millis(200);
 const GIVE_UP: Duration = Duration::from_secs(2);
 /// What the waiting requests may take. Any more are told to retry.
 const MOST_MEMORY: usize = 16 << 20;
+const OURS: u64 = 1 << 60;
 
 pub(crate) struct PastEnds {
     /// By the serials of their questions.
     waiting: BTreeMap<u64, Waiting>,
     serial: u64,
     due: Option<Moment>,
+    /// Who has asked us, under which serial, about what. Replication soon tells of each whether we still lead.
+    unconfirmed: Slab<(BrokerId, u64, PartitionId)>,
 }
 
 struct Waiting {
@@ -42,7 +46,11 @@ struct Waiting {
 impl PastEnds {
     pub fn new(seed: u64) -> Self {
         // An answer to an earlier run's question must not pass for one to ours.
-        Self { waiting: BTreeMap::new(), serial: seed >> 1, due: None }
+        Self { waiting: BTreeMap::new(), serial: seed >> 1, due: None, unconfirmed: Slab::new() }
+    }
+
+    pub fn owns(waiter: Waiter) -> bool {
+        waiter.0 >> OURS.ilog2() == 1
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -82,7 +90,7 @@ impl Api {
         if doubted.is_empty() {
             return commit.submit(Ok(()), self, call);
         }
-        let PastEnds { waiting, serial, due } = &mut self.past_ends;
+        let PastEnds { waiting, serial, due, .. } = &mut self.past_ends;
         if waiting.values().map(|it| it.to.memory).sum::<usize>() > MOST_MEMORY {
             return commit.submit(Err(ErrorCode::CoordinatorLoadInProgress), self, call);
         }
@@ -93,14 +101,30 @@ impl Api {
         due.get_or_insert(call.now.at + ASK_AGAIN);
     }
 
+    /// A deposed leader's log ends too early, and would take a sound commit back.
     pub(crate) fn tell_end(
+        &mut self,
         now: Now,
         to: BrokerId,
         serial: u64,
         partition: PartitionId,
         replicas: &mut Replicas,
     ) {
-        if let Ok(end) = replicas.leading(partition).map(|it| it.log.end()) {
+        let vacancy = self.past_ends.unconfirmed.vacant_entry();
+        if replicas.confirm(now, partition, Waiter(OURS | vacancy.key() as u64)).is_ok() {
+            vacancy.insert((to, serial, partition));
+        }
+    }
+
+    pub(crate) fn tell_confirmed_end(
+        &mut self,
+        now: Now,
+        waiter: Waiter,
+        leads: bool,
+        replicas: &mut Replicas,
+    ) {
+        let (to, serial, partition) = self.past_ends.unconfirmed.remove((waiter.0 ^ OURS) as usize);
+        if leads && let Ok(end) = replicas.leading(partition).map(|it| it.log.end()) {
             replicas.send_transaction(now, to, TransactionMessage::End { serial, partition, end });
         }
     }

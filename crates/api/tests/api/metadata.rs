@@ -99,6 +99,22 @@ fn a_broker_that_is_cut_off_sends_clients_away() {
 }
 
 #[test]
+fn but_it_first_tells_kafkajs_of_a_coordinator_that_is_another_broker() {
+    use shoal_kafka_codec::messages::FindCoordinatorRequest;
+    for (version, coordinator, told) in [(2, 1, Some(1)), (2, 0, None), (3, 1, None)] {
+        let mut cluster = crate::groups::cluster(1);
+        cluster.commit([crate::groups::succession(&cluster, coordinator)]);
+        let client = cluster.connect(0);
+        cluster.silent = true;
+        cluster.brokers[0].replicas.handle_controller(cluster.now, None);
+        cluster.wait(10_000);
+        cluster.send(client, version, &FindCoordinatorRequest::default().with_key("dispatch".into()));
+        assert_eq!(cluster.receive::<FindCoordinatorRequest>(client, version).map(|it| it.node_id.0), told);
+        assert_eq!(cluster.closed, [client.id]);
+    }
+}
+
+#[test]
 fn first_use_creates_a_topic_only_if_both_cluster_and_client_allow_it() {
     let mut cluster = Cluster::new(1);
     cluster.ask(0, 12, &about(&["new"]));
