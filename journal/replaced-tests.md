@@ -1098,6 +1098,34 @@ An independent check read each change since `34771c17`.
 | The flow's `overtaken.rs` | It changed with the rules for [overtaken copies](overtaken-copies.md). | Stricter |
 | `safe-commit-falls-behind-the-start` ([the bug](bugs/safe-commit-falls-behind-the-start.md)) | It no longer asserts that the standby deletes at once, which its sibling forbids. | It demands the same outcome, but by reading has **lost its trigger**. |
 
+## Weaker checks, made strict again
+
+These rows take the place of the verdicts on the same tests elsewhere on this page. They are their author's, who had written none of those tests.
+
+| Test | What it demands now |
+|---|---|
+| The seeds' 15 s after lost decisions | The run must have lost some. A broker that is down excuses the wait only if it is unheard, not gone, and has had no 15 s beside a majority. One that is up must have a log beyond every replica's. |
+| The audit of erasure | It excuses only batches beyond the end that its own power cut left. None of 2,000 seeds had one, so that cause is still inferred. A seed now ends by cutting and deleting a tiered topic, whose records must leave the store. |
+| The audit of tiers | Each new object adds 10 ms and a disk's delay, and not 10 s. The fixed 20 s were wrong: one seed needed them for 1,425 uploads. |
+| `give_up_expired_objects` | It gives up nothing beyond the start that the lost decisions had set. |
+| `check_deleted_object` | The other object must have the same records, by offset, epoch, time, key and value. |
+| The story of holes | A damaged copy is compared from its last damage on, where it was left out. |
+| The story of a revert | Its own count of pings excuses a run only if it has been well for under 15 s. |
+| `safe-commit-falls-behind-the-start` | A sibling has the trigger again, and [it failed](bugs/safe-commit-falls-behind-the-start.md). |
+| A recovery beside a drill | It must read after 15 s, and again after 30. Its later limits are 15 s shorter. |
+| `a_gap_that_an_abort_has_left_…` | A twin has the other clients, which may fill the gap, and are told of it after just 10 s. They are not told at once, as they were. |
+| `leaders_leave_a_link_that_a_surge…` | The controller's half is back, with its first load and its 2 s, and holds. |
+| The audit's commits and retention | No unanswered one may undo a later one, since its socket is closed by then. |
+| CI's audits | They judge five more checks of safety. A third has an upgrade, and two brokers down at once. |
+| The storm `pairs` | Writes that may crawl must still add 8 records in 15 s. |
+| Eight deleted marks | All are back, and the seeds lower the tiers' thresholds more often. That of a permit after its marker is asserted by a test. |
+| `a_damaged_leader_that_has_yielded_in_vain…` | [A fix](bugs/damage-stops-a-new-partition-of-two-copies.md) took its alarm away, so it wipes the follower, and demands the same. **Not yet checked by another.** |
+
+CI now fails unless it runs a test of each fixed loss or wrong answer. That added 37 cases to every run. Five entries named Rust tests that had been deleted.
+The Rust tests of tiers since 0.3.0, and that of `late-writes-outlast-their-leader`, had not been seen to fail. We planted 22 bugs, and they caught all.
+
+**Still weaker:** the seeds pass stalls that recur, each under 15 s, and let the survivors of a forgotten move be only set aside. The client that oversends is not stock, and audits 620001 and 630001 were not repeated on a starved machine.
+
 ## What we learnt
 
 Four of the nine tests that were restored had not been touched. A new mechanism, the reserve, had quietly taken their fault away. So when the

@@ -10,7 +10,9 @@
 
 **Found by:** the simulator's seeds 210096501 at `11325419`, and 770008831 at `55896bb3`.
 
-The leader received no metadata, and the follower was fenced for its lost floating address. A leader makes way only for two, so this is [demoted-leader-keeps-it](demoted-leader-keeps-it.md) with a third copy that does not count.
+The leader received no metadata, and the follower was fenced for its lost floating address. Such a leader cannot report its log, so it [makes way only for two](demoted-leader-keeps-it.md): one alone may have an old disk.
 The one follower could serve reads, and take writes only with `min.insync.replicas=1`.
 
 We had blamed the first seed on the check, which fails only once that leader is fenced too. The wait is real, so the check is unchanged, and such a seed still fails.
+
+**A fix to try:** A broker that is fenced only for its address could still report its log, and be the second witness.
