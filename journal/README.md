@@ -100,6 +100,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and a mirror holds markers back.
 - [two-commits](two-commits.md): a standby keeps each group's newest commit and its last safe one, and a consumer that moves waits for the mirror.
 - [overtaken-copies](overtaken-copies.md): what a mirror and a backup do where compaction has purged a marker or a tombstone.
+- [copies-and-deletions](copies-and-deletions.md): a copy repeats a deletion only once it has all that its source held by then.
 - [copy-storm](copy-storm.md): the real mirror, backup and restore are killed and paused at requests that a seed chooses.
 - [copied-folders](copied-folders.md): starting from backups is a command, and a drill stays apart from its cluster.
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.

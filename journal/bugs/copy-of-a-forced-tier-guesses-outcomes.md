@@ -14,4 +14,4 @@
 
 **The cause.** `Shortfall::make_up` goes on right behind the last object. The source still hides aborted records by that object's index, but a copy derives outcomes from markers. It has no offset for one of its own there.
 
-**A fix to try:** let each object's index name the transactions that are open at its end, with their outcomes, and have the leader append those markers before it takes a write. A copy that only stopped there would fail every later backup.
+**A fix to try:** let each object's index name the transactions that are open at its end, with their outcomes, and have the leader append those markers before it takes a write. A copy that only stopped there would fail every later backup. Another way needs no new bytes in objects: the leader leaves a placeholder of many offsets there, and a copy fills it with the outcomes that the source tells a reader of committed records. Neither has been built.

@@ -1,13 +1,17 @@
 # stale-plan-compacts-a-copy
 
-**Status:** open, not reproduced. **Kind:** A.
+**Status:** fixed. **Kind:** A.
 
-**What is left:** If a topic is made compacted and changed back while a mirror is paused amid its plan, the copy may compact records that the source keeps.
+**Found by:** reading the fix of [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md).
 
-**Met:** in rare faults.
+**How it showed.** A topic was compacted for 3 s while the standby stood still. Of 100 records that were written after it had been changed back, the standby kept one.
 
-**Found by:** reading the fix of [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md). No test shows this yet.
+**The cause.** A plan's change of configs applied, until the next plan, to records that were copied after it was planned.
 
-**Cause:** A change of a copy's configs is fenced only by a promotion. One that comes late applies, until the next plan, to records that were copied after it was planned.
+**The fix.** Before a running mirror changes how a copy is compacted, it holds the topic's records back, and then asks the source again. It drops a change that the source has gone back on.
 
-**A fix to try:** Let a copy compact only up to the ends that it had before the source's configs were read.
+**The tests.** The case.
+
+**The cost.** After such a change, one more request, and the topic's records may wait 2 s.
+
+[A second mirror's plan](second-mirror-compacts-a-copy.md) is left.

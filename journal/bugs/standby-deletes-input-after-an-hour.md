@@ -1,11 +1,15 @@
 # standby-deletes-input-after-an-hour
 
-**Status:** open, not reproduced. **Kind:** A.
-
-**What is left:** If a partition has not been copied for an hour, a standby repeats deletions of input whose output it lacks, and a forced promotion does not do that work again.
-
-**Met:** in rare faults.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** reasoning, while [its sibling](standby-deletes-input-whose-output-it-lacks.md) was fixed.
 
-The mirror warns from 30 s on. A mirrored topic has no retention of its own, so to wait for ever would fill the standby's disks.
+**How it showed.** It was never run for an hour on real processes. With a partition that was not copied for so long, the standby would have deleted input whose output it lacked.
+
+**The cause.** A deletion waited for an hour at most, to spare the standby's disks.
+
+**The fix.** [One rule for all copies](../copies-and-deletions.md), without a timer.
+
+**The tests.** `neither_time_nor_a_hole_makes_a_flow_delete`, which lets 70 minutes pass.
+
+**The cost.** While any partition or topic is not copied, nothing expires at the standby, and its disks may fill. The mirror warns from 30 s on.

@@ -8,7 +8,7 @@ use shoal_base::{BrokerId, PartitionId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
 use shoal_metadata::{Absence, Admin, CopyNote, Image, Mirror, MirrorChange, Operation, QuorumStatus};
-use shoal_status::{Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint};
+use shoal_status::{DeletedTopics, Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint};
 
 use crate::admin::{ReadIndexNeed, unconfirmed};
 use crate::failure::{Failure, Outcome};
@@ -77,7 +77,7 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
             Ok(Question::Mirrors) => Mirror::check_exists_in(image.version)
                 .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&MirroredTopic::all(image))),
-            Ok(Question::NeverDeleted { topics }) => answer(&image.deleted_names().unused_among(topics)),
+            Ok(Question::DeletedTopics) => answer(&DeletedTopics::of(image)),
             Ok(Question::CopyNotes) => {
                 check_notes(image).map_or_else(refuse, |()| answer(&Vec::from_iter(image.copy_notes())))
             }

@@ -61,13 +61,6 @@ impl DeletedNames {
         self.recent.len() >= NAMES_KEPT || self.recent.iter().any(|used| used == name)
     }
 
-    /// The opposite, for many names.
-    pub fn unused_among(&self, mut names: Vec<String>) -> Vec<String> {
-        let used = BTreeSet::from_iter(&*self.recent);
-        names.retain(|name| self.recent.len() < NAMES_KEPT && !used.contains(name));
-        names
-    }
-
     pub fn latest_first(&self) -> impl Iterator<Item = &str> {
         self.recent.iter().rev().map(String::as_str)
     }

@@ -265,6 +265,11 @@ impl Image {
             && self.deleted_topics.get(&id).map_or(is_long_ago, |deleted| *deleted == uuid)
     }
 
+    /// Those that it remembers, and whether they are all.
+    pub fn deleted_topics(&self) -> (impl Iterator<Item = Uuid>, bool) {
+        (self.deleted_topics.values().copied(), self.deleted_topics.len() < DELETED_TOPICS_KEPT)
+    }
+
     pub fn deleted_names(&self) -> &DeletedNames {
         &self.deleted_names
     }

@@ -39,6 +39,11 @@ pub trait Sink: Source {
     /// Those that it takes for open, though it may have deleted their records.
     fn open_transactions(&self, key: &Key) -> impl Future<Output = Outcome<Vec<Open>>> + Send;
 
+    /// The next piece leaves out records that the source has deleted.
+    fn note_hole(&self, _: &Key) -> impl Future<Output = Outcome<()>> + Send {
+        std::future::ready(Ok(()))
+    }
+
     fn raise_starts(&self, starts: &[(Key, Offset)]) -> impl Future<Output = Vec<Outcome<()>>> + Send;
 }
 

@@ -17,7 +17,7 @@ use crate::catalog::{Catalog, Outline};
 use crate::cluster::Cluster;
 use crate::commits::{self, Commit, Groups, end_in, ends_of, without_ends};
 use crate::ends::Key;
-use crate::flow::Progress;
+use crate::flow::{Deletions, PATIENCE, Progress};
 use crate::horizon::Horizon;
 use crate::plan::{Options, Plan, Planner, Preview};
 use crate::trailing::{Followed, Trailing};
@@ -31,6 +31,8 @@ const TRANSACTIONS_END: Duration = Duration::from_secs(5);
 /// A look at a large cluster is followed by a rest of so many times its length.
 const REST: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_secs(30);
+const KEPT: &str = "records that the source has deleted stay here until a later run, since it has a new partition or a \
+                    transaction without its markers";
 
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -48,13 +50,15 @@ pub struct Mirror {
     pub(crate) planner: Planner,
     /// Of the cluster that answered the first look.
     source_id: Option<String>,
+    /// Of the source, at the last look.
+    outline: Outline,
 }
 
 impl Mirror {
     pub fn new(source: Arc<Cluster>, target: Arc<Cluster>, options: Options) -> Self {
         let mut planner = Planner::new(target.clone(), options);
         planner.copied_rules = source.copied_rules.clone();
-        Self { source, planner, target, source_id: None }
+        Self { source, planner, target, source_id: None, outline: Outline::default() }
     }
 
     pub(crate) async fn look(&mut self) -> Result<(Catalog, Plan)> {
@@ -68,6 +72,7 @@ impl Mirror {
             "--from now names another cluster than it did, of which nothing is copied"
         );
         let plan = self.planner.plan(&catalog).await?;
+        self.outline = catalog.outline();
         Ok((catalog, plan))
     }
 
@@ -96,22 +101,28 @@ impl Mirror {
     pub async fn copy_once(&mut self, mut report: impl FnMut(News)) -> Result<()> {
         let (source, target) = (self.source.clone(), self.target.clone());
         // Commits come first, so that all that was written before them is copied.
-        let groups = source.groups().await?;
+        let (mirrored, groups) = (source.standby_topics().await?, source.groups().await?);
         let (catalog, plan) = self.first_look().await?;
         report(News::Preview(plan.preview.clone()));
         let mut doubted = BTreeSet::from_iter(plan.compacted());
         let plan = self.planner.carry_out_whole(&catalog, plan).await?;
         let keys = plan.mirrored();
+        let (deletions, mut safe) = (source.deletions(&keys).await?, groups.clone());
+        source.fallback(&keys, &mirrored).await?.take_back(&mut safe, &groups);
         let are_safe = groups.is_empty() || self.await_open_transactions(&keys).await?;
         let (_, flow) = self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
+        if deletions.go_beyond(&flow.flow.repeated_deletions()) {
+            report(News::Warning(KEPT.into()));
+        }
 
         let present = target.groups().await?;
         let starts = ends_of(&keys, flow.flow.standings().values().map(|it| it.start));
         let spared = if plan.remembers { &Groups::new() } else { &present };
         let wanted = commits::select(
             &commits::wanted(&groups, spared, &without_ends(&keys)),
-            |_, topic, index, it| {
-                let (safe, start) = (are_safe.then_some(it.offset), end_in(&starts, topic, index)?);
+            |name, topic, index, it| {
+                let safe = commits::find(&safe, name, topic, index).filter(|_| are_safe).map(|it| it.offset);
+                let start = end_in(&starts, topic, index)?;
                 Some(Commit { how: Some(CommitCopy::Newest { safe, start }), ..it.clone() })
             },
         );
@@ -139,12 +150,43 @@ impl Mirror {
     pub(crate) async fn catch_up(
         &self,
         keys: &[Key],
-        report: impl FnMut(Progress),
+        mut report: impl FnMut(Progress),
     ) -> Result<(Vec<Offset>, WholeFlow)> {
-        let starts = Vec::from_iter(self.source.locate_all(keys).await?.iter().map(|it| it.bounds.start));
-        let ends = self.source.ends(keys).await?;
-        let flow = WholeFlow::start(self.source.clone(), self.target.clone());
-        flow.catch_up(keys, &starts, &ends, report).await.map(|()| (ends, flow))
+        let (flow, mut first_end) = (WholeFlow::start(self.source.clone(), self.target.clone()), None);
+        loop {
+            let (began, seen) = (Instant::now(), self.source.deletions(keys).await?);
+            let is_needed =
+                flow.look_for_doubts(keys).await?.0 || seen.go_beyond(&self.target.deletions(keys).await?);
+            let (ends, are_all) =
+                if is_needed { self.ends_of_all(keys).await? } else { (self.source.ends(keys).await?, true) };
+            let deletions = if are_all { &seen } else { &Deletions::default() };
+            flow.catch_up(keys, deletions, &ends, &mut report).await?;
+            let overtaking = flow.flow.overtaking_deletions();
+            if !overtaking.go_beyond(&seen) && !overtaking.go_beyond(&flow.flow.repeated_deletions()) {
+                if are_all {
+                    flow.settle_doubts(keys, began, Instant::now()).await?;
+                }
+                return Ok((ends, flow));
+            }
+            ensure!(
+                first_end.get_or_insert_with(Instant::now).elapsed() < PATIENCE && !self.has_grown().await?,
+                "the source has deleted records before they were copied, and the copy may lack what was made of them; run this again"
+            );
+        }
+    }
+
+    /// The source's ends, and whether all that it has taken so far lies before them, with its markers.
+    async fn ends_of_all(&self, keys: &[Key]) -> Result<(Vec<Offset>, bool)> {
+        let (source, has_grown) = (&self.source, self.has_grown().await?);
+        let (has_markers, ends) = (self.await_open_transactions(keys).await?, source.ends(keys).await?);
+        // The last may have come just now.
+        let has_markers = has_markers
+            || source.last_stable_offsets(keys).await? == ends && source.ends(keys).await? == ends;
+        Ok((ends, has_markers && !has_grown))
+    }
+
+    async fn has_grown(&self) -> Result<bool> {
+        Ok(!self.outline.has_all_of(&self.source.outline(&self.planner.options.selection).await?))
     }
 
     /// Ends once every topic has been promoted. From its first copy on, no failure ends it.
@@ -212,20 +254,20 @@ impl Mirror {
                 pace.rest().await;
                 planned = match self.look().await {
                     Ok(_) if is_over().await => return,
-                    Ok((catalog, plan)) => self.planner.carry_out(&catalog, plan).await,
+                    Ok((catalog, mut plan)) => match plan.drop_stale_rules(&source).await {
+                        Ok(()) => self.planner.carry_out(&catalog, plan).await,
+                        Err(error) => Err(error),
+                    },
                     Err(error) => Err(error),
                 };
             }
         };
         let committing = async {
             let (mut told, mut pace) = (BTreeSet::new(), Pace::new(BETWEEN_COMMITS));
-            let mut trailing = Trailing::new(&source, &target, &selection, &flow.flow);
+            let mut trailing = Trailing::new(&source, &target, &selection, &flow);
             loop {
                 let followed = followed.borrow().clone();
-                warn(
-                    &mut told,
-                    trailing.copy(&followed).await.unwrap_or_else(|error| vec![format!("{error:#}")]),
-                );
+                warn(&mut told, trailing.look(&followed).await);
                 pace.rest().await;
             }
         };

@@ -1,30 +1,31 @@
 //! Keeps a standby's commits up to date. Each is copied at once, so that its group can move, and a [safe](CommitCopy) one
 //! trails it, so that a forced promotion skips no work.
 //!
-//! Commits are read, and then the source's ends. They are safe once the copy has reached that [horizon](crate::horizon).
+//! Deletions and commits are read, and then the source's ends. Both are safe once the copy has reached that [horizon](crate::horizon).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use shoal_base::Offset;
 use shoal_metadata::CommitCopy;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use crate::catalog::{Outline, Selection};
 use crate::cluster::Cluster;
-use crate::commits::{self, Commit, Ends, Groups, end_in, ends_of, find, select, without_ends};
+use crate::commits::{self, Commit, Groups, end_in, ends_of, find, select, without_ends};
 use crate::ends::Key;
-use crate::flow::{Flow, Standing};
+use crate::flow::{Deletions, Standing};
 use crate::horizon::Horizon;
 use crate::mirror::has_members_here;
+use crate::whole::WholeFlow;
 
 /// A mirror that keeps up has the records by then.
 const SOON: Duration = Duration::from_millis(200);
 const LASTING: Duration = Duration::from_secs(30);
 /// Consumers that move wait for a look that is late by as much again, and by this.
 const SLACK: Duration = Duration::from_secs(5);
+const KEEPING: &str = "no record expires here until every partition has been copied, so the disks may fill";
 
 /// What the last plan has found.
 #[derive(Clone, Default)]
@@ -41,54 +42,91 @@ pub struct Trailing<'a> {
     source: &'a Cluster,
     target: &'a Cluster,
     selection: &'a Selection,
-    flow: &'a Flow,
+    whole: &'a WholeFlow,
     /// The source's at the last look, and when that ended.
     seen: (Groups, Instant),
     /// When every partition was last seen to be followed.
     all_copied: Instant,
     waiting: Option<Waiting>,
     safe: Groups,
+    /// Those that are safe.
+    deletions: Deletions,
+    /// Some that may not have been repeated yet, and when they were seen.
+    awaited: (Deletions, Instant),
+    /// When the look at the safe ones began, until the doubts from before it have been settled.
+    unsettled: Option<Instant>,
     /// The target does not tell its safe commits, so this is what we have told it.
     told: Groups,
     announced: BTreeSet<Uuid>,
 }
 
 struct Waiting {
+    /// `None` if the deletions of some partition were not known yet.
+    looked: Option<Instant>,
+    deletions: Deletions,
     groups: Groups,
     horizon: Horizon,
 }
 
 impl<'a> Trailing<'a> {
-    pub fn new(source: &'a Cluster, target: &'a Cluster, selection: &'a Selection, flow: &'a Flow) -> Self {
-        let (waiting, safe, told, announced) = Default::default();
+    pub fn new(
+        source: &'a Cluster,
+        target: &'a Cluster,
+        selection: &'a Selection,
+        whole: &'a WholeFlow,
+    ) -> Self {
+        let (waiting, safe, deletions, unsettled, told, announced) = Default::default();
         Self {
             source,
             target,
             selection,
-            flow,
+            whole,
             seen: (Groups::new(), Instant::now()),
             all_copied: Instant::now(),
             waiting,
             safe,
+            deletions,
+            awaited: (Deletions::default(), Instant::now()),
+            unsettled,
             told,
             announced,
         }
     }
 
-    /// One look at the commits. Gives warnings.
-    pub async fn copy(&mut self, followed: &Followed) -> Result<Vec<String>> {
+    /// One look at the commits and deletions. Gives warnings.
+    pub async fn look(&mut self, followed: &Followed) -> Vec<String> {
+        let mut warnings = self.copy(followed).await.unwrap_or_else(|error| vec![format!("{error:#}")]);
+        let (flow, (awaited, since)) = (&self.whole.flow, &self.awaited);
+        let repeated = flow.repeated_deletions();
+        if followed.keys.iter().all(|key| awaited.start_of(key) <= repeated.start_of(key)) {
+            self.awaited = (flow.seen_deletions(), Instant::now());
+        } else if since.elapsed() > LASTING {
+            warnings.push(KEEPING.into());
+        }
+        warnings
+    }
+
+    async fn copy(&mut self, followed: &Followed) -> Result<Vec<String>> {
         let (source, target, keys) = (self.source, self.target, &followed.keys);
         let topics = BTreeSet::from_iter(keys.iter().map(|key| key.topic.copy_id));
         let new = Vec::from_iter(&topics - &std::mem::replace(&mut self.announced, topics.clone()));
         let began = target.tell_commits_copied(&new, &BTreeMap::new(), SLACK).await;
 
-        let before = self.flow.standings();
+        let flow = &self.whole.flow;
+        if let Some(looked) =
+            self.unsettled.take_if(|_| !self.deletions.go_beyond(&flow.repeated_deletions()))
+        {
+            self.whole.settle_doubts(keys, looked, looked).await?;
+        }
+        let (looked, before, deletions) = (Instant::now(), flow.standings(), flow.seen_deletions());
+        let is_keeping = deletions.go_beyond(&flow.repeated_deletions());
+        let (has_doubts, mirrored) = self.whole.look_for_doubts(keys).await?;
         // The source's are read last, so that they are the newer.
         let (present, listed) = (target.groups().await?, source.groups().await?);
         // Commits name their topics, and those names may be other topics' by now, or another cluster's.
         let outline = source.outline(self.selection).await?;
         // Or the source may have lost records, and given out their offsets again.
-        let standings = self.flow.standings();
+        let standings = flow.standings();
         let (sound, unsound): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(|key| {
             let joined_in = standings.get(key).and_then(|it| it.joined_in);
             outline.0.contains_key(&key.topic.source_id)
@@ -106,10 +144,17 @@ impl<'a> Trailing<'a> {
         }
         if self.waiting.is_none()
             && is_all_copied
-            && !commits::lacking(&newest, &self.safe, &without_ends(keys)).is_empty()
+            && (is_keeping
+                || has_doubts
+                || !commits::lacking(&newest, &self.safe, &without_ends(keys)).is_empty())
         {
+            // A standby may lack the output of its newest commits.
+            let mut groups = listed.clone();
+            source.fallback(keys, &mirrored).await?.take_back(&mut groups, &listed);
+            let groups = commits::wanted(&groups, spared, &without_ends(keys));
+            let looked = before.values().all(|it| it.joined_in.is_some()).then_some(looked);
             let horizon = source.all_ends_now(keys).await.map(Horizon::at);
-            self.waiting = horizon.map(|horizon| Waiting { groups: newest.clone(), horizon });
+            self.waiting = horizon.map(|horizon| Waiting { looked, deletions, groups, horizon });
         }
         self.review(keys).await;
         let mut warnings = self.write(followed, &before, &listed, &newest, &present).await?;
@@ -148,33 +193,8 @@ impl<'a> Trailing<'a> {
         let Some(Waiting { horizon, .. }) = &mut self.waiting else { return };
         horizon.review(self.source, self.target, |key| mirrored.binary_search(key).is_ok()).await;
         if let Some(reached) = self.waiting.take_if(|it| it.horizon.awaited().is_none()) {
-            self.safe = reached.groups;
+            (self.safe, self.deletions, self.unsettled) = (reached.groups, reached.deletions, reached.looked);
         }
-    }
-
-    /// The source's from `before` the groups were listed. But the copy keeps the records that a group would have to read again.
-    fn allowed_starts(
-        &self,
-        before: &BTreeMap<Key, Standing>,
-        listed: &Groups,
-        present: &Groups,
-        keeps_both: bool,
-    ) -> Ends {
-        let mut needed = BTreeMap::<_, Offset>::new();
-        for (name, group) in listed {
-            for (topic, index, newest) in group.all() {
-                let safe = find(&self.safe, name, topic, index).map_or(0, |it| it.offset);
-                let goes_back = keeps_both || find(present, name, topic, index).is_none_or(|it| it.is_copied);
-                if safe < newest.offset && goes_back {
-                    needed.entry((topic, index)).and_modify(|it| *it = safe.min(*it)).or_insert(safe);
-                }
-            }
-        }
-        let starts = before.iter().map(|(key, it)| {
-            let needed = needed.get(&(&key.topic.text, key.index)).copied().unwrap_or(Offset::MAX);
-            it.source_start.min(needed).max(it.start)
-        });
-        ends_of(&Vec::from_iter(before.keys().cloned()), starts)
     }
 
     async fn write(
@@ -189,7 +209,8 @@ impl<'a> Trailing<'a> {
             !group.has_members && self.seen.0.get(*name).is_some_and(|seen| seen.commits == group.commits)
         };
         let stopped = BTreeSet::from_iter(listed.iter().filter(has_stopped).map(|(name, _)| name.as_str()));
-        let starts = self.allowed_starts(before, listed, present, followed.keeps_both);
+        let starts = before.iter().map(|(key, it)| self.deletions.start_of(key).max(it.start));
+        let starts = ends_of(&Vec::from_iter(before.keys().cloned()), starts);
         let wanted = select(newest, |name, topic, index, newest| {
             let safe = find(&self.safe, name, topic, index);
             // Where only one is kept, a group that has stopped may be about to move, and any other needs the safe one.
@@ -205,7 +226,7 @@ impl<'a> Trailing<'a> {
             (!is_there || find(&self.told, name, topic, index) != Some(commit)).then(|| commit.clone())
         });
         let occupied = self.target.commit(&news, true).await?;
-        self.flow.allow_starts(|key| end_in(&starts, &key.topic.text, key.index).unwrap_or(0));
+        self.whole.flow.repeat(&self.deletions);
         self.told = wanted;
         Ok(occupied.iter().map(|group| has_members_here(group)).collect())
     }

@@ -4,6 +4,7 @@
 //! The types travel as JSON and are what `--json` prints: fields may be added, but not renamed.
 
 mod census;
+mod deleted_topics;
 mod findings;
 mod leaderless;
 mod losses;
@@ -16,6 +17,7 @@ mod topic_loads;
 mod traffic;
 
 pub use census::{Counts, TopicSummary};
+pub use deleted_topics::DeletedTopics;
 pub use leaderless::Leaderless;
 pub use losses::{Losses, SetAside};
 pub use mirrors::{MirroredTopic, Standstill, Standstills};

@@ -79,10 +79,8 @@ pub enum Question {
     },
     /// Gives every [`CopyNote`](shoal_metadata::CopyNote). It is refused before cluster version 11.
     CopyNotes,
-    /// Gives those of these names that no deleted topic has had.
-    NeverDeleted {
-        topics: Vec<String>,
-    },
+    /// Gives the [`DeletedTopics`](crate::DeletedTopics).
+    DeletedTopics,
     /// A mirror has copied all commits that these topics' source had at an earlier answer of this broker, and will say so
     /// again. Gives the broker's present [`Moment`].
     CommitsCopied {

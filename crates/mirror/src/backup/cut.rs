@@ -16,7 +16,7 @@ use shoal_status::{Standstill, Standstills};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
-use crate::commits::{Ends, Groups, end_in, ends_of, find};
+use crate::commits::Groups;
 use crate::ends::Key;
 
 /// Markers that take longer wait for a partition, and nobody's commit should wait with them.
@@ -34,13 +34,11 @@ impl Cluster {
     pub(super) async fn cut(&self, keys: &[Key]) -> Result<Cut> {
         let brokers = self.needed("list the brokers", self.client.metadata(Some(&[])).await)?.brokers;
         let brokers = Vec::from_iter(brokers.iter().map(|broker| broker.node_id));
-        let mirrored = self.mirrors_if_any().await?.into_iter().filter(|it| !it.mirror.is_promoted);
-        let mirrored = BTreeSet::from_iter(mirrored.map(|it| it.name));
-        let mirrored = Vec::from_iter(keys.iter().filter(|key| mirrored.contains(&key.topic.text)).cloned());
+        let mirrored = self.standby_topics().await?;
         // A first reading makes the connections, and waits out a failover, before anybody has to wait for us.
         let (first, _) = self.read_cut(keys).await?;
         // A standby may lack the output of the newest commits.
-        let safe = if mirrored.is_empty() { Groups::new() } else { self.safe_groups().await? };
+        let fallback = self.fallback(keys, &mirrored).await?;
         let read = async {
             let give_up = Instant::now() + MARKERS_WITHIN;
             let mut before = self.pause(&brokers, Standstill::LONGEST).await?;
@@ -52,9 +50,8 @@ impl Cluster {
         };
         let (read, after) = (read.await, self.pause(&brokers, Duration::ZERO).await?);
         let (before, (mut groups, ends)) = read?;
-        let starts = ends_of(&mirrored, self.locate_all(&mirrored).await?.iter().map(|it| it.bounds.start));
         let is_whole = before.is_some() && before == after;
-        take_back(&mut groups, &first, &safe, &starts);
+        fallback.take_back(&mut groups, &first);
         Ok(Cut { groups, ends, is_whole })
     }
 
@@ -92,27 +89,5 @@ impl Cluster {
         }
         let shards = BTreeSet::from_iter(all.iter().map(|(standstill, _)| standstill.shard));
         Ok((expected == Some(shards.len())).then_some(all))
-    }
-}
-
-/// As a forced promotion would, in the partitions whose `starts` are given. The `first` were read before the `safe`.
-fn take_back(groups: &mut Groups, first: &Groups, safe: &Groups, starts: &Ends) {
-    for (name, group) in groups {
-        for (topic, commits) in &mut group.commits {
-            for (&index, commit) in commits {
-                let Some(start) = end_in(starts, topic, index) else { continue };
-                let safe = find(safe, name, topic, index);
-                // A group that runs here, and awaits no output from the source, has only gone on meanwhile.
-                let first = find(first, name, topic, index).unwrap_or(commit).offset;
-                if !commit.is_copied && safe.is_none_or(|it| !it.is_copied && first <= it.offset) {
-                    continue;
-                }
-                let offset = safe.map_or(start, |it| it.offset.max(start));
-                if offset < commit.offset {
-                    (commit.offset, commit.note) =
-                        (offset, safe.map(|it| it.note.clone()).unwrap_or_default());
-                }
-            }
-        }
     }
 }

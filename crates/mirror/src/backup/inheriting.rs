@@ -2,6 +2,7 @@
 
 use anyhow::{Result, bail};
 use kafka_protocol::ResponseError::TopicAuthorizationFailed;
+use shoal_metadata::Lineage;
 use std::time::Duration;
 
 use super::Store;
@@ -18,25 +19,13 @@ impl Store {
         &self,
         source: &Cluster,
         manifest: &mut Manifest,
-        mut last: Manifest,
+        last: &Manifest,
         report: &mut impl FnMut(News),
     ) -> Result<()> {
-        let present = manifest.catalog.outline().0;
-        let copies = source.mirrors_if_any().await?;
-        let is_restored = |topic| copies.iter().any(|copy| last.catalog.is_copied_as(topic, copy));
-        let gone =
-            last.catalog.topics.iter().filter(|(_, it)| !present.contains_key(&it.id) && !is_restored(it));
-        let gone =
-            gone.map(|(name, _)| name.clone()).filter(|name| last.logs[name].iter().any(Log::has_records));
-        if let Some(name) = source.never_deleted(gone.collect()).await?.first() {
-            bail!(
-                "topic {name} of the last backup has been lost, and not deleted; restore it, or add --full to go on without it"
-            );
-        }
         let (mut inherited, mut afresh) = (Vec::new(), Vec::new());
         for (name, topic) in &manifest.catalog.topics {
             let earlier = last.catalog.topics.get(name).filter(|it| it.id == topic.id);
-            let mut logs = earlier.and(last.logs.remove(name)).unwrap_or_default();
+            let mut logs = earlier.and(last.logs.get(name)).cloned().unwrap_or_default();
             grow(&mut logs, name, topic)?;
             manifest.logs.insert(name.clone(), logs);
             let is_compacted = topic.is_compacted() || earlier.is_some_and(|it| it.is_compacted());
@@ -102,6 +91,27 @@ impl Cluster {
             Ok(first.base_offset() < end && first.record_count() > 0 && !last.may_be(Digest::of(first)))
         };
         Ok(self.insist(std::slice::from_ref(key), |keys| async { vec![ask(keys).await] }).await?[0])
+    }
+
+    /// Fails if a topic of the `last` backup is gone, and may not have been deleted. Gives the cluster's lineage.
+    pub(super) async fn check_gone_topics(
+        &self,
+        last: &Manifest,
+        manifest: &Manifest,
+    ) -> Result<Option<Lineage>> {
+        let Some(deleted) = self.deleted_topics().await? else { return Ok(None) };
+        let (present, copies) = (manifest.catalog.outline().0, self.mirrors_if_any().await?);
+        for (name, topic) in last.catalog.topics.iter().filter(|(_, it)| !present.contains_key(&it.id)) {
+            if last.logs[name].iter().any(Log::has_records)
+                && !deleted.surely_have(topic.id, last.lineage)
+                && !copies.iter().any(|copy| last.catalog.is_copied_as(topic, copy))
+            {
+                bail!(
+                    "topic {name} of the last backup has been lost, and not deleted; restore it, or add --full to go on without it"
+                );
+            }
+        }
+        Ok(Some(deleted.lineage))
     }
 
     /// Fails if one of the `earlier` topics is only hidden from this user, or if the backup would have a part of a topic.

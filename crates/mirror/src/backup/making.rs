@@ -1,7 +1,8 @@
 //! Copies a backup's records, up to a [cut](super::cut).
 //!
 //! The cut is taken last, when little is left to copy. Otherwise compaction would remove values before it for others
-//! beyond it. If that happens all the same, the copy runs past the cut, and another is taken.
+//! beyond it. If that happens all the same, the copy runs past the cut, and another is taken. So it is if records before the
+//! cut are deleted before they are copied.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(45);
 /// A cut that has failed is followed by a rest of so many times its length, in which commits go on.
 const REST: u32 = 4;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
+const OVERTAKEN: &str = "records were deleted before they were copied, and it may lack what was made of them";
 
 struct Making<'a, R> {
     source: &'a Arc<Cluster>,
@@ -83,21 +85,45 @@ impl<R: FnMut(News)> Making<'_, R> {
         self.copy(&keys, &Vec::from_iter(keys.iter().map(|key| ends.get(key).copied().unwrap_or(0)))).await?;
         self.copy(&keys, &source.ends(&keys).await?).await?;
         self.gather_doubts(&source.catalog(selection, false).await?);
+        // No backup ends before its next cut, so these need not wait.
+        self.flow.repeat(&self.flow.seen_deletions());
         if !self.doubted.is_empty() {
             self.sift(&keys).await?;
         }
 
+        let deletions = source.deletions(&keys).await?;
+        self.flow.repeat(&deletions);
+        let mirrored = &source.standby_topics().await? & &catalog.outline().0.into_keys().collect();
+        let mut flaws = source.flaws_of(&mirrored).await?;
         let cutting = Instant::now();
         let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
         let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
         let rest = if is_whole { Duration::ZERO } else { REST * cutting.elapsed() };
-        let (later, ()) = tokio::try_join!(source.catalog(selection, false), self.copy(&keys, &ends))?;
+        let (later, later_flaws, ()) = tokio::try_join!(
+            source.catalog(selection, false),
+            source.flaws_of(&mirrored),
+            self.copy(&keys, &ends)
+        )?;
+        flaws.extend(later_flaws);
         self.gather_doubts(&later);
+        let overtaking = self.flow.overtaking_deletions();
+        let is_overtaken = overtaking.go_beyond(&deletions);
+        if is_overtaken {
+            // Even a backup that is flawed has every record from its starts to its ends.
+            self.flow.repeat(&overtaking);
+            self.copy(&keys, &ends).await?;
+        }
         {
             let mut manifest = self.backup.manifest();
             let has_overrun = keys.iter().zip(ends).any(|(key, end)| manifest.log(key).bounds.end != end);
             let has_grown = !catalog.outline().has_all_of(&later.outline());
-            manifest.may_be_torn = !is_whole || has_grown || has_overrun || !self.doubted.is_empty();
+            let inherited = flaws.values().map(|it| format!("its cluster is a standby, where {it}"));
+            manifest.flaws = inherited.chain(is_overtaken.then(|| OVERTAKEN.into())).collect();
+            manifest.may_be_torn = !is_whole
+                || has_grown
+                || has_overrun
+                || !self.doubted.is_empty()
+                || !manifest.flaws.is_empty();
             manifest.groups = groups;
             if is_last || !manifest.may_be_torn {
                 return Ok(true);

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use shoal_base::{BatchHeader, Offset};
+use shoal_metadata::Lineage;
 
 use crate::catalog::{Catalog, Quota};
 use crate::commits::Groups;
@@ -17,6 +18,8 @@ use crate::ends::{Bounds, Digest, Key, Outcome};
 
 /// It rises if an older binary could misread a manifest.
 const FORMAT: u32 = 1;
+const TORN: &str = "this backup may hold a transaction in part, since it found no moment at which all were whole; see \
+                    docs/backup.md";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -25,12 +28,17 @@ pub struct Manifest {
     /// Every write that had been acknowledged by then is in it.
     pub began_unix_ms: i64,
     pub catalog: Catalog,
+    /// Of the cluster, when it had those topics.
+    #[serde(default)]
+    pub lineage: Option<Lineage>,
     pub settings: BTreeMap<String, String>,
     pub quotas: Vec<Quota>,
     pub groups: Groups,
-    /// It does not end at a [cut](super::cut), so a transaction may be there in part.
+    /// It does not end at a [cut](super::cut), so a transaction may be there in part. Or it has `flaws`.
     #[serde(default)]
     pub may_be_torn: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub flaws: Vec<String>,
     /// By topic, and in the order of the partitions.
     pub logs: BTreeMap<String, Vec<Log>>,
 }
@@ -83,6 +91,14 @@ struct Seal {
 }
 
 impl Manifest {
+    /// Why it is not whole, if it is not.
+    pub fn warning(&self) -> Option<String> {
+        match self.flaws.is_empty() {
+            true => self.may_be_torn.then(|| TORN.into()),
+            false => Some(format!("this backup is not whole: {}", self.flaws.join("; "))),
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let json = serde_json::to_vec(self).expect("our own types always encode");
         let seal = Seal { format: FORMAT, blake3: blake3::hash(&json).to_string() };

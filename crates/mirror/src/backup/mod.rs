@@ -27,9 +27,6 @@ use crate::ends::Bounds;
 use crate::mirror::News;
 use crate::plan::Options;
 
-const TORN: &str = "this backup may hold a transaction in part, since it found no moment at which all were whole; see \
-                    docs/backup.md";
-
 #[derive(Clone, Debug, Serialize)]
 pub struct Summary {
     pub name: String,
@@ -37,7 +34,7 @@ pub struct Summary {
     pub cluster: String,
     pub bytes: u64,
     pub groups: usize,
-    /// A transaction may be there in part.
+    /// A transaction may be there in part, or it has another flaw.
     pub may_be_torn: bool,
     pub partitions: Vec<Reach>,
 }
@@ -148,7 +145,8 @@ impl Store {
         let earlier_topics = Vec::from_iter(last.logs.keys().chain(manifest.catalog.topics.keys()).cloned());
         let last = if full { Manifest::default() } else { last };
         source.check_topics(&earlier_topics, &manifest).await.context("no backup was made")?;
-        self.begin_logs(&source, &mut manifest, last, &mut report).await.context("no backup was made")?;
+        source.check_gone_topics(&last, &manifest).await.context("no backup was made")?;
+        self.begin_logs(&source, &mut manifest, &last, &mut report).await.context("no backup was made")?;
 
         let writer = Arc::new(Records::new(self.clone(), manifest));
         copy_to_a_cut(&source, &writer, &options.selection, &mut report)
@@ -159,11 +157,10 @@ impl Store {
             group.commits.retain(|topic, _| manifest.catalog.topics.contains_key(topic));
             !group.commits.is_empty()
         });
-        if manifest.may_be_torn {
-            report(News::Warning(TORN.into()));
-        }
+        manifest.warning().into_iter().map(News::Warning).for_each(&mut report);
         let all = Selection::default();
         source.check_topics(&earlier_topics, &manifest).await.context("no backup was made")?;
+        manifest.lineage = source.check_gone_topics(&last, &manifest).await.context("no backup was made")?;
         self.check_objects(&manifest, &all).await.context("no backup was made")?;
         self.write(&manifest).await?;
         // Until now, another's pruning could not know what this one needs.

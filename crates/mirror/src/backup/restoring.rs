@@ -11,11 +11,11 @@ use shoal_metadata::{CopyNote, Promotions};
 use super::manifest::Manifest;
 use super::records::Records;
 use super::store::number_of;
-use super::{Store, Summary, TORN};
+use super::{Store, Summary};
 use crate::catalog::{Selection, backup_of, promotions};
 use crate::cluster::Cluster;
 use crate::commits::{self, ends_of};
-use crate::flow::Flow;
+use crate::flow::{Deletions, Flow};
 use crate::mirror::News;
 use crate::plan::{Options, Plan, Planner};
 
@@ -87,9 +87,7 @@ impl Store {
             );
         }
         check_earlier_restores(&target, &manifest, &plan).await?;
-        if manifest.may_be_torn {
-            report(News::Warning(TORN.into()));
-        }
+        manifest.warning().into_iter().map(News::Warning).for_each(&mut report);
         if is_whole && !lacks_the_rest && plan.preview.new_topics > 0 {
             report(News::Warning(KEEPS_ITS_OWN.into()));
         }
@@ -129,6 +127,7 @@ impl Store {
         );
         let flow = Flow::start(Arc::new(Records::new(self.clone(), manifest.clone())), target.clone());
         flow.copy(keys.iter().cloned().zip(ends.into_iter().map(Some)));
+        flow.repeat(&Deletions::of(&keys, keys.iter().map(|key| manifest.log(key).bounds.start)));
         flow.finish(|progress| report(News::Progress(progress))).await?;
 
         // A consumer may have committed its place in the deleted topic before the brokers knew these ends.
@@ -164,8 +163,9 @@ impl Store {
             if !manifest.may_be_torn {
                 return Ok(manifest);
             }
+            let why = manifest.flaws.first().map_or("it may hold a transaction in part", String::as_str);
             report(News::Warning(format!(
-                "backup {name} is passed over, since it may hold a transaction in part; --backup takes it all the same"
+                "backup {name} is passed over, since {why}; --backup takes it all the same"
             )));
         }
         bail!("{self} has no whole backup; name one with --backup")

@@ -1,5 +1,6 @@
 //! A copy compacts by itself, and gets its source's configs only with the next plan. So what has been read of a compacted topic is
 //! written only if the source is then seen to have kept its rules. Otherwise the copy could remove what the source keeps.
+//! Likewise a copy is given new rules only if the source is seen to have them still, while the topic's records wait.
 
 use std::collections::BTreeMap;
 use std::sync::RwLock;
@@ -20,6 +21,10 @@ impl Rules {
     pub fn of(value_of: impl Fn(&str) -> Option<String>) -> Self {
         Self(RULES.map(value_of))
     }
+
+    pub fn include(config: &str) -> bool {
+        RULES.contains(&config)
+    }
 }
 
 /// For each topic whose copy is compacted, the source's rules that the copy has been given.
@@ -29,6 +34,11 @@ pub(crate) struct CopiedRules(RwLock<BTreeMap<String, Rules>>);
 impl CopiedRules {
     pub fn replace(&self, rules: BTreeMap<String, Rules>) {
         *self.0.write().expect("nobody panics with the lock") = rules;
+    }
+
+    /// The copy is about to be given others. No source has these, so its records wait for the next plan.
+    pub fn suspend(&self, topic: &str) {
+        self.0.write().expect("nobody panics with the lock").insert(topic.into(), Rules::of(|_| None));
     }
 
     fn are(&self, topic: &str, wanted: impl Fn(&Rules) -> bool) -> bool {

@@ -6,6 +6,7 @@ mod groups;
 mod notes;
 mod ranges;
 mod reading;
+mod standby;
 mod topics;
 mod transactions;
 mod writing;

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Answer, Asked, Cluster, by_topic};
 use crate::ends::{Batches, Bounds, Cursor, Density, Fetched, Key, Limits, Located, Outcome, Source};
+use crate::flow::Deletions;
 
 const BACKOFF: Duration = Duration::from_millis(200);
 
@@ -139,6 +140,10 @@ impl Cluster {
     /// As [`Source::locate`], through a failover.
     pub(crate) async fn locate_all(&self, keys: &[Key]) -> Result<Vec<Located>> {
         self.insist(keys, |keys| async move { self.locate(&keys).await }).await
+    }
+
+    pub(crate) async fn deletions(&self, keys: &[Key]) -> Result<Deletions> {
+        Ok(Deletions::of(keys, self.locate_all(keys).await?.iter().map(|it| it.bounds.start)))
     }
 
     pub(crate) async fn ends(&self, keys: &[Key]) -> Result<Vec<Offset>> {

@@ -10,7 +10,7 @@ use kafka_protocol::messages::{CreateTopicsRequest, DescribeConfigsRequest};
 use serde::de::DeserializeOwned;
 use shoal_client::{Error, Scope, Target, check, topic_name};
 use shoal_metadata::{MirrorChange, Promotions};
-use shoal_status::{MirroredTopic, Question};
+use shoal_status::{DeletedTopics, MirroredTopic, Question};
 
 use super::{Cluster, fenced_by};
 use crate::catalog::{Catalog, Outline, Selection, Topic};
@@ -118,18 +118,21 @@ impl Cluster {
 
     /// Kafka has none, and nor has a Shoal of an early cluster version.
     pub(crate) async fn mirrors_if_any(&self) -> Result<Vec<MirroredTopic>> {
-        self.needed("list the mirrored topics", self.list_if_known(&Question::Mirrors).await)
+        self.needed("list the mirrored topics", self.ask_if_known(&Question::Mirrors).await)
     }
 
-    /// Those of these names of which it is sure that it has deleted no topic.
-    pub(crate) async fn never_deleted(&self, topics: Vec<String>) -> Result<Vec<String>> {
-        self.needed("ask about deleted topics", self.list_if_known(&Question::NeverDeleted { topics }).await)
+    /// Release 0.3.0 does not tell.
+    pub(crate) async fn deleted_topics(&self) -> Result<Option<DeletedTopics>> {
+        self.needed("ask about deleted topics", self.ask_if_known(&Question::DeletedTopics).await)
     }
 
-    async fn list_if_known<T: DeserializeOwned>(&self, question: &Question) -> shoal_client::Result<Vec<T>> {
+    async fn ask_if_known<T: DeserializeOwned + Default>(
+        &self,
+        question: &Question,
+    ) -> shoal_client::Result<T> {
         match self.client.ask(question).await {
-            Err(Error::Unsupported(_)) => Ok(Vec::new()),
-            Err(error) if error.code() == Some(ResponseError::InvalidRequest) => Ok(Vec::new()),
+            Err(Error::Unsupported(_)) => Ok(T::default()),
+            Err(error) if error.code() == Some(ResponseError::InvalidRequest) => Ok(T::default()),
             outcome => outcome,
         }
     }

@@ -92,6 +92,9 @@ impl Track {
             return Err(PARTED.into());
         }
         let Some(piece) = self.take(fetched)? else { return Ok(None) };
+        if !skips::hole_before(&piece, start).is_empty() {
+            partition.state().hole_end = start;
+        }
         let piece = skips::prepare(sink, piece, start).await?;
         let end = partition.state().source.end;
         let piece = outcomes::mend(&probe(start), sink, piece, end).await?;

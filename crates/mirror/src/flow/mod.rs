@@ -4,6 +4,7 @@
 //! until anything goes wrong, whereupon it is dropped and attached again. So a crash, a new leader on either side and a
 //! lost answer all take the one path that every start takes.
 
+mod deletions;
 mod lane;
 mod outcomes;
 mod probe;
@@ -26,9 +27,10 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+pub use self::deletions::Deletions;
 use self::lane::Track;
 pub(crate) use self::outcomes::stand_in;
-use crate::ends::{Bounds, Key, Located, Outcome, Piece, Sink, Source, Tail};
+use crate::ends::{Bounds, Key, Located, Outcome, Piece, Sink, Source, Tail, is_stand_in};
 
 const TICK: Duration = Duration::from_millis(50);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -37,8 +39,6 @@ const LAST_BACKOFF: Duration = Duration::from_secs(2);
 const LASTING: Duration = Duration::from_secs(5);
 /// For a copy that is to end, without any progress.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(45);
-/// A copy's start waits no longer, since its disks would fill.
-const LONGEST_HOLD: Duration = Duration::from_hours(1);
 /// A broker answers one request of a connection at a time, and a connection over a long link is only as fast as its window.
 const LANES_A_SERVER: usize = 8;
 /// Beyond this a server gets only one.
@@ -63,7 +63,6 @@ pub struct Progress {
 pub struct Standing {
     /// The source's last leader epoch in which it was seen to have the copy's history.
     pub joined_in: Option<i32>,
-    pub source_start: Offset,
     /// Where the copy starts, or is about to.
     pub start: Offset,
 }
@@ -81,7 +80,6 @@ struct Board {
     /// Those whose rounds are full.
     busy_lanes: AtomicUsize,
     new_goals: Notify,
-    holds_starts: bool,
 }
 
 struct Partition {
@@ -104,10 +102,10 @@ struct State {
     is_joined: bool,
     /// The source's leader epoch in which that was last seen.
     joined_in: Option<i32>,
-    /// If starts are held, the sink's rises no further.
-    allowed_start: Option<Offset>,
-    /// A start of the source that is beyond that, and when it was first seen.
-    held_start: Option<(Offset, Instant)>,
+    /// The sink's start rises no further.
+    allowed_start: Offset,
+    /// The source has deleted records before this that the sink never got.
+    hole_end: Offset,
     missed: u64,
     /// Where the source ended when the sink first got a [thinned](Piece::is_thinned) piece.
     doubted_until: Option<Offset>,
@@ -137,9 +135,8 @@ impl Attempts {
 }
 
 impl Partition {
-    fn new(key: &Key, board: &Board) -> Arc<Self> {
-        let state = State { allowed_start: board.holds_starts.then_some(0), ..State::default() };
-        Arc::new(Self { key: key.clone(), state: state.into(), probed: AtomicU64::new(0) })
+    fn new(key: &Key) -> Arc<Self> {
+        Arc::new(Self { key: key.clone(), state: Mutex::default(), probed: AtomicU64::new(0) })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -158,22 +155,11 @@ impl State {
     }
 
     fn wanted_start(&self) -> Offset {
-        self.source.start.min(self.allowed_start.unwrap_or(Offset::MAX))
+        self.source.start.min(self.allowed_start)
     }
 
     fn allow_start(&mut self, start: Offset) {
-        self.allowed_start = self.allowed_start.map(|allowed| allowed.max(start));
-    }
-
-    fn review_held_start(&mut self) {
-        let (wanted, now) = (self.wanted_start(), Instant::now());
-        if let Some((start, _)) =
-            self.held_start.take_if(|(start, since)| *start <= wanted || now - *since > LONGEST_HOLD)
-        {
-            self.allow_start(start);
-        } else if wanted < self.source.start {
-            self.held_start.get_or_insert((self.source.start, now));
-        }
+        self.allowed_start = self.allowed_start.max(start);
     }
 
     fn join(&mut self, epoch: i32) {
@@ -186,17 +172,9 @@ impl State {
 }
 
 impl Flow {
+    /// The sink deletes only what it is told to [repeat](Self::repeat).
     pub fn start(source: Arc<impl Source>, sink: Arc<impl Sink>) -> Self {
-        Self::on(Board::default(), source, sink)
-    }
-
-    /// The sink then deletes only as far as it is [allowed](Self::allow_starts) to.
-    pub fn holding_starts(source: Arc<impl Source>, sink: Arc<impl Sink>) -> Self {
-        Self::on(Board { holds_starts: true, ..Board::default() }, source, sink)
-    }
-
-    fn on(board: Board, source: Arc<impl Source>, sink: Arc<impl Sink>) -> Self {
-        let (board, mut supervisor) = (Arc::new(board), JoinSet::new());
+        let (board, mut supervisor) = (Arc::<Board>::default(), JoinSet::new());
         supervisor.spawn(supervise(board.clone(), source, sink));
         Self { board, _supervisor: supervisor }
     }
@@ -206,7 +184,7 @@ impl Flow {
         let mut partitions = self.board.partitions.lock().expect("nobody panics with the lock");
         let mut before = std::mem::take(&mut *partitions);
         for (key, goal) in goals {
-            let partition = before.remove(&key).unwrap_or_else(|| Partition::new(&key, &self.board));
+            let partition = before.remove(&key).unwrap_or_else(|| Partition::new(&key));
             partition.state().goal = goal;
             partitions.insert(key, partition);
         }
@@ -219,21 +197,16 @@ impl Flow {
         let mut partitions = self.board.partitions.lock().expect("nobody panics with the lock");
         for key in keys {
             if let Some(partition) = partitions.get_mut(key) {
-                let old = std::mem::replace(partition, Partition::new(key, &self.board));
+                let old = std::mem::replace(partition, Partition::new(key));
                 old.state().is_unwanted = true;
                 partition.state().goal = old.state().goal;
             }
         }
     }
 
-    pub fn allow_starts(&self, start_of: impl Fn(&Key) -> Offset) {
-        self.board.all().iter().for_each(|it| it.state().allow_start(start_of(&it.key)));
-    }
-
     pub fn standings(&self) -> BTreeMap<Key, Standing> {
         let standing = |state: &State| Standing {
             joined_in: state.joined_in,
-            source_start: state.source.start,
             start: state.wanted_start().max(state.copied.unwrap_or_default().start),
         };
         self.board.all().iter().map(|it| (it.key.clone(), standing(&it.state()))).collect()
@@ -266,7 +239,7 @@ impl Flow {
         self.board.all().into_iter().filter(is_doubted).map(|it| it.key.clone()).collect()
     }
 
-    /// Waits until every partition has reached its goal, and starts where its source does.
+    /// Waits until every partition has reached its goal, and has deleted what it may.
     pub async fn finish(&self, report: impl FnMut(Progress)) -> Result<()> {
         self.await_all(|state| state.has_reached_goal() && state.due_start().is_none(), report).await
     }
@@ -318,7 +291,6 @@ async fn supervise(board: Arc<Board>, source: Arc<impl Source>, sink: Arc<impl S
         let (mut detached, mut starts) = (Vec::new(), Vec::new());
         for partition in board.all() {
             let mut state = partition.state();
-            state.review_held_start();
             if !state.is_attached && !state.has_reached_goal() && state.copying.is_due() {
                 state.is_attached = true;
                 detached.push(Track::new(partition.clone()));
@@ -402,8 +374,11 @@ fn join(partition: &Partition, tail: Tail, located: Located) -> Outcome<(Tail, L
     if located.bounds.end < tail.bounds.end {
         return Err(SHORTER.into());
     }
-    // There is nothing to keep, or a hole would follow it.
-    if tail.bounds.start == tail.bounds.end || tail.bounds.end < located.bounds.start {
+    if tail.bounds.end < located.bounds.start {
+        state.hole_end = located.bounds.start;
+    }
+    // That deletes nothing.
+    if tail.bounds.start == tail.bounds.end {
         state.allow_start(located.bounds.start);
     }
     Ok((tail, located))
@@ -415,7 +390,8 @@ impl State {
             self.doubted_until.get_or_insert(self.source.end);
         }
         if let (Ok(()), Some(copied), Some(end)) = (&outcome, &mut self.copied, piece.batches.end()) {
-            let first = piece.batches.headers().next().filter(|it| it.record_count() > 0);
+            let first =
+                piece.batches.headers().find(|&it| !is_stand_in(it)).filter(|it| it.record_count() > 0);
             let deleted_until = first.map_or(end, |it| it.base_offset()).min(self.source.start);
             self.missed += if piece.from > 0 { (deleted_until - piece.from).max(0) as u64 } else { 0 };
             copied.end = end;

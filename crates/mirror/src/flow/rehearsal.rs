@@ -36,7 +36,7 @@ async fn rehearse(source: &impl Source, sink: &impl Sink, keys: &[Key]) -> Vec<O
     let (tails, located) = (sink.tails(keys).await, source.locate(keys).await);
     let (mut outcomes, mut tracks) = (Vec::new(), Vec::new());
     for (at, (tail, located)) in tails.into_iter().zip(located).enumerate() {
-        let mut track = Track::new(Partition::new(&keys[at], &super::Board::default()));
+        let mut track = Track::new(Partition::new(&keys[at]));
         outcomes.push(tail.and_then(|tail| join(&track.partition, tail, located?)).map(|(tail, located)| {
             track.begin(tail, located);
             tracks.push((at, track));

@@ -4,6 +4,8 @@
 //! For records that it has given up, the source serves a placeholder. Those come only at the front of a piece, so the sink
 //! can be asked about all before. For records that it has deleted it serves nothing.
 
+use std::ops::Range;
+
 use shoal_base::{LeaderEpoch, Offset, Skip};
 
 use super::outcomes::stand_in;
@@ -21,22 +23,35 @@ pub(super) fn until_next_skip(mut batches: Batches) -> Batches {
     })
 }
 
+/// The offsets at its front that have no records, if the source, which starts at `start`, has deleted any of them.
+pub(super) fn hole_before(Piece { from, batches, .. }: &Piece, start: Offset) -> Range<Offset> {
+    let first = batches.headers().next().expect("a piece has a batch");
+    let is_filler = first.record_count() == 0 && first.end_offset() <= start;
+    let end = if is_filler { first.end_offset() } else { first.base_offset() };
+    *from..if (1..start).contains(from) { end } else { *from }
+}
+
 /// The sink must have stored all that comes before the piece. The source starts at `start`.
-pub(super) async fn prepare(sink: &impl Sink, piece: Piece, start: Offset) -> Outcome<Piece> {
-    let base = piece.batches.headers().next().expect("a piece has a batch").base_offset();
-    if piece.from == 0 || piece.from >= start.min(base + 1) {
+///
+/// The sink keeps what it has before a hole, like all whose [deletion](super::deletions) must wait. It cannot wait there,
+/// since what lies behind the hole is among what that deletion waits for.
+pub(super) async fn prepare(sink: &impl Sink, mut piece: Piece, start: Offset) -> Outcome<Piece> {
+    let hole = hole_before(&piece, start);
+    if hole.is_empty() {
         return check(sink, &piece).await.map(|()| piece);
     }
-    // All that the copy has must be gone before any later marker can end a transaction of it.
-    sink.raise_starts(&[(piece.key.clone(), piece.from)]).await.remove(0)?;
-    // Those transactions would hold readers up for good. Their markers have left room for ours.
-    let open = sink.open_transactions(&piece.key).await?;
-    let markers = open
-        .into_iter()
-        .zip(piece.from..base)
-        .map(|(open, offset)| stand_in(open.producer, false, offset, LeaderEpoch(0)).into());
-    let batches = Batches::concat(&Vec::from_iter(markers.chain([piece.batches])));
-    Ok(Piece { batches, ..piece })
+    sink.note_hole(&piece.key).await?;
+    // These may have ended in the hole. Their markers have then left room for ours.
+    let mut open = sink.open_transactions(&piece.key).await?;
+    if open.len() as Offset > hole.end - hole.start {
+        // Nothing tells which of them did, and a later marker must not commit what the source has aborted.
+        sink.raise_starts(&[(piece.key.clone(), piece.from)]).await.remove(0)?;
+        open = sink.open_transactions(&piece.key).await?;
+    }
+    let markers = open.into_iter().zip(hole).map(|(it, at)| stand_in(it.producer, false, at, LeaderEpoch(0)));
+    let markers = Batches::from_iter(markers);
+    piece.batches.take_while(|it| Some(it.base_offset()) < markers.end());
+    Ok(Piece { batches: Batches::concat(&[markers, piece.batches]), ..piece })
 }
 
 async fn check(sink: &impl Sink, Piece { key, from, batches, .. }: &Piece) -> Outcome<()> {

@@ -138,14 +138,45 @@ impl Sink for Memory {
     }
 }
 
-fn flow(source: &Arc<Memory>, sink: &Arc<Memory>, goal: Option<Offset>) -> Flow {
+fn keys() -> Vec<Key> {
+    Name { text: "trips".into(), source_id: Uuid::nil(), copy_id: Uuid::nil() }.keys(1).collect()
+}
+
+fn keeping_flow(source: &Arc<Memory>, sink: &Arc<Memory>, goal: Option<Offset>) -> Flow {
     let flow = Flow::start(source.clone(), sink.clone());
-    flow.copy(
-        Name { text: "trips".into(), source_id: Uuid::nil(), copy_id: Uuid::nil() }
-            .keys(1)
-            .map(|key| (key, goal)),
-    );
+    flow.copy(keys().into_iter().map(|key| (key, goal)));
     flow
+}
+
+/// It repeats every deletion at once.
+fn flow(source: &Arc<Memory>, sink: &Arc<Memory>, goal: Option<Offset>) -> Flow {
+    let flow = keeping_flow(source, sink, goal);
+    flow.repeat(&Deletions::of(&keys(), [Offset::MAX]));
+    flow
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_time_nor_a_hole_makes_a_flow_delete() {
+    for (start, end, hole_end) in [(5, 60, 0), (50, 50, 50), (50, 60, 50)] {
+        let (source, sink) = (Memory::of(start..end, "first"), Memory::of(0..10, "first"));
+        source.log().bounds = Bounds { start, end };
+        let flow = keeping_flow(&source, &sink, Some(end));
+        sleep(Duration::from_mins(70)).await;
+        assert_eq!(sink.log().bounds, Bounds { start: 0, end });
+        assert_eq!(flow.overtaking_deletions().start_of(&keys()[0]), hole_end);
+        flow.repeat(&flow.seen_deletions());
+        flow.finish(drop).await.unwrap();
+        assert_eq!(sink.log().bounds, Bounds { start, end });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hole_of_only_a_marker_has_room_for_an_abort() {
+    let (source, sink) = (transactions("rm"), transactions("r"));
+    source.log().bounds.start = 2;
+    keeping_flow(&source, &sink, Some(2)).finish(drop).await.unwrap();
+    let log = sink.log();
+    assert!(log.batches[1].header().is_control() && log.bounds == Bounds { start: 0, end: 2 });
 }
 
 #[tokio::test(start_paused = true)]

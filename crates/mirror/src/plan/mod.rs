@@ -22,7 +22,7 @@ use self::configs::Configs;
 use self::seen::{Mark, Seen};
 use crate::catalog::{Acl, Catalog, Outline, Selection, Topic, promotions};
 use crate::cluster::Cluster;
-use crate::cluster::compaction::CopiedRules;
+use crate::cluster::compaction::{CopiedRules, Rules};
 use crate::ends::Key;
 
 #[derive(Clone, Debug)]
@@ -114,6 +114,24 @@ impl Plan {
     pub fn keys(&self, is_wanted: impl Fn(&Topic, &MirroredTopic) -> bool) -> Vec<Key> {
         let wanted = self.copies.values().filter(|(topic, copy)| is_wanted(topic, copy));
         wanted.flat_map(|(topic, copy)| topic.keys(&copy.name, copy.id)).collect()
+    }
+
+    /// Drops the changes of how topics are compacted that the source has gone back on. They would hit records that have
+    /// been copied since this was planned.
+    pub async fn drop_stale_rules(&mut self, source: &Cluster) -> Result<()> {
+        let changes_rules = |step: &TopicStep| matches!(step, TopicStep::Configure(changes) if changes.iter().any(|(it, _)| Rules::include(it)));
+        let changed = self.topic_steps.iter().filter(|(_, step)| changes_rules(step));
+        let included = Vec::from_iter(changed.map(|(name, _)| name.clone()));
+        if included.is_empty() {
+            return Ok(());
+        }
+        included.iter().for_each(|name| source.copied_rules.suspend(name));
+        let now = source.catalog(&Selection { included, excluded: Vec::new() }, false).await?;
+        let rules = |topic: &Topic| Rules::of(|rule| topic.configs.get(rule).cloned());
+        self.topic_steps.retain(|(name, step)| {
+            !changes_rules(step) || now.topics.get(name).map(rules) == Some(rules(&self.copies[name].0))
+        });
+        Ok(())
     }
 
     /// A sentence for each step that has yet to be taken.

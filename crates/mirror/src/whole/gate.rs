@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use anyhow::Result;
 use shoal_base::Offset;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
+use super::passing::{Doubt, Passing};
 use super::queue::Queue;
 use super::{TICK, Unchecked};
 use crate::cluster::Cluster;
@@ -21,7 +23,9 @@ const DRAINING: Duration = Duration::from_secs(2);
 const NO_ROOM: &str = "its transactions wait for the copies of other partitions";
 
 pub struct Gate {
+    source: Arc<Cluster>,
     pub target: Arc<Cluster>,
+    pub passing: Passing,
     pub unchecked: Unchecked,
     held: Mutex<Held>,
 }
@@ -33,11 +37,32 @@ pub struct Held {
     pub round: u64,
     /// The topics whose markers need not wait, since the target has noted that they may be torn.
     pub unguarded: BTreeSet<Uuid>,
+    /// The source's topics that were seen not to be mirrored into it, which they then never are.
+    originals: BTreeSet<Uuid>,
 }
 
 impl Gate {
-    pub fn new(target: Arc<Cluster>) -> Self {
-        Self { target, unchecked: Unchecked::default(), held: Mutex::default() }
+    pub fn new(source: Arc<Cluster>, target: Arc<Cluster>) -> Self {
+        let (passing, unchecked, held) = Default::default();
+        Self { source, target, passing, unchecked, held }
+    }
+
+    /// Notes what a source that is a standby has noted of these partitions' topics. Gives those that are mirrored into it.
+    pub async fn inherit_flaws(&self, keys: &[Key]) -> Result<BTreeSet<Uuid>> {
+        let mut topics = BTreeMap::from_iter(keys.iter().map(|key| (key.topic.source_id, key.topic.copy_id)));
+        topics.retain(|topic, _| !self.held().originals.contains(topic));
+        if topics.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let mirrored = self.source.standby_topics().await?;
+        self.held().originals.extend(topics.keys().filter(|topic| !mirrored.contains(topic)));
+        let mut found = BTreeMap::new();
+        for (topic, words) in self.source.flaws_of(&mirrored).await? {
+            found.extend(
+                topics.get(&topic).map(|&it| (it, format!("the source is a standby, where {words}"))),
+            );
+        }
+        self.passing.note(&self.target, Doubt::Inherited, found).await.map(|()| mirrored)
     }
 
     pub fn held(&self) -> MutexGuard<'_, Held> {
@@ -150,7 +175,10 @@ impl Sink for Gate {
 
     async fn write(&self, pieces: &[Piece]) -> Vec<Outcome<()>> {
         let thinned = Vec::from_iter(pieces.iter().filter(|it| it.is_thinned));
-        if let Err(error) = self.unchecked.note(&self.target, &thinned).await {
+        let keys = Vec::from_iter(pieces.iter().map(|it| it.key.clone()));
+        if let Err(error) =
+            self.unchecked.note(&self.target, &thinned).await.and(self.inherit_flaws(&keys).await)
+        {
             return vec![Err(format!("{error:#}")); pieces.len()];
         }
         let give_up = Instant::now() + DRAINING;
@@ -203,6 +231,15 @@ impl Sink for Gate {
             Some(open) => Ok(open),
             None => self.target.open_transactions(key).await,
         }
+    }
+
+    async fn note_hole(&self, Key { topic, .. }: &Key) -> Outcome<()> {
+        let words = format!(
+            "the source deleted records of {} before they were copied, and what was made of them may be lacking too",
+            topic.text
+        );
+        let noting = self.passing.note(&self.target, Doubt::Hole, [(topic.copy_id, words)].into());
+        noting.await.map_err(|error| format!("{error:#}"))
     }
 
     /// Markers need not wait for the sake of records that are about to be deleted.

@@ -6,18 +6,19 @@
 //! markers are [noted](ties) first, and a forced promotion [completes](completing) them.
 //!
 //! A backlog that is too long for this is written as it comes, after the target has noted that. So is a commit of which
-//! the source cannot tell whether it has all its markers.
+//! the source cannot tell whether it has all its markers, if the target keeps notes.
 
 mod completing;
 mod gate;
 mod order;
+mod passing;
 mod queue;
 #[cfg(test)]
 mod tests;
 mod ties;
 mod unchecked;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -31,13 +32,14 @@ use uuid::Uuid;
 
 use self::gate::Gate;
 use self::order::{Order, order};
+use self::passing::Doubt;
 use self::queue::Queue;
 use self::ties::{Tie, place_of};
 use self::unchecked::Unchecked;
 use crate::catalog::{Outline, Selection};
 use crate::cluster::{Cluster, DOUBTS};
 use crate::ends::Key;
-use crate::flow::{Flow, PATIENCE, Progress};
+use crate::flow::{Deletions, Flow, PATIENCE, Progress};
 use crate::horizon::Horizon;
 use crate::mirror::first_and_count;
 use crate::verify::audit;
@@ -54,6 +56,8 @@ const TIES_A_NOTE: usize = 100;
 const TORN: &str = "a backlog was being copied, so transactions may be here in part";
 const UNSURE: &str =
     "the source could not tell an open transaction from a committed one, which may be here in part";
+const UNNOTED: &str = "a commit waits for its producer's next transaction to end, since the source cannot tell them apart; \
+                       see `shoal raise-version` here";
 const AWAITED: &str = "no transaction is committed here until its copy has caught up";
 
 pub struct WholeFlow {
@@ -66,6 +70,8 @@ pub struct WholeFlow {
     known: RefCell<Option<(Selection, Outline)>>,
     noted: RefCell<Noted>,
     trouble: RefCell<Option<Trouble>>,
+    /// A commit waits only because the target cannot note a doubt.
+    lacks_notes: Cell<bool>,
 }
 
 /// The notes that are ours to remove.
@@ -89,16 +95,10 @@ struct Trouble {
 impl WholeFlow {
     /// Markers are written only while [`Self::run`] or [`Self::catch_up`] is awaited.
     pub fn start(source: Arc<Cluster>, target: Arc<Cluster>) -> Self {
-        let (gate, (keys, known, noted, trouble)) = (Arc::new(Gate::new(target)), Default::default());
-        Self {
-            flow: Flow::holding_starts(source.clone(), gate.clone()),
-            source,
-            gate,
-            keys,
-            known,
-            noted,
-            trouble,
-        }
+        let (keys, known, noted, trouble, lacks_notes) = Default::default();
+        let gate = Arc::new(Gate::new(source.clone(), target));
+        let flow = Flow::start(source.clone(), gate.clone());
+        Self { flow, source, gate, keys, known, noted, trouble, lacks_notes }
     }
 
     /// These partitions and no others, for ever. They were chosen among those of the `outline`.
@@ -115,11 +115,11 @@ impl WholeFlow {
     }
 
     /// Copies at least up to these ends, and further if a transaction that has a marker before them needs that.
-    /// It deletes only up to the `starts`, which were all read before any of the ends.
+    /// It then repeats the `deletions`, whose horizon must lie before them.
     pub async fn catch_up(
         &self,
         keys: &[Key],
-        starts: &[Offset],
+        deletions: &Deletions,
         ends: &[Offset],
         mut report: impl FnMut(Progress),
     ) -> Result<()> {
@@ -135,6 +135,7 @@ impl WholeFlow {
                 if since.elapsed() > PATIENCE {
                     let (keys, words) = match self.trouble.take() {
                         Some(Trouble { keys, words, .. }) => (keys, words),
+                        None if self.lacks_notes.get() => (vec![first.clone()], UNNOTED.into()),
                         None => (
                             vec![first.clone()],
                             "a transaction lacks some of its markers at the source".into(),
@@ -166,30 +167,49 @@ impl WholeFlow {
             never = self.run() => match never {},
         }
         self.copy(keys, ends.iter().copied().map(Some));
-        // Only now has it all that was made of the records which the source has deleted.
-        self.flow.allow_starts(|key| keys.binary_search(key).map_or(0, |at| starts[at]));
+        self.flow.repeat(deletions);
         self.flow.finish(report).await?;
         self.gate.target.note_if_kept(self.take_finished_ties()).await
     }
 
-    /// Compares these with their source, and those that [may have missed a tombstone](Flow::take_doubts). Gives their flaws.
-    /// Those that must be compared again stay `doubted`.
+    /// Gives whether these have any doubt that would pass, and the topics that are mirrored into the source.
+    pub async fn look_for_doubts(&self, keys: &[Key]) -> Result<(bool, BTreeSet<Uuid>)> {
+        let mirrored = self.gate.inherit_flaws(keys).await?;
+        let words = |doubt| self.gate.passing.words(&self.gate.target, doubt, keys);
+        Ok((!words(Doubt::Hole).await?.is_empty() || !words(Doubt::Inherited).await?.is_empty(), mirrored))
+    }
+
+    /// The copy has all that its source had after a [look](Self::look_for_doubts) that began at `looked`. And it has
+    /// repeated the deletions that had overtaken it by `overtaken`.
+    pub async fn settle_doubts(&self, keys: &[Key], looked: Instant, overtaken: Instant) -> Result<()> {
+        let Gate { passing, target, .. } = &*self.gate;
+        passing.settle(target, Doubt::Inherited, keys, looked).await?;
+        passing.settle(target, Doubt::Hole, keys, overtaken).await
+    }
+
+    /// Compares these with their source, and those that [may have missed a tombstone](Flow::take_doubts). Gives their flaws,
+    /// and the source's own. Those that must be compared again stay `doubted`.
     pub async fn audit(&self, doubted: &mut BTreeSet<Key>) -> Result<Vec<String>> {
         doubted
             .extend(self.flow.take_doubts().into_iter().chain(self.noted.borrow_mut().unchecked.drain(..)));
         doubted.retain(|key| self.has(key));
+        let all = self.keys.borrow().clone();
+        let inherited = self.gate.passing.words(&self.gate.target, Doubt::Inherited, &all).await?;
         if doubted.is_empty() {
-            return Ok(Vec::new());
+            return Ok(inherited.into_iter().collect());
         }
         let (target, keys) = (&self.gate.target, Vec::from_iter(doubted.iter().cloned()));
         let compared = Vec::from_iter(keys.iter().cloned().zip(target.ends(&keys).await?));
         let flaws = audit(&self.source, target, &keys).await?;
         *doubted = self.gate.unchecked.settle(target, &compared).await?;
-        Ok(flaws.into_values().collect())
+        Ok(flaws.into_values().chain(inherited).collect())
     }
 
     pub fn progress(&self) -> Progress {
         let mut progress = self.flow.progress();
+        for key in self.holding().iter().filter(|_| self.lacks_notes.get()) {
+            progress.troubles.entry(UNNOTED.into()).or_default().push(key.to_string());
+        }
         let held = self.gate.held();
         progress.lag += held.queues.values().map(|it| (it.tail.bounds.end - it.written) as u64).sum::<u64>();
         if let Some(Trouble { since, keys, words }) = &*self.trouble.borrow()
@@ -225,8 +245,12 @@ impl WholeFlow {
         let told = self.source.ask_coordinators(doubted).await;
         let since = |id| unknowable.get(&id).copied().unwrap_or_else(Instant::now);
         *unknowable = told.unknowable.iter().map(|&id| (id, since(id))).collect();
-        let overdue =
-            unknowable.extract_if(.., |_, since| since.elapsed() > LASTING).map(|(id, _)| id).collect();
+        let is_overdue = |since: &Instant| since.elapsed() > LASTING;
+        let is_due = unknowable.values().any(is_overdue);
+        let are_kept = if is_due { self.gate.target.notes().await.ok().map(|it| it.are_kept) } else { None };
+        self.lacks_notes.set(are_kept == Some(false));
+        let overdue = unknowable.extract_if(.., |_, since| are_kept == Some(true) && is_overdue(since));
+        let overdue = overdue.map(|(id, _)| id).collect();
         self.note_unsure(&overdue).await;
         let settled = &told.settled | &overdue;
         let ends = self.source_ends().await;

@@ -1,0 +1,70 @@
+//! A source that is itself a standby. A copy of it is no better than a forced promotion of it would be.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use uuid::Uuid;
+
+use super::{Cluster, DOUBTS};
+use crate::commits::{Ends, Groups, end_in, ends_of, find};
+use crate::ends::Key;
+
+/// Where a forced promotion would take groups back to.
+#[derive(Default)]
+pub(crate) struct Fallback {
+    safe: Groups,
+    /// Of the partitions that are mirrored.
+    starts: Ends,
+}
+
+impl Cluster {
+    /// The ids of the topics that are still mirrored into it.
+    pub(crate) async fn standby_topics(&self) -> Result<BTreeSet<Uuid>> {
+        Ok(self.mirrors_if_any().await?.iter().filter(|it| !it.mirror.is_promoted).map(|it| it.id).collect())
+    }
+
+    /// What a forced promotion would report, for each of these topics that has anything.
+    pub(crate) async fn flaws_of(&self, mirrored: &BTreeSet<Uuid>) -> Result<BTreeMap<Uuid, String>> {
+        if mirrored.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let notes = self.notes().await?;
+        let first = |topic| notes.flaws(topic).chain(notes.under(Some(topic), DOUBTS).map(|it| it.1)).next();
+        Ok(mirrored.iter().filter_map(|&topic| Some((topic, first(topic)?.to_owned()))).collect())
+    }
+
+    /// The topics were `mirrored` before any groups were read that it is used on.
+    pub(crate) async fn fallback(&self, keys: &[Key], mirrored: &BTreeSet<Uuid>) -> Result<Fallback> {
+        let keys = Vec::from_iter(keys.iter().filter(|key| mirrored.contains(&key.topic.source_id)).cloned());
+        if keys.is_empty() {
+            return Ok(Fallback::default());
+        }
+        let starts = ends_of(&keys, self.locate_all(&keys).await?.iter().map(|it| it.bounds.start));
+        Ok(Fallback { safe: self.safe_groups().await?, starts })
+    }
+}
+
+impl Fallback {
+    /// The `first` were read before this was.
+    pub fn take_back(&self, groups: &mut Groups, first: &Groups) {
+        let Self { safe, starts } = self;
+        for (name, group) in groups {
+            for (topic, commits) in &mut group.commits {
+                for (&index, commit) in commits {
+                    let Some(start) = end_in(starts, topic, index) else { continue };
+                    let safe = find(safe, name, topic, index);
+                    // A group that runs here, and awaits no output from the source, has only gone on meanwhile.
+                    let first = find(first, name, topic, index).unwrap_or(commit).offset;
+                    if !commit.is_copied && safe.is_none_or(|it| !it.is_copied && first <= it.offset) {
+                        continue;
+                    }
+                    let offset = safe.map_or(start, |it| it.offset.max(start));
+                    if offset < commit.offset {
+                        (commit.offset, commit.note) =
+                            (offset, safe.map(|it| it.note.clone()).unwrap_or_default());
+                    }
+                }
+            }
+        }
+    }
+}
