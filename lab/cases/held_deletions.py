@@ -37,7 +37,7 @@ def stale_plan_compacts_a_copy(cluster):
 def standby_deletes_input_once_it_has_the_output(cluster):
     """M1, M6. A deletion passes the copy's end while the output lags. The mirror restarts, and the link recovers."""
     running, second = output_lags(cluster)
-    running.kill(), put(cluster, "t", range(100, 105)), cluster.delete_records("t", 103)
+    running.kill(), put(cluster, "t", range(100, 103)), cluster.delete_records("t", 103), put(cluster, "t", [103, 104])
     running = mirror(addresses(cluster), second)
     if not until(30, lambda: len(second.read("t")) == 102):
         return f"the standby has {len(second.read('t'))} orders, and no invoice"

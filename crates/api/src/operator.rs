@@ -147,6 +147,8 @@ fn status(api: &Api, call: &Call<'_>) -> Status {
         stall: api.troubles.stall,
         cannot_commit: api.troubles.cannot_commit,
         refuses_overdue_writes: call.replicas.refuses_overdue_writes(),
+        cannot_read_groups: api.groups.coordinator.has_unreadable_log(),
+        cannot_read_transactions: api.transactions.coordinator.has_unreadable_log(),
         rights_have_lapsed: api.lease.has_lapsed(call.now.at),
         without_udp: &api.troubles.without_udp,
     })

@@ -118,7 +118,7 @@ impl<'a> Trailing<'a> {
         {
             self.whole.settle_doubts(keys, looked, looked).await?;
         }
-        let (looked, before, deletions) = (Instant::now(), flow.standings(), flow.seen_deletions());
+        let (looked, mut before, deletions) = (Instant::now(), flow.standings(), flow.seen_deletions());
         let is_keeping = deletions.go_beyond(&flow.repeated_deletions());
         let (has_doubts, mirrored) = self.whole.look_for_doubts(keys).await?;
         // The source's are read last, so that they are the newer.
@@ -141,6 +141,14 @@ impl<'a> Trailing<'a> {
         let is_all_copied = followed.outline.has_all_of(&outline) && unsound.is_empty();
         if is_all_copied {
             self.all_copied = Instant::now();
+        }
+        // While the safe commits stand still, the target's own operator may delete past them.
+        if self.waiting.is_some() || !is_all_copied {
+            for (key, start) in keys.iter().zip(target.starts_now(keys).await) {
+                if let Some((standing, start)) = before.get_mut(key).zip(start.ok()) {
+                    standing.start = standing.start.max(start);
+                }
+            }
         }
         if self.waiting.is_none()
             && is_all_copied

@@ -52,7 +52,7 @@ impl Replicas {
         if !self.cx.links.is_open(link) {
             return;
         }
-        let mut frame = FrameReader(frame);
+        let mut frame = FrameReader::new(frame);
         let Some(from) = self.cx.links.owner(link).or_else(|| self.greet(link, &mut frame)) else {
             return self.cx.links.hang_up(link, &self.cx.clock);
         };
@@ -218,6 +218,7 @@ impl Replicas {
                     self.catch_up.handle_transfer(cx, &mut self.roles, from, session, number, said)
                 }
                 Message::Transaction(said) => self.transaction_messages.push_back((from, *said)),
+                Message::Sounded => self.catch_up.soundings.handle_answer(from),
                 Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
             }
         }
