@@ -3,12 +3,12 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (593)
+## Fixed (606)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
-  [backup-from-when-alone](backup-from-when-alone.md), [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md),
-  [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
+  [backup-deletes-input-whose-output-it-lacks](backup-deletes-input-whose-output-it-lacks.md), [backup-from-when-alone](backup-from-when-alone.md),
+  [backup-inherits-a-damaged-object](backup-inherits-a-damaged-object.md), [backup-leaves-out-a-topic-in-silence](backup-leaves-out-a-topic-in-silence.md),
   [backup-of-a-standby-keeps-a-moved-groups-place](backup-of-a-standby-keeps-a-moved-groups-place.md),
   [backup-of-a-standby-takes-the-unsafe-commit](backup-of-a-standby-takes-the-unsafe-commit.md),
   [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
@@ -54,8 +54,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [listed-commits-skip-work-before-a-forced-promotion](listed-commits-skip-work-before-a-forced-promotion.md),
   [live-copy-is-not-asked](live-copy-is-not-asked.md), [lone-take-over](lone-take-over.md), [lone-voter-passes-damage](lone-voter-passes-damage.md),
   [lost-object-is-called-healthy](lost-object-is-called-healthy.md), [lost-segments-unreadable](lost-segments-unreadable.md),
-  [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md), [metadata-goes-back](metadata-goes-back.md),
-  [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
+  [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md), [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md),
+  [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
   [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
   [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
@@ -77,6 +77,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
   [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
+  [replaced-copy-serves-an-aborted-record](replaced-copy-serves-an-aborted-record.md),
   [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
@@ -85,12 +86,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [send-after-a-refusal-commits-half-a-transaction](send-after-a-refusal-commits-half-a-transaction.md),
   [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
   [single-copy-deletes-input-whose-output-it-lacks](single-copy-deletes-input-whose-output-it-lacks.md), [single-copy-unmounted](single-copy-unmounted.md),
-  [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md), [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md),
-  [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
+  [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md), [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md),
+  [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
   [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md),
+  [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
   [standby-deletes-input-whose-output-it-lacks](standby-deletes-input-whose-output-it-lacks.md),
-  [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [start-deletes-an-operators-file](start-deletes-an-operators-file.md),
-  [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
+  [standby-gets-a-commit-before-its-output](standby-gets-a-commit-before-its-output.md), [standby-of-a-standby-skips-work](standby-of-a-standby-skips-work.md),
+  [standby-still-deletes-input-whose-output-it-lacks](standby-still-deletes-input-whose-output-it-lacks.md),
+  [start-deletes-an-operators-file](start-deletes-an-operators-file.md), [start-drops-what-it-should-keep](start-drops-what-it-should-keep.md),
   [static-member-that-moves-during-the-first-copy-misses-records](static-member-that-moves-during-the-first-copy-misses-records.md),
   [successor-forgets-the-blackout](successor-forgets-the-blackout.md), [survivor-is-not-asked](survivor-is-not-asked.md),
   [thinned-batch-passes-for-a-retry](thinned-batch-passes-for-a-retry.md), [three-seeds-lose-records](three-seeds-lose-records.md),
@@ -103,9 +106,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [undated-beside-old](undated-beside-old.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
   [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
-  [alarm-before-the-next-read](alarm-before-the-next-read.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
-  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md),
-  [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
+  [alarm-before-the-next-read](alarm-before-the-next-read.md), [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
+  [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](cancel-keeps-a-copy.md),
+  [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
   [closed-source-commits-a-transactions-offsets](closed-source-commits-a-transactions-offsets.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
@@ -118,13 +121,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
-  [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md), [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md),
-  [drained-too-soon](drained-too-soon.md), [empty-answer-before-the-end](empty-answer-before-the-end.md),
-  [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md), [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md),
-  [evicted-retry-stored-twice](evicted-retry-stored-twice.md), [eviction-without-evicting](eviction-without-evicting.md),
-  [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
-  [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
-  [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
+  [deposed-leader-takes-a-commit-back](deposed-leader-takes-a-commit-back.md), [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md),
+  [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md), [drained-too-soon](drained-too-soon.md),
+  [empty-answer-before-the-end](empty-answer-before-the-end.md), [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md),
+  [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md), [evicted-retry-stored-twice](evicted-retry-stored-twice.md),
+  [eviction-without-evicting](eviction-without-evicting.md), [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md),
+  [false-truncation](false-truncation.md), [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md),
+  [follow-new-partition](follow-new-partition.md), [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
   [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md), [force-acts-on-old-risk](force-acts-on-old-risk.md),
   [force-understates-loss](force-understates-loss.md), [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md),
   [given-up-record-returns](given-up-record-returns.md), [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
@@ -172,6 +175,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [shut-out-yet-healthy](shut-out-yet-healthy.md), [slow-answers-stamp-early](slow-answers-stamp-early.md), [stale-delete-records](stale-delete-records.md),
   [stale-descriptions](stale-descriptions.md), [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md),
   [standby-aborts-a-committed-tombstone](standby-aborts-a-committed-tombstone.md), [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md),
+  [standby-of-version-10-tears-a-transaction-in-silence](standby-of-version-10-tears-a-transaction-in-silence.md),
   [static-member-stays](static-member-stays.md), [status-hides-a-name-that-a-drained-broker-holds](status-hides-a-name-that-a-drained-broker-holds.md),
   [status-misjudges-damage](status-misjudges-damage.md), [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
@@ -203,7 +207,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
   [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [half-deaf-voter](half-deaf-voter.md),
-  [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
+  [hang-ups-end-consumers-of-kafkajs](hang-ups-end-consumers-of-kafkajs.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
   [hole-before-a-gap-is-mended-for-ever](hole-before-a-gap-is-mended-for-ever.md), [hung-leader-elected-again](hung-leader-elected-again.md),
   [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
   [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md), [idle-leader-stays](idle-leader-stays.md),
@@ -235,7 +239,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
   [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md),
-  [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md), [reset-handshake](reset-handshake.md),
+  [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md),
+  [reopened-transaction-stops-every-reader](reopened-transaction-stops-every-reader.md), [reset-handshake](reset-handshake.md),
   [retention-starves-compaction](retention-starves-compaction.md), [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
   [returning-leader-refuses-every-batch](returning-leader-refuses-every-batch.md), [routers-address](routers-address.md),
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
@@ -283,11 +288,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [closed-window-resets](closed-window-resets.md), [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md),
   [compaction-never-fits](compaction-never-fits.md), [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
   [crash-beside-silent-voter](crash-beside-silent-voter.md), [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md),
-  [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
-  [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
-  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
-  [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
-  [demoted-leader-comes-back](demoted-leader-comes-back.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
+  [damage-not-read-again](damage-not-read-again.md), [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md),
+  [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
+  [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
+  [deleted-value-never-compacted](deleted-value-never-compacted.md), [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md),
+  [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
+  [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md), [drained-broker-rejoins](drained-broker-rejoins.md),
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
   [emptied-log-stays-cramped](emptied-log-stays-cramped.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
@@ -389,10 +395,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (24)
+## There was no time for these (22)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
-  [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md),
   [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md),
   [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md), [seal-can-be-forged](seal-can-be-forged.md),
   [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md).
@@ -405,14 +410,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md),
   [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
-  [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
   [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
 
-## No test shows these yet (21)
+## No test shows these yet (22)
 
-- **Lost data:** [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md), [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
+- **Lost data:** [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md), [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
@@ -427,7 +431,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md),
   [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md), [rare-seeds-stall](rare-seeds-stall.md),
-  [sometimes-in-time](sometimes-in-time.md).
+  [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md), [sometimes-in-time](sometimes-in-time.md).
 
 ## Limits that no broker can lift (7)
 
