@@ -71,14 +71,20 @@ def coordinator_has_not_heard_of_a_closing(cluster):
     controller, stale, third = three_on_a_segment(cluster)
     place(cluster, "t", [controller, third]), put(cluster, "t", range(10))
     group = group_at(cluster, stale)
-    commits = lambda offset: ask(stale, 8, 2, committing(group, offset), 30).partition("h") == 0
+
+    def commits(offset):
+        return ask(stale, 8, 2, committing(group, offset), 30).partition("h") == 0
+
     assert until(20, lambda: commits(5))
     [sh(f"ip addr add {host(broker)}/32 dev lo") for broker in (7, 8, 9)]
     do(second := second_cluster(cluster), f"mirror --once --from {addresses(cluster)}")
     FAULT and cluster.drop(stale, "tcp dport != 9092 meta length > 900")
     large = (f"{side}.replication.throttled.replicas={os.urandom(500).hex()}" for side in ("leader", "follower"))
     assert run(cluster, "topic set other " + " ".join(large), controller).returncode == 0
-    promote = lambda: second.cli(f"mirror promote --topics t --from {host(controller)}:9092", seconds=120)
+
+    def promote():
+        return second.cli(f"mirror promote --topics t --from {host(controller)}:9092", seconds=120)
+
     if (done := promote()).returncode:  # It may rightly wait for that broker.
         cluster.mend()
         assert (done := promote()).returncode == 0, said(done)
