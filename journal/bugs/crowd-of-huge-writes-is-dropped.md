@@ -10,7 +10,7 @@
 
 **The fix** (`node/src/scheduler/intake.rs`). All input is counted. A place is now the promise of memory for the rest of a request, whose length comes first.
 
-- Places are given while what is read and promised is under 320 MiB. Up to 448 MiB, a tenant without a place gets one that takes half of the rest at most.
+- Places are given while what is read and promised is under 320 MiB. Up to 448 MiB, each tenant gets one for a request of up to 2 MiB and one for a larger, of half the rest at most.
 - A client that pauses for half a second gives its promise back, and queues again when it goes on.
 - One that sends under 16 KiB in 10 s is closed, but only while others wait, and only if such clients hold over 64 MiB or every place.
 - Unread replies are evicted before any input.

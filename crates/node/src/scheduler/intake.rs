@@ -29,7 +29,7 @@ const USUAL_REQUEST: usize = 2 << 20;
 const RATIONED_FROM: usize = 4;
 /// Any request gets a place. The largest then ends below the next mark.
 const OPEN_UP_TO: usize = 5;
-/// A tenant without a place gets one that takes at most half of the rest, so no other tenant shuts it out.
+/// Each tenant gets one place for a usual request and one for a huge one, of half the rest at most. So nobody shuts it out.
 const RESERVE_UP_TO: usize = 7;
 /// Clients that have stopped may keep this, as long as others get on.
 const LEFT_TO_THE_STOPPED: usize = 1;
@@ -61,6 +61,8 @@ pub struct Input {
     pub bytes: usize,
     promised: usize,
     has_place: bool,
+    /// Of the request for which it has last waited.
+    is_usual: bool,
     /// `bytes` at its last headway, and the looks that have since found it waiting for its client.
     mark: usize,
     idle_looks: u8,
@@ -101,6 +103,7 @@ impl<S: Socket> Scheduler<S> {
 
     pub(super) fn await_place(&mut self, now: Moment, slot: usize) {
         let is_usual = self.connections[slot].missing_bytes() <= USUAL_REQUEST;
+        self.connections[slot].input.is_usual = is_usual;
         self.enqueue(now, slot, Resource::Memory, if is_usual { Priority::Urgent } else { Priority::Normal });
     }
 
@@ -130,7 +133,7 @@ impl<S: Socket> Scheduler<S> {
         if mem::take(&mut connection.input.has_place) {
             self.intake.promised -= mem::take(&mut connection.input.promised);
             self.intake.places -= 1;
-            self.tenants[connection.tenant].places -= 1;
+            self.tenants[connection.tenant].places[usize::from(connection.input.is_usual)] -= 1;
             self.intake.was_place_left = true;
         }
     }
@@ -149,8 +152,9 @@ impl<S: Socket> Scheduler<S> {
         }
         while let Some(slot) = self.queues[Resource::Memory].peek() {
             let (tenant, missing) = (self.connections[slot].tenant, self.connections[slot].missing_bytes());
+            let kind = usize::from(self.connections[slot].input.is_usual);
             let fits_reserve =
-                self.tenants[tenant].places == 0 && missing <= self.room_below(RESERVE_UP_TO) / 2;
+                self.tenants[tenant].places[kind] == 0 && missing <= self.room_below(RESERVE_UP_TO) / 2;
             if self.is_open() || fits_reserve {
                 self.dequeue(now, Resource::Memory);
                 self.queues[Resource::Memory].charge_connection(Key { tenant, slot }, missing as u64);
@@ -158,7 +162,7 @@ impl<S: Socket> Scheduler<S> {
                 let had_place = mem::replace(&mut self.connections[slot].input.has_place, true);
                 assert!(!had_place, "one that has a place waits for none");
                 self.intake.places += 1;
-                self.tenants[tenant].places += 1;
+                self.tenants[tenant].places[kind] += 1;
                 self.settle(now, slot);
             } else {
                 self.queues[Resource::Memory].set_suspended(tenant, true);

@@ -63,7 +63,8 @@ pub struct Usage {
     pub parsers: usize,
     /// Its part of the [intake](super::intake).
     pub input_bytes: usize,
-    pub places: usize,
+    /// For huge requests, and for usual ones.
+    pub places: [usize; 2],
 }
 
 #[derive(Default)]
@@ -97,7 +98,7 @@ impl Tenants {
                 pass_at: None,
                 parsers: 0,
                 input_bytes: 0,
-                places: 0,
+                places: [0; 2],
             }))
         });
         self[id].connections.insert(connection);

@@ -166,13 +166,16 @@ fn clients_that_stop_amid_huge_requests_do_not_hold_up_their_users_others_for_go
 }
 
 #[test]
-fn users_who_trickle_huge_requests_do_not_hold_up_another() {
+fn users_who_trickle_huge_requests_hold_up_neither_another_nor_their_own_usual_ones() {
     let (mut senders, huge) = (Senders::new(), write_of(100 << 20));
     (0..100).for_each(|number| senders.add(user(number % 5), &huge, 90 << 20, 10_000));
     senders.run(5);
     senders.add(user("honest"), &write_of(14 << 20), 0, 14 << 20);
     senders.run(1);
-    assert_eq!(senders.served, [100]);
+    (0..5).for_each(|number| senders.add(user(number), &write_of(1 << 20), 0, 1 << 20));
+    senders.run(1);
+    senders.served.sort_unstable();
+    assert_eq!(senders.served, Vec::from_iter(100..106));
 }
 
 #[test]
