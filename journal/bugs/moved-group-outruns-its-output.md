@@ -14,4 +14,4 @@
 
 **The cost.** Such a group repeats what it has done at the standby.
 
-The coordinator keeps in memory which commit it gave. If it fails over before the group's first commit, [that is lost](moved-group-is-forgotten-in-a-failover.md).
+The coordinator at first kept only in memory which commit it gave, and [lost that in a failover](moved-group-is-forgotten-in-a-failover.md).

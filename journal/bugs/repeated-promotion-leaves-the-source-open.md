@@ -12,4 +12,4 @@
 
 **The tests.** The case.
 
-**The cost.** A topic that was reopened, and not yet written to, is closed again by a promotion that selects it.
+**The cost.** A topic that was reopened, and not yet written to, was [at first](later-promotion-closes-a-topic-in-use.md) closed again by any promotion that selected it.

@@ -5,7 +5,7 @@ import struct
 import time
 from contextlib import suppress
 
-from confluent_kafka import KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import NewTopic
 from copies import second_cluster
 from copying import EAGER, last_values, member, put, take
@@ -78,6 +78,26 @@ def old_place_passes_once_the_log_has_regrown(cluster):
     FAULT or put(cluster, "t", range(1000, 1100))
     missed = set(range(100, 200)) - set(take(member(servers(cluster)), 100))
     return missed and f"the group misses {len(missed)} of 100 new records"
+
+
+@case
+def old_place_passes_in_a_transaction(cluster):
+    """M7. A worker has read past a backup's end, and commits that place in a transaction after the restore. The control's is plain."""
+    cluster.grow(1), cluster.create("t"), cluster.create("out"), put(cluster, "t", range(100))
+    commit(servers(cluster), 100), do(cluster, f"backup --to {cluster.folder}/backups")
+    put(cluster, "t", range(100, 150)), do(cluster, "topic delete t --yes")
+    do(cluster, f"restore --from {cluster.folder}/backups --topics t")
+    worker, group = producer(cluster, "a"), Consumer({**servers(cluster), "group.id": "g"}).consumer_group_metadata()
+
+    def work(place):
+        begin(worker, "invoice", "out"), worker.send_offsets_to_transaction([TopicPartition("t", 0, place)], group, 20)
+        worker.commit_transaction(20)
+
+    work(150) if FAULT else commit(servers(cluster), 150)
+    if (found := committed(servers(cluster))[0]) != 100:
+        return f"the log ends at 100, and the group is at {found}"
+    put(cluster, "t", range(1000, 1020)), work(120)
+    return (found := committed(servers(cluster))[0]) != 120 and f"a commit of 120 new and old records became {found}"
 
 
 @case

@@ -194,6 +194,14 @@ def repeated_forced_promotion_forgets_its_doubts(cluster):
 
 
 @case
+def forced_promotion_tells_its_doubts_each_time(cluster):
+    """M6. As above without a race: the first run ends, but nobody sees what it says. In the control it runs once."""
+    second = marker_is_late(cluster, cluster.shoal)
+    FAULT and second.cli("mirror promote --force --yes")
+    return unless_whole_or_told(second)
+
+
+@case
 def moved_cluster_never_uploads_to_a_store_with_hiccups(cluster):
     """T1. All brokers restart at new addresses, and the store fails for 3 s in every 25. In the control it is well."""
     store = Relay(cluster)
@@ -206,11 +214,17 @@ def moved_cluster_never_uploads_to_a_store_with_hiccups(cluster):
         cluster.start(new, id=broker, join=join_list(map(host, places)))
     assert cluster.healthy()
     put(cluster, "t", ["after-the-move"])
-    for _ in range(6):
+
+    def is_uploaded():
+        return any(it.is_file() and b"after-the-move" in it.read_bytes() for it in store.folder.glob("*/*/0/*"))
+
+    for turn in range(6):
         time.sleep(22)
-        if any(it.is_file() and b"after-the-move" in it.read_bytes() for it in store.folder.glob("*/*/0/*")):
+        if is_uploaded():
             return None
         status = cluster.cli("status").stdout.splitlines()[0]
+        if turn and "Healthy" in status and not until(4, is_uploaded):
+            return f"nothing is uploaded in {25 * turn + 22} s, and the status says: {status}"
         working, store.before = store.before, hang_up if FAULT else store.before
         time.sleep(3)
         store.before = working

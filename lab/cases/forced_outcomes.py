@@ -142,6 +142,18 @@ def later_promotion_closes_a_topic_in_use(cluster):
 
 
 @case
+def later_promotion_closes_an_idle_topic_that_was_reopened(cluster):
+    """M3. As above, but t has only a producer that seldom writes. A promotion that names t must close it again."""
+    cluster.grow(1), cluster.create("t"), cluster.create("u")
+    do(second := second_cluster(cluster), f"mirror --once {(source := f'--from {addresses(cluster)}')}")
+    do(second, by_name := f"mirror promote --topics t {source}"), do(cluster, "mirror reopen"), do(second, by_name)
+    assert cluster.cli("produce t", "x\n").returncode, "t stays open although it was named"
+    do(cluster, "mirror reopen")
+    done = second.cli(f"mirror promote {source}" + ("" if FAULT else " --topics u"))
+    return cluster.cli("produce t", "x\n").returncode and f"t is closed again: {said(done)}"
+
+
+@case
 def deposed_leader_takes_a_commit_back(cluster):
     """P55, P14. A cut leaves a group's coordinator with the old leader of a restored topic. The control's was never restored."""
     cluster.segment(6), cluster.grow(6), time.sleep(5)

@@ -472,10 +472,7 @@ def mirror_joins_two_histories_of_a_compacted_topic(cluster):
     )
 
 
-@case
-def trimmed_standby_tells_a_wrong_end_of_the_sources_epoch(cluster):
-    """T6, P14. A standby is forced at offset 10, takes 100 records and moves them to the store. A consumer that had read to 50
-    at the source asks where its epoch ended. In the control the topic is not tiered."""
+def unless_sources_epoch_ends_at_10(cluster, is_tiered, meanwhile):
     cluster.grow(3), cluster.create("t"), tiers.fill(cluster, 0, 10)
     (store := cluster.folder / "store").mkdir()
     os.environ["SHOAL_OBJECT_STORE"] = str(store)
@@ -484,12 +481,39 @@ def trimmed_standby_tells_a_wrong_end_of_the_sources_epoch(cluster):
     reader.assign([TopicPartition("t", 0, 49)])
     epoch = reader.poll(20).leader_epoch()
     reader.close(), cluster.end(1, 2, 3), do(second, "mirror promote --force --yes")
-    FAULT and do(second, f"topic set t {tiers.TIERED}")
-    tiers.fill(second, 1000, 100), FAULT and tiers.await_cold(second, 80)
+    is_tiered and do(second, f"topic set t {tiers.TIERED}")
+    tiers.fill(second, 1000, 100), is_tiered and tiers.await_cold(second, 80), meanwhile(second)
     reply = ask(second.leader("t"), 23, 2, about("t", pack("ii", -1, epoch)))
     reply.take("ii"), reply.string()
     error, end = reply.take("4xh8xq")
-    return not error and end > 10 and f"the source's epoch ended at 10, and is said to end at {end}"
+    assert not error, error
+    return end != 10 and f"the source's epoch ended at 10, and is said to end at {end}"
+
+
+@case
+def trimmed_standby_tells_a_wrong_end_of_the_sources_epoch(cluster):
+    """T6, P14. A standby is forced at offset 10, takes 100 records and moves them to the store. A consumer that had read to 50
+    at the source asks where its epoch ended. In the control the topic is not tiered."""
+    return unless_sources_epoch_ends_at_10(cluster, FAULT, lambda _: None)
+
+
+@case
+def forced_tier_tells_a_wrong_end_of_the_sources_epoch(cluster):
+    """T6, P14. The same, after the partition has lost every disk and a leader was forced. In the control it keeps them."""
+
+    def lose_disks(second):
+        brokers = [10, 11, 12]
+        [(second.harm(it), second.start(it)) for it in brokers], time.sleep(3), move(second, "t", brokers)
+        if FAULT:
+            for former in 7, 8, 9:  # A copy that has just been given up would be forced instead.
+                second.stop(former), second.reboot(former), second.wipe(former), second.start(former)
+                assert second.healthy()
+            second.end(*brokers), second.reboot(*brokers)
+            [second.wipe(it) for it in brokers], [second.start(it) for it in brokers]
+            assert until(60, lambda: second.cli("force-leader --yes") and second.leader("t") > 0), "there is no leader"
+        tiers.fill(second, 2000, 1)
+
+    return unless_sources_epoch_ends_at_10(cluster, True, lose_disks)
 
 
 @case

@@ -555,6 +555,7 @@ impl Api {
                 Notice::Readable(id) => self.wake(id),
                 Notice::AtBarrier(id) => {
                     self.fetches.wake_at_barrier(id);
+                    self.past_ends.wake_at_barrier(now, id, replicas);
                     self.lookups.wake(id);
                 }
                 Notice::Elected(id) => {

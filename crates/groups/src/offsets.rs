@@ -32,8 +32,10 @@ shoal_base::stored_form! {
         owner: Account,
         #[serde(deserialize_with = "or_default")]
         safe: Option<Offset>,
+        #[serde(deserialize_with = "or_default")]
+        has_moved: bool,
     }
-    without has_moved, fence
+    without fence
 }
 
 #[derive(Default)]

@@ -141,9 +141,9 @@ impl Image {
         notes.get(&(Some(topic), name.to_owned())).map(String::as_str)
     }
 
-    /// The offset from which a partition gives out those again that were lost with a restore or a forced promotion.
-    pub fn reused_from(&self, topic: Uuid, index: u32) -> Option<shoal_base::Offset> {
-        CopyNote::end_in(self.copy_note(topic, &CopyNote::name_of_ends(CopyNote::REUSED, index))?, index)
+    /// A partition's offset among [`CopyNote::ENDS`] or [`CopyNote::REUSED`].
+    pub fn noted_end(&self, prefix: &str, topic: Uuid, index: u32) -> Option<shoal_base::Offset> {
+        CopyNote::end_in(self.copy_note(topic, &CopyNote::name_of_ends(prefix, index))?, index)
     }
 
     pub fn copy_notes(&self) -> impl Iterator<Item = CopyNote> {

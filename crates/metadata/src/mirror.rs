@@ -89,7 +89,9 @@ impl CopyNote {
     /// How the names begin of those that come and go with each round of transactions.
     pub const TIES: &str = "ties/";
 
-    /// How the names begin of the [ends](Self::name_of_ends) beyond which another history had records.
+    /// How the names begin of a topic's [ends](Self::name_of_ends) at its promotion.
+    pub const ENDS: &str = "ends/";
+    /// Likewise, of those beyond which another history had records.
     pub const REUSED: &str = "reused/";
     /// They stand in the order of their partitions, with spaces between them.
     pub const ENDS_A_NOTE: u32 = 1000;

@@ -94,13 +94,16 @@ pub enum StoreTrouble {
     NotOwned,
     /// Its store has the marker, but lacks what other brokers have just written to theirs.
     Unshared,
+    /// For long it has not been able to rule out that another copy of the cluster is using its store.
+    Doubted,
 }
 
 impl StoreTrouble {
-    /// Below cluster version 11, [`Self::NotOwned`] is on record as [`Self::Away`] with its words.
+    /// Below cluster version 11, the later troubles are on record as [`Self::Away`] with their words.
     pub fn as_meant(&self) -> &Self {
         match self {
             Self::Away(why) if *why == Self::NotOwned.to_string() => &Self::NotOwned,
+            Self::Away(why) if *why == Self::Doubted.to_string() => &Self::Doubted,
             _ => self,
         }
     }
@@ -113,6 +116,9 @@ impl fmt::Display for StoreTrouble {
             Self::OtherStore => f.write_str("the object store lacks the cluster's marker"),
             Self::NotOwned => f.write_str("the object store belongs to another copy of this cluster"),
             Self::Unshared => f.write_str("the object store lacks what other brokers write to theirs"),
+            Self::Doubted => f.write_str(
+                "uploads wait until no other copy of this cluster is seen to use the object store",
+            ),
             Self::Away(why) => write!(f, "the object store is away or slow ({why})"),
         }
     }

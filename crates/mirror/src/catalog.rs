@@ -53,6 +53,21 @@ impl Catalog {
         Outline(self.topics.values().map(|it| (it.id, it.partitions)).collect())
     }
 
+    /// Names a config of these topics, or a right that may concern them, that is not as it was.
+    pub(crate) fn change_since(&self, before: &Self, topics: &BTreeSet<&str>) -> Option<String> {
+        for &name in topics {
+            let Some((was, is)) = before.topics.get(name).zip(self.topics.get(name)) else { continue };
+            if let Some((config, _)) = is.configs.iter().find(|it| was.configs.get(it.0) != Some(it.1)) {
+                return Some(format!("{config} of {name}"));
+            }
+        }
+        let (was, is) = before.access.as_ref().zip(self.access.as_ref())?;
+        let matters = |acl: &&Acl| !acl.is_about_topics() || topics.iter().any(|it| acl.covers(it));
+        let acl = was.acls.symmetric_difference(&is.acls).find(matters);
+        let user = was.users.keys().chain(is.users.keys()).find(|&it| was.users.get(it) != is.users.get(it));
+        acl.map(|acl| format!("the ACL {acl}")).or(user.map(|user| format!("the user {user:?}")))
+    }
+
     /// What a copy of this topic remembers of where it came from.
     pub fn source_of(&self, topic: &Topic) -> String {
         let backup = self.backup.as_ref().map(|name| format!("@{name}")).unwrap_or_default();
@@ -215,4 +230,34 @@ impl Selection {
 
 fn matches(pattern: &str, topic: &str) -> bool {
     pattern.trim().strip_suffix('*').map_or(pattern.trim() == topic, |prefix| topic.starts_with(prefix))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn catalog(retention: &str, writable: &[&str]) -> Catalog {
+        let configs = [("retention.ms".into(), retention.into())].into();
+        let topic = Topic { id: Uuid::nil(), partitions: 1, copies: 1, epoch: 0, configs, given: [].into() };
+        let allow = |&name: &&str| Acl {
+            principal: "User:a".into(),
+            kind: Acl::TOPIC,
+            name: name.into(),
+            pattern: 3,
+            operation: 4,
+            permission: 3,
+            host: "*".into(),
+        };
+        let access = Some(Access { acls: writable.iter().map(allow).collect(), ..Access::default() });
+        Catalog { topics: [("t".into(), topic)].into(), access, ..Catalog::default() }
+    }
+
+    #[test]
+    fn only_changes_that_concern_the_topics_are_named() {
+        let change = |now: Catalog, topic| now.change_since(&catalog("1", &["t"]), &[topic].into());
+        assert_eq!(change(catalog("2", &["t"]), "t").unwrap(), "retention.ms of t");
+        assert!(change(catalog("1", &[]), "t").unwrap().starts_with("the ACL"));
+        assert_eq!(change(catalog("1", &["t", "u"]), "t"), None);
+        assert_eq!(change(catalog("2", &[]), "u"), None);
+    }
 }

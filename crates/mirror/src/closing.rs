@@ -14,6 +14,8 @@ use crate::catalog::Selection;
 use crate::cluster::Cluster;
 use crate::ends::{Key, Source};
 
+pub(crate) const REOPENED: &str = "reopened";
+
 impl Cluster {
     /// These partitions' topics then refuse writes and commits. Gives the reason if they cannot be made to.
     pub(crate) async fn close(&self, keys: &[Key]) -> Result<Option<&'static str>> {
@@ -53,6 +55,7 @@ impl Cluster {
         let (mut topics, notes) = (self.catalog(selection, false).await?.topics, self.notes().await?);
         selection.check_names(self.role(), topics.keys())?;
         topics.retain(|_, topic| notes.has(Some(topic.id), CopyNote::CLOSED));
+        self.note(topics.values().map(|it| CopyNote::mark(it.id, REOPENED, true))).await?;
         self.open(topics.values().map(|it| it.id)).await?;
         Ok(topics.into_keys().collect())
     }

@@ -2,7 +2,7 @@
 //!
 //! A source that cannot be [closed](crate::closing) is only seen to be quiet, before and after.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,10 +11,11 @@ use shoal_metadata::{CommitCopy, CopyNote, MirrorChange};
 use shoal_status::MirroredTopic;
 use tokio::time::{Instant, sleep};
 
-use crate::catalog::Selection;
+use crate::catalog::{Catalog, Selection};
+use crate::closing::REOPENED;
 use crate::cluster::{Cluster, DOUBTS, ENDS};
 use crate::commits::{self, Commit, Ends, Groups, end_in, ends_of, without_ends};
-use crate::ends::{Key, Source};
+use crate::ends::{Key, Sink, Source};
 use crate::mirror::{Mirror, first_and_count, has_members_here};
 use crate::plan::Plan;
 
@@ -23,6 +24,15 @@ const QUIET: Duration = Duration::from_secs(2);
 const MAY_BE_CLOSED: &str = "the source may be closed; run this again, or `shoal mirror reopen` there";
 const LEFT_BEHIND: &str = "What a client still writes or commits there stays behind: take its rights away, and then run \
                            `shoal mirror verify`";
+
+/// What a look at the source has found, or why it is still in use.
+type Finding<T> = std::result::Result<T, String>;
+
+/// How some partitions stand at a source that no longer uses them.
+struct Rest {
+    groups: Groups,
+    starts: Vec<Offset>,
+}
 
 impl Mirror {
     /// Copies the rest first, and waits so long for the source to fall quiet. Gives the topics' names.
@@ -37,29 +47,14 @@ impl Mirror {
         self.copy_flawless(&plan.mirrored(), plan.compacted()).await?;
 
         let give_up = Instant::now() + patience;
-        let (keys, ends, stays_open) = loop {
+        let (keys, ends, groups, ((copied, starts), stays_open)) = loop {
             let (began, keys, groups) = (Instant::now(), plan.mirrored(), source.groups().await?);
             let ends = self.copy_flawless(&keys, Vec::new()).await?;
             sleep(QUIET.saturating_sub(began.elapsed())).await;
-            let mut objection = self.objection(&plan, &ends, &groups).await?;
-            if objection.is_none() {
-                let last_look = async {
-                    let stays_open = source.close(&keys).await?;
-                    let late = if stays_open.is_none() {
-                        self.objection(&plan, &ends, &groups).await?
-                    } else {
-                        None
-                    };
-                    anyhow::Ok((stays_open, late))
-                };
-                let outcome = last_look.await;
-                if let Ok((stays_open, None)) = outcome {
-                    break (keys, ends, stays_open);
-                }
-                source.open(keys.iter().map(|key| key.topic.source_id)).await.context(MAY_BE_CLOSED)?;
-                objection = outcome?.1;
+            match close_unused(&source, &keys, async || self.settle(&plan, &ends, &groups).await).await? {
+                Ok(found) => break (keys, ends, groups, found),
+                Err(objection) => ensure!(Instant::now() < give_up, "nothing was promoted: {objection}"),
             }
-            ensure!(Instant::now() < give_up, "nothing was promoted: {}", objection.unwrap_or_default());
             let (catalog, next) = self.look().await?;
             plan = self.planner.carry_out_whole(&catalog, next).await?;
         };
@@ -78,9 +73,9 @@ impl Mirror {
             !copy.mirror.is_promoted || has_all && !notes.has(Some(copy.id), CopyNote::SEALED)
         });
         if stays_open.is_none()
-            && let Some(why) = self.close_promoted(earlier, &all).await?
+            && let Some(why) = self.close_promoted(earlier, &all, &groups).await?
         {
-            warn(cannot_close(why));
+            warn(cannot_close(&why));
         }
         let (reached, present) =
             (ends_of(&all, target.ends_at_promotion(&all).await?), target.safe_groups().await?);
@@ -91,10 +86,20 @@ impl Mirror {
                 "the topics are promoted, but {key} has since been written to at the source, and those records are not here"
             );
         }
+        let now = Vec::from_iter(source.locate_all(&keys).await?.iter().map(|it| it.bounds.start));
+        if let Some(key) = moved(&keys, &starts, &now) {
+            warn(format!("the source has just expired or deleted records of {key}, which are still here"));
+        }
+        let now = source.catalog(&self.planner.options.selection, copied.access.is_some()).await?;
         ensure!(
-            plan.outline.has_all_of(&source.outline(&self.planner.options.selection).await?),
+            plan.outline.has_all_of(&now.outline()),
             "the topics are promoted, but the source has since gained partitions, which are not here"
         );
+        if let Some(what) = now.change_since(&copied, &keys.iter().map(|it| &*it.topic.text).collect()) {
+            bail!(
+                "the topics are promoted, but the source has since changed {what}; make that change here too"
+            );
+        }
         ensure!(
             occupied.is_empty(),
             "the topics are promoted, but the groups {occupied:?} lack their last commits; stop them here, and run this again"
@@ -103,20 +108,35 @@ impl Mirror {
     }
 
     /// Closes what earlier promotions have left open, or gives the reason. Those that are not `whole` here may be in use there.
-    async fn close_promoted(&self, mut keys: Vec<Key>, whole: &[Key]) -> Result<Option<&'static str>> {
+    async fn close_promoted(
+        &self,
+        mut keys: Vec<Key>,
+        whole: &[Key],
+        earlier: &Groups,
+    ) -> Result<Option<String>> {
+        const PARTED: &str =
+            "some topics were promoted by force, or have been written to there since their promotion";
         if keys.is_empty() {
             return Ok(None);
         }
-        if let Ok(notes) = self.source.notes().await {
-            keys.retain(|key| !notes.has(Some(key.topic.source_id), CopyNote::CLOSED));
-        }
-        let (keys, others): (Vec<_>, Vec<_>) =
-            keys.into_iter().partition(|key| whole.binary_search(key).is_ok());
-        let stays_open = self.source.close(&keys).await?;
-        let has_parted = !others.is_empty() || !self.left_behind(&keys).await?.is_empty();
-        Ok(stays_open.or(has_parted.then_some(
-            "some topics were promoted by force, or have been written to there since their promotion",
-        )))
+        let (notes, named) =
+            (self.source.notes().await.unwrap_or_default(), &self.planner.options.selection.included);
+        let has = |key: &Key, note| notes.has(Some(key.topic.source_id), note);
+        keys.retain(|key| !has(key, CopyNote::CLOSED));
+        let spared = |key: &Key| match &key.topic.text {
+            _ if whole.binary_search(key).is_err() => Some(PARTED.to_owned()),
+            name if has(key, REOPENED) && named.iter().all(|it| it.trim() != name) => {
+                Some(format!("{name} has been reopened there, and --topics does not name it"))
+            }
+            _ => None,
+        };
+        let why_spared = keys.iter().find_map(spared);
+        keys.retain(|key| spared(key).is_none());
+        let ends = self.target.ends_at_promotion(&keys).await?;
+        Ok(match close_unused(&self.source, &keys, async || self.rest(&keys, &ends, earlier).await).await? {
+            Ok((_, stays_open)) => stays_open.map(Into::into).or(why_spared),
+            Err(objection) => Some(objection),
+        })
     }
 
     /// Gives the ends that it has reached.
@@ -127,42 +147,84 @@ impl Mirror {
         Ok(ends)
     }
 
-    /// Copies the commits, unless there is a reason not to promote. The copies have these ends, and the source had the
-    /// `earlier` groups when it had them.
-    async fn objection(&self, plan: &Plan, ends: &[Offset], earlier: &Groups) -> Result<Option<String>> {
+    /// Copies the commits and the starts, unless there is a reason not to promote. Gives the source's catalog and those starts.
+    async fn settle(
+        &mut self,
+        plan: &Plan,
+        ends: &[Offset],
+        earlier: &Groups,
+    ) -> Result<Finding<(Catalog, Vec<Offset>)>> {
         let keys = &plan.mirrored();
+        let Rest { groups, starts } = match self.rest(keys, ends, earlier).await? {
+            Ok(rest) => rest,
+            Err(objection) => return Ok(Err(objection)),
+        };
+        let (catalog, next) = self.look().await?;
+        if !plan.outline.has_all_of(&next.outline) {
+            return Ok(Err("the source is still gaining topics or partitions".into()));
+        }
+        if let Some(step) = next.pending().first() {
+            return Ok(Err(format!("the source is still being changed: {step}")));
+        }
+        // All are written, since each is safe now, and begins to age.
+        let present = self.target.groups().await?;
+        self.target.commit(&self.source.deleted_commits(&groups, &present, keys).await, true).await?;
+        let wanted = commits::wanted(&groups, &present, &ends_of(keys, ends.iter().copied()));
+        if let Some(group) = self.target.commit(&wanted, true).await?.first() {
+            return Ok(Err(has_members_here(group) + "; stop those here for a moment"));
+        }
+        // A start that has moved is no objection, since retention never rests.
+        self.target.follow_starts(keys, &starts).await?;
+        Ok(Ok((catalog, starts)))
+    }
+
+    /// The copies have these ends, and the source had the `earlier` groups a while ago.
+    async fn rest(&self, keys: &[Key], ends: &[Offset], earlier: &Groups) -> Result<Finding<Rest>> {
         // In this order, a transaction that commits meanwhile shows in one of them.
         let (pending, groups) = (self.source.group_in_transaction(keys).await?, self.source.groups().await?);
         let (stable, located) =
             (self.source.last_stable_offsets(keys).await?, self.source.locate_all(keys).await?);
-        let (starts, by_name) =
-            (ends_of(keys, located.iter().map(|it| it.bounds.start)), ends_of(keys, ends.iter().copied()));
+        let starts = Vec::from_iter(located.iter().map(|it| it.bounds.start));
+        let by_name = |offsets: &[Offset]| ends_of(keys, offsets.iter().copied());
         let earlier = commits::wanted(earlier, &Groups::new(), &without_ends(keys));
         Ok(if let Some(key) = moved(keys, ends, &Vec::from_iter(located.iter().map(|it| it.bounds.end))) {
-            Some(format!("{key} is still being written to at the source; stop its producers"))
-        } else if !plan.outline.has_all_of(&self.source.outline(&self.planner.options.selection).await?) {
-            Some("the source is still gaining topics or partitions".into())
+            Err(format!("{key} is still being written to at the source; stop its producers"))
         } else if let Some(key) = moved(keys, ends, &stable) {
-            Some(format!("{key} has an open transaction at the source; end it, or let it time out"))
+            Err(format!("{key} has an open transaction at the source; end it, or let it time out"))
         } else if let Some(group) = pending {
-            Some(format!(
+            Err(format!(
                 "group {group:?} has offsets in an open transaction at the source; end it, or let it time out"
             ))
-        } else if let Some(group) = still_reading(&groups, &starts, &by_name) {
-            Some(format!(
+        } else if let Some(group) = still_reading(&groups, &by_name(&starts), &by_name(ends)) {
+            Err(format!(
                 "group {group:?} has members at the source, and records left to read; stop them, or let them finish"
             ))
         } else if let Some(group) = commits::lacking(&groups, &earlier, &without_ends(keys)).keys().next() {
-            Some(format!("group {group:?} is still committing at the source; stop it, or let it finish"))
+            Err(format!("group {group:?} is still committing at the source; stop it, or let it finish"))
         } else {
-            // All are written, since each is safe now, and begins to age.
-            let present = self.target.groups().await?;
-            self.target.commit(&self.source.deleted_commits(&groups, &present, keys).await, true).await?;
-            let wanted = commits::wanted(&groups, &present, &by_name);
-            let occupied = self.target.commit(&wanted, true).await?;
-            occupied.first().map(|group| has_members_here(group) + "; stop those here for a moment")
+            Ok(Rest { groups, starts })
         })
     }
+}
+
+/// Closes these partitions' topics, unless a look before or after that objects. Gives the last look, and any reason why they stay open.
+async fn close_unused<T>(
+    source: &Cluster,
+    keys: &[Key],
+    mut look: impl AsyncFnMut() -> Result<Finding<T>>,
+) -> Result<Finding<(T, Option<&'static str>)>> {
+    let first = match look().await? {
+        Ok(first) => first,
+        Err(objection) => return Ok(Err(objection)),
+    };
+    let last = match source.close(keys).await {
+        Ok(None) => look().await.map(|last| last.map(|it| (it, None))),
+        stays_open => stays_open.map(|why| Ok((first, why))),
+    };
+    if !matches!(last, Ok(Ok(_))) {
+        source.open(keys.iter().map(|key| key.topic.source_id)).await.context(MAY_BE_CLOSED)?;
+    }
+    last
 }
 
 fn cannot_close(why: &str) -> String {
@@ -248,14 +310,28 @@ pub async fn promote_by_force(
     target.commit(&target.groups_taken_back(&keys, &copied).await?.1, true).await?;
 
     let notes = target.notes().await?;
-    let doubts = mirrored.iter().flat_map(|it| notes.under(Some(it.id), DOUBTS)).map(|(_, text)| text);
+    // An interrupted run has sealed those that it promoted, and may have told of none.
+    let forced = Vec::from_iter(mirrors.values().filter(|it| notes.has(Some(it.id), CopyNote::SEALED)));
+    let doubts = forced.iter().flat_map(|it| notes.under(Some(it.id), DOUBTS)).map(|(_, text)| text);
     let flaws =
-        Vec::from_iter(mirrored.iter().flat_map(|it| notes.flaws(it.id)).chain(BTreeSet::from_iter(doubts)));
+        Vec::from_iter(forced.iter().flat_map(|it| notes.flaws(it.id)).chain(BTreeSet::from_iter(doubts)));
     ensure!(flaws.is_empty(), "the topics are promoted, but the mirror had found that {}", flaws.join("; "));
     Ok(mirrors.into_keys().collect())
 }
 
 impl Cluster {
+    /// Deletes what these mirrored partitions have before those starts.
+    async fn follow_starts(&self, keys: &[Key], starts: &[Offset]) -> Result<()> {
+        let ours = self.locate_all(keys).await?;
+        let behind =
+            keys.iter().zip(starts).zip(ours).filter(|((_, start), ours)| ours.bounds.start < **start);
+        let wanted = &BTreeMap::from_iter(behind.map(|((key, &start), _)| (key.clone(), start)));
+        let raise = |keys: Vec<Key>| async move {
+            self.raise_starts(&Vec::from_iter(keys.iter().map(|key| (key.clone(), wanted[key])))).await
+        };
+        self.insist(&Vec::from_iter(wanted.keys().cloned()), raise).await.map(drop)
+    }
+
     /// The groups as they are, and what takes each back to its safe commit, within the log and within what was `copied`.
     async fn groups_taken_back(&self, keys: &[Key], copied: &Ends) -> Result<(Groups, Groups)> {
         let (groups, located) = (self.groups().await?, self.locate_all(keys).await?);

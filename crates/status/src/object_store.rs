@@ -72,6 +72,10 @@ impl ObjectStore {
                     image.lineage().deed()
                 ),
                 StoreTrouble::Unshared => "Give every broker the same --object-store: some have a copy of the others'. Copy to it whatever only the other has. Until then no broker uploads or deletes, and the disks keep new records.".to_owned(),
+                StoreTrouble::Doubted => format!(
+                    "This ends by itself once {}/owner/pulse has been read for long enough, so see whether the store fails. Until then the disks keep new records.",
+                    image.cluster.0
+                ),
                 StoreTrouble::Away(_) => {
                     "Writes go on. Old records cannot be read, and the disks keep new ones until it is back."
                         .to_owned()

@@ -12,6 +12,7 @@ use shoal_metadata::StoreTrouble;
 
 use crate::job::{Failure, Job, Work};
 use crate::owner::Rights;
+use crate::pulse;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -29,7 +30,7 @@ pub enum Lane {
     Upkeep,
     /// The cards that say who may change the store.
     Owner,
-    /// Its failures are not reported, since no record waits for it.
+    /// Its failures are not reported. Uploads that wait for it are.
     Pulse,
     Scrubs,
 }
@@ -50,6 +51,7 @@ struct Failing {
     trouble: StoreTrouble,
     in_a_row: u32,
     last: Moment,
+    longest_pause: Duration,
 }
 
 impl Lanes {
@@ -97,6 +99,7 @@ impl Lanes {
             trouble,
             in_a_row: before.map_or(1, |it| it.in_a_row.saturating_add(1)),
             last: now,
+            longest_pause: if lane == Lane::Pulse { pulse::RETRY } else { LONGEST_PAUSE },
         });
         lane
     }
@@ -128,6 +131,6 @@ impl Lanes {
 
 impl Failing {
     fn pauses_until(&self) -> Moment {
-        self.last + (FIRST_PAUSE * (1 << (self.in_a_row - 1).min(16))).min(LONGEST_PAUSE)
+        self.last + (FIRST_PAUSE * (1 << (self.in_a_row - 1).min(16))).min(self.longest_pause)
     }
 }

@@ -157,6 +157,10 @@ impl Owner {
         self.waiting_since = self.waiting_since.or(looked.map(|_| now)).filter(|_| lack.is_some());
         let waited = self.waiting_since.zip(looked).map(|(since, at)| at.max(since) - since);
         self.trouble = lack.filter(|_| waited >= Some(PATIENCE) || self.pulse.copy_of.is_some());
+        let overdue_at = self.pulse.overdue_at();
+        if overdue_at.is_some_and(|at| at <= now) {
+            self.trouble.get_or_insert(StoreTrouble::Doubted);
+        }
 
         // A store that takes no card can still show whose it is.
         let writes = has_cards && (self.authors.is_some() || !self.has_failed);
@@ -173,7 +177,7 @@ impl Owner {
             }
             _ => Some(now),
         };
-        self.look_at = due.filter(|&at| now < at);
+        self.look_at = earliest([due, overdue_at].map(|it| it.filter(|&at| now < at)));
         if due.is_some_and(|at| at <= now) && lanes.has_room(now, Lane::Owner, MOST_JOBS) {
             lanes.begin(now, Lane::Owner, &folder_of(image), Work::RollCall(call.clone().into()));
             self.under_way = Some(call);

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +26,10 @@ const QUICK_BEATS: u64 = 10;
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 /// Twice as long for a run at a new address, so that an original which restarts meanwhile comes first.
 const SILENCE: Duration = Duration::from_secs(15);
+/// A failed beat or look is tried again within this.
+pub const RETRY: Duration = Duration::from_secs(2);
+/// With a store that is well, no doubt lasts so long.
+const LONG_DOUBT: Duration = Duration::from_secs(35);
 /// A run that has ended leaves one beat, and another may land late.
 const BEATS_OF_THE_LIVING: usize = 3;
 
@@ -43,19 +48,50 @@ pub struct Pulse {
     pub copy_of: Option<Lineage>,
     /// When the last job began, and the newest runs of the metadata by then.
     last: Option<(Moment, Vec<(Incarnation, SocketAddr)>)>,
-    /// The object, and when it will have stood still for long enough.
-    seen: Option<(Bytes, Moment)>,
+    seen: Option<Stillness>,
+    doubted_since: Option<Moment>,
     /// For each author that had ended, or never been, by our metadata: its latest number, and how many were seen.
     strangers: BTreeMap<Incarnation, (u64, usize)>,
     /// It has felt the pulse, and that does not show it to be at a new address.
     is_at_home: bool,
-    /// It has taken the store on nobody's word, so that others may be about to.
+    /// It has taken the store on nobody's word, so that others may be about to. Or its last beat has failed.
     owes_beat: bool,
     beats: u64,
     pub look_at: Option<Moment>,
 }
 
+/// How long one object has been seen to stand still. While looks fail, whoever beats may fail too, so only the stretches
+/// between failures count.
+struct Stillness {
+    object: Bytes,
+    /// What one stretch needs by itself.
+    silence: Duration,
+    /// From its first answer to its last question.
+    stretch: Option<Range<Moment>>,
+    /// The earlier stretches, each without the time that a failed beat takes to be repeated.
+    earlier: Duration,
+}
+
+impl Stillness {
+    /// Several stretches need more than one, so that what came before an outage never shortens the wait for a living original.
+    fn is_enough_at(&self) -> Option<Moment> {
+        let left = RETRY + (self.silence + SILENCE).saturating_sub(self.earlier);
+        Some(self.stretch.as_ref()?.start + self.silence.min(left))
+    }
+
+    fn interrupt(&mut self) {
+        if let Some(Range { start, end }) = self.stretch.take() {
+            self.earlier += (end - start).saturating_sub(RETRY);
+        }
+    }
+}
+
 impl Pulse {
+    /// When it is news that uploads still wait.
+    pub fn overdue_at(&self) -> Option<Moment> {
+        self.doubted_since.map(|since| since + LONG_DOUBT)
+    }
+
     /// Whether some sign speaks against this run, or it has yet to look.
     pub fn is_doubted(&self) -> bool {
         !self.holds_store && (!self.is_at_home || self.strangers.values().any(|it| it.1 > 1))
@@ -68,12 +104,13 @@ impl Pulse {
     }
 
     pub fn poll(&mut self, now: Moment, image: &Image, me: Sender, lanes: &mut Lanes) {
+        self.doubted_since = self.is_doubted().then(|| self.doubted_since.unwrap_or(now));
         let runs = Vec::from_iter(image.brokers().map(|it| (it.incarnation(), it.registration.peer_address)));
         let mut beating = image.brokers().filter(|it| it.is_live()).take(SPONSORS);
         let due = match &self.last {
             _ if self.copy_of.is_some() || self.holds_store && image.version < Version::THIRD => None,
             Some((at, _)) if !self.holds_store => {
-                let silent_at = self.seen.as_ref().map(|it| it.1);
+                let silent_at = self.seen.as_ref().and_then(Stillness::is_enough_at);
                 silent_at.into_iter().chain([*at + LOOK_AGAIN]).min()
             }
             Some((at, named)) if !self.owes_beat => {
@@ -99,8 +136,8 @@ impl Pulse {
             Some(Outcome::Pulse(None)) => self.take_store(),
             Some(Outcome::Pulse(Some(object))) => self.handle_object(now, me, lineage, object),
             Some(_) => self.beats += 1,
-            // Whoever beats may have failed too.
-            None => self.seen = None,
+            None if self.holds_store => self.owes_beat = true,
+            None => self.seen.iter_mut().for_each(Stillness::interrupt),
         }
     }
 
@@ -121,8 +158,12 @@ impl Pulse {
             }
             _ => {}
         }
-        self.seen.take_if(|it| it.0 != object);
-        if self.seen.get_or_insert((object, now + silence)).1 <= *asked {
+        self.seen.take_if(|it| it.object != object);
+        let seen =
+            self.seen.get_or_insert(Stillness { object, silence, stretch: None, earlier: Duration::ZERO });
+        let stretch = seen.stretch.get_or_insert(now..now);
+        stretch.end = stretch.end.max(*asked);
+        if seen.is_enough_at().is_some_and(|at| at <= *asked) {
             self.take_store();
         }
     }
@@ -154,3 +195,25 @@ impl Place<'_> {
 
 #[cfg(test)]
 shoal_golden::pin!("tier-pulse": Beat);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_more_stillness_than_a_living_original_leaves_shortens_the_wait_after_an_outage() {
+        let wait_after = |stretches: &[Duration]| {
+            let mut seen =
+                Stillness { object: Bytes::new(), silence: SILENCE, stretch: None, earlier: Duration::ZERO };
+            for &length in stretches {
+                seen.stretch = Some(Moment::START..Moment::START + length);
+                seen.interrupt();
+            }
+            seen.stretch = Some(Moment::START..Moment::START);
+            seen.is_enough_at().unwrap() - Moment::START
+        };
+        assert_eq!(wait_after(&[BEAT]), SILENCE);
+        assert_eq!(wait_after(&[RETRY; 100]), SILENCE);
+        assert_eq!(wait_after(&[BEAT; 5]), RETRY);
+    }
+}

@@ -16,7 +16,7 @@ use shoal_kafka_codec::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use shoal_kafka_codec::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
-use shoal_metadata::{Mirror, Operation};
+use shoal_metadata::{CopyNote, Mirror, Operation};
 use shoal_records::Records;
 use shoal_replication::{Arrival, Claim, Isolation, Leading, Offsets, Pick, Read, Reader, Replicas};
 
@@ -372,12 +372,18 @@ impl Question {
     fn end_of_epoch(&self, asked: i32, replicas: &Replicas) -> Result<Option<Found>, ErrorCode> {
         let Leading { epoch, epoch_start, high_watermark, log, .. } =
             leading_in(replicas, self.id?, self.epoch)?;
-        let mirror = replicas.image().topic(self.id?.topic).and_then(|topic| topic.mirror.as_deref());
+        let (id, image) = (self.id?, replicas.image());
+        let topic = image.topic(id.topic);
+        let mirror = topic.and_then(|topic| topic.mirror.as_deref());
         let (epoch, offset) = match (asked, mirror) {
             // The source's records have the same offsets here, up to the promotion.
             (0.., Some(Mirror { is_promoted: false, .. })) if asked != epoch.0 => (asked, Offset::MAX),
             (0.., Some(&Mirror { first_epoch, .. })) if asked < first_epoch.0.min(epoch.0) => {
-                (asked, log.first_batch_after(LeaderEpoch(first_epoch.0 - 1)).max(log.kept_from()))
+                let last = LeaderEpoch(first_epoch.0 - 1);
+                // A log that begins behind the object store's records may know nothing of their epochs.
+                let forgotten = topic.filter(|_| log.end_of_epoch(last).is_none());
+                let noted = forgotten.and_then(|it| image.noted_end(CopyNote::ENDS, it.uuid, id.index));
+                (asked, log.first_batch_after(last).min(noted.unwrap_or(Offset::MAX)).max(log.kept_from()))
             }
             // A successor may lack what is not committed, and no consumer has read that.
             _ if asked == epoch.0 => (asked, high_watermark.max(epoch_start)),

@@ -31,7 +31,7 @@ use crate::topics::by_topic;
 
 pub(crate) use arrivals::Arrivals;
 pub(crate) use offset_commit::position;
-pub(crate) use past_ends::PastEnds;
+pub(crate) use past_ends::{Held, PastEnds};
 pub(crate) use questions::{Groups, partition_code};
 
 /// A request along with its client's name for itself.

@@ -17,7 +17,7 @@ use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
 /// A request whose partitions have been checked.
-pub(super) struct Commit {
+pub(crate) struct Commit {
     pub request: OffsetCommitRequest,
     pub positions: Committed,
     /// Those of a mirror or a restore.

@@ -2,16 +2,17 @@
 //! may commit its old place there, and its group would miss the new records before that.
 //!
 //! So a group's first commit beyond that end waits until the partition's leader has told where the log ends now. One that
-//! lies further is of the lost history, and stands for all that was copied.
+//! lies further is of the lost history, and stands for all that was copied. A deposed leader would tell too early an end, so
+//! the answer waits at the read barrier.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Now, Offset, PartitionId, TransactionMessage};
-use shoal_groups::Position;
+use shoal_base::{BrokerId, Moment, Now, Offset, PartitionId, Ruling, TransactionMessage};
+use shoal_groups::{Committed, Position};
 use shoal_kafka_codec::ErrorCode;
-use shoal_metadata::Image;
-use shoal_replication::Replicas;
+use shoal_metadata::{CopyNote, Image};
+use shoal_replication::{Arrival, Claim, Passage, Replicas};
 
 use super::offset_commit::Commit;
 use crate::connections::Responder;
@@ -29,11 +30,32 @@ pub(crate) struct PastEnds {
     waiting: BTreeMap<u64, Waiting>,
     serial: u64,
     due: Option<Moment>,
+    /// At a leader: who has asked, with which serial, and when.
+    at_barrier: BTreeMap<PartitionId, BTreeMap<(BrokerId, u64), Arrival>>,
+}
+
+pub(crate) enum Held {
+    Commit(Box<Commit>, Responder),
+    /// For a transaction's offsets. To them it is only a slow answer, so all their guards against lateness hold.
+    Permit {
+        serial: u64,
+        partition: PartitionId,
+        from: BrokerId,
+        ruling: Ruling,
+    },
+}
+
+impl Held {
+    fn responder(&self) -> Option<&Responder> {
+        match self {
+            Self::Commit(_, to) => Some(to),
+            Self::Permit { .. } => None,
+        }
+    }
 }
 
 struct Waiting {
-    commit: Commit,
-    to: Responder,
+    held: Held,
     since: Moment,
     /// The partitions whose leaders have yet to answer, with the ends of their copies.
     doubted: BTreeMap<PartitionId, Offset>,
@@ -42,15 +64,52 @@ struct Waiting {
 impl PastEnds {
     pub fn new(seed: u64) -> Self {
         // An answer to an earlier run's question must not pass for one to ours.
-        Self { waiting: BTreeMap::new(), serial: seed >> 1, due: None }
+        Self { waiting: BTreeMap::new(), serial: seed >> 1, due: None, at_barrier: BTreeMap::new() }
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
-        self.waiting.retain(|_, it| it.to.connection != connection);
+        self.waiting.retain(|_, it| it.held.responder().is_none_or(|to| to.connection != connection));
     }
 
     pub fn deadline(&self) -> Option<Moment> {
         self.due
+    }
+
+    pub fn handle_question(
+        &mut self,
+        now: Now,
+        asker: (BrokerId, u64),
+        id: PartitionId,
+        replicas: &mut Replicas,
+    ) {
+        let arrival = replicas.note_arrival();
+        self.tell_end(now, asker, id, arrival, replicas);
+    }
+
+    pub fn wake_at_barrier(&mut self, now: Now, id: PartitionId, replicas: &mut Replicas) {
+        for (asker, arrival) in self.at_barrier.remove(&id).unwrap_or_default() {
+            self.tell_end(now, asker, id, arrival, replicas);
+        }
+    }
+
+    fn tell_end(
+        &mut self,
+        now: Now,
+        (to, serial): (BrokerId, u64),
+        partition: PartitionId,
+        arrival: Arrival,
+        replicas: &mut Replicas,
+    ) {
+        let Ok(end) = replicas.leading(partition).map(|it| it.log.end()) else { return };
+        match replicas.pass_barrier(now, partition, arrival, Claim::Absence) {
+            Passage::Passed => {
+                replicas.send_transaction(now, to, TransactionMessage::End { serial, partition, end });
+            }
+            Passage::Pending { .. } => {
+                self.at_barrier.entry(partition).or_default().entry((to, serial)).or_insert(arrival);
+            }
+            Passage::Failed => {}
+        }
     }
 }
 
@@ -58,7 +117,7 @@ impl PastEnds {
 fn passed_end(image: &Image, id: PartitionId, position: &Position) -> Option<Offset> {
     let topic = image.topic(id.topic)?;
     topic.mirror.as_ref().filter(|it| !it.is_promoted || position.leader_epoch < it.first_epoch.0)?;
-    image.reused_from(topic.uuid, id.index).filter(|&end| end < position.offset)
+    image.noted_end(CopyNote::REUSED, topic.uuid, id.index).filter(|&end| end < position.offset)
 }
 
 impl Waiting {
@@ -72,37 +131,45 @@ impl Waiting {
 }
 
 impl Api {
-    pub(super) fn commit_within_ends(&mut self, commit: Commit, call: Call<'_>) {
-        let image = call.replicas.image();
-        let doubted = BTreeMap::from_iter(commit.positions.iter().filter_map(|(&id, position)| {
+    /// Those of the positions that would be the group's first beyond a copy's end, with those ends.
+    pub(crate) fn doubted_positions(
+        &self,
+        image: &Image,
+        group: &str,
+        positions: &Committed,
+    ) -> BTreeMap<PartitionId, Offset> {
+        BTreeMap::from_iter(positions.iter().filter_map(|(&id, position)| {
             let end = passed_end(image, id, position)?;
-            (self.groups.coordinator.offset_of(image, &commit.request.group_id, id) <= Some(end))
-                .then_some((id, end))
-        }));
+            (self.groups.coordinator.offset_of(image, group, id) <= Some(end)).then_some((id, end))
+        }))
+    }
+
+    pub(super) fn commit_within_ends(&mut self, commit: Commit, call: Call<'_>) {
+        let doubted =
+            self.doubted_positions(call.replicas.image(), &commit.request.group_id, &commit.positions);
         if doubted.is_empty() {
             return commit.submit(Ok(()), self, call);
         }
-        let PastEnds { waiting, serial, due } = &mut self.past_ends;
-        if waiting.values().map(|it| it.to.memory).sum::<usize>() > MOST_MEMORY {
+        let responders = self.past_ends.waiting.values().filter_map(|it| it.held.responder());
+        if responders.map(|to| to.memory).sum::<usize>() > MOST_MEMORY {
             return commit.submit(Err(ErrorCode::CoordinatorLoadInProgress), self, call);
         }
-        *serial += 1;
-        let new = Waiting { commit, to: call.to, since: call.now.at, doubted };
-        new.ask(call.now, *serial, call.replicas);
-        waiting.insert(*serial, new);
-        due.get_or_insert(call.now.at + ASK_AGAIN);
+        self.await_ends(call.now, Held::Commit(commit.into(), call.to), doubted, call.replicas);
     }
 
-    pub(crate) fn tell_end(
+    pub(crate) fn await_ends(
+        &mut self,
         now: Now,
-        to: BrokerId,
-        serial: u64,
-        partition: PartitionId,
+        held: Held,
+        doubted: BTreeMap<PartitionId, Offset>,
         replicas: &mut Replicas,
     ) {
-        if let Ok(end) = replicas.leading(partition).map(|it| it.log.end()) {
-            replicas.send_transaction(now, to, TransactionMessage::End { serial, partition, end });
-        }
+        let PastEnds { waiting, serial, due, .. } = &mut self.past_ends;
+        *serial += 1;
+        let new = Waiting { held, since: now.at, doubted };
+        new.ask(now, *serial, replicas);
+        waiting.insert(*serial, new);
+        due.get_or_insert(now.at + ASK_AGAIN);
     }
 
     pub(crate) fn handle_end(
@@ -113,8 +180,12 @@ impl Api {
         end: Offset,
         replicas: &mut Replicas,
     ) {
-        let Some(Waiting { commit, doubted, .. }) = self.past_ends.waiting.get_mut(&serial) else { return };
-        if let Some((copied, position)) = doubted.remove(&id).zip(commit.positions.get_mut(&id))
+        let Some(Waiting { held, doubted, .. }) = self.past_ends.waiting.get_mut(&serial) else { return };
+        let positions = match held {
+            Held::Commit(commit, _) => Some(&mut commit.positions),
+            Held::Permit { serial, .. } => self.offset_permits.positions_mut(*serial),
+        };
+        if let Some((copied, position)) = doubted.remove(&id).zip(positions.and_then(|it| it.get_mut(&id)))
             && end < position.offset
         {
             *position = Position { offset: copied, leader_epoch: -1, note: String::new() };
@@ -146,8 +217,12 @@ impl Api {
         leave: Result<(), ErrorCode>,
         replicas: &mut Replicas,
     ) {
-        if let Some(Waiting { commit, to, .. }) = self.past_ends.waiting.remove(&serial) {
-            commit.submit(leave, self, Call { now, replicas, to });
+        match self.past_ends.waiting.remove(&serial).map(|it| it.held) {
+            Some(Held::Commit(commit, to)) => commit.submit(leave, self, Call { now, replicas, to }),
+            Some(Held::Permit { serial, partition, from, ruling }) if leave.is_ok() => {
+                self.follow_ruling_for_groups(now, replicas, from, serial, partition, &ruling);
+            }
+            _ => {}
         }
     }
 }

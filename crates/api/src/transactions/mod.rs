@@ -115,7 +115,7 @@ impl Api {
                 self.handle_markers_for_groups(now, replicas, from, partition, &markers);
             }
             TransactionMessage::AskEnd { serial, partition } => {
-                Self::tell_end(now, from, serial, partition, replicas)
+                self.past_ends.handle_question(now, (from, serial), partition, replicas)
             }
             TransactionMessage::End { serial, partition, end } => {
                 self.handle_end(now, serial, partition, end, replicas)

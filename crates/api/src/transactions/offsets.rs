@@ -24,7 +24,7 @@ use super::{Step, producer};
 use crate::Api;
 use crate::connections::{Connections, Responder};
 use crate::failure::Outcome;
-use crate::groups::{caller, partition_code, position};
+use crate::groups::{Held, caller, partition_code, position};
 use crate::handler::{Call, Handler};
 
 /// From this version on, the request adds the group to the transaction (KIP-890).
@@ -168,6 +168,13 @@ impl OffsetPermits {
         self.asked.values().any(|asked| asked.producer == producer)
     }
 
+    pub(crate) fn positions_mut(&mut self, serial: u64) -> Option<&mut Committed> {
+        match &mut self.asked.get_mut(&serial)?.purpose {
+            Purpose::Commit(commit) => Some(&mut commit.positions),
+            Purpose::Overdue { .. } => None,
+        }
+    }
+
     /// A third broker that does not pass a question on says that it cannot answer, and is quicker than the coordinator.
     fn take(&mut self, from: BrokerId, serial: u64, ruling: &Ruling) -> Option<Asked> {
         let counts = *ruling != Ruling::Unavailable || self.asked.get(&serial)?.coordinator == Some(from);
@@ -221,6 +228,27 @@ impl Api {
     }
 
     pub(crate) fn handle_ruling_for_groups(
+        &mut self,
+        now: Now,
+        replicas: &mut Replicas,
+        from: BrokerId,
+        serial: u64,
+        partition: PartitionId,
+        ruling: &Ruling,
+    ) {
+        if let Ruling::Permit { .. } = ruling
+            && let Some(Asked { purpose: Purpose::Commit(commit), .. }) =
+                self.offset_permits.asked.get(&serial)
+            && let doubted = self.doubted_positions(replicas.image(), &commit.group, &commit.positions)
+            && !doubted.is_empty()
+        {
+            let permit = Held::Permit { serial, partition, from, ruling: ruling.clone() };
+            return self.await_ends(now, permit, doubted, replicas);
+        }
+        self.follow_ruling_for_groups(now, replicas, from, serial, partition, ruling);
+    }
+
+    pub(crate) fn follow_ruling_for_groups(
         &mut self,
         now: Now,
         replicas: &mut Replicas,

@@ -1,6 +1,6 @@
 //! A mirrored topic, and the mirror's writes.
 
-use shoal_base::{Batch, LeaderEpoch, Marker, NewBatch, ProducerEpoch, Sequence, Skip};
+use shoal_base::{Batch, LeaderEpoch, Marker, Moment, NewBatch, ProducerEpoch, Sequence, Skip};
 use shoal_kafka_codec::ErrorCode::{self, *};
 use shoal_kafka_codec::messages::*;
 use shoal_metadata::{
@@ -220,23 +220,41 @@ fn a_mirror_removes_a_copied_commit_and_no_other() {
     assert_eq!(committed(cluster), 5);
 }
 
+/// A mirror says that it has copied the commits as of that moment.
+fn tell(cluster: &mut Cluster, as_of: Moment) -> Moment {
+    cluster.wait(10);
+    let topics = vec![cluster.image.topic_named(TOPIC).unwrap().uuid];
+    let question =
+        serde_json::to_vec(&shoal_status::Question::CommitsCopied { topics, as_of, again_within_ms: 1000 });
+    let response = cluster.ask(0, 0, &EnvelopeRequest::default().with_request_data(question.unwrap().into()));
+    cluster.wait(10);
+    serde_json::from_slice(&response.response_data.unwrap()).unwrap()
+}
+
+#[test]
+fn another_coordinator_knows_that_a_group_has_moved_ahead_of_its_safe_commit() {
+    let cluster = &mut groups::cluster(1).upgraded();
+    cluster.commit([mirrored(false)]);
+    copy_commit(cluster, 7, CommitCopy::Newest { safe: Some(4), start: 0 });
+    let (before, consumer) = (tell(cluster, Moment::START), cluster.connect(0));
+    cluster.send(consumer, 7, &offset_fetch());
+    let after = tell(cluster, before);
+    tell(cluster, after);
+    let answer = cluster.receive::<OffsetFetchRequest>(consumer, 7).unwrap();
+    assert_eq!(answer.topics[0].partitions[0].committed_offset, 7);
+    for coordinator in [1, 0] {
+        cluster.commit([groups::succession(cluster, coordinator)]);
+        cluster.wait(100);
+    }
+    assert_eq!(cluster.ask(0, 9, &groups::commit(&[(0, 8)])).topics[0].partitions[0].error_code, 0);
+    copy_commit(cluster, 8, CommitCopy::TakeBack { from: 8, start: 0 });
+    assert_eq!(newest(cluster), 4);
+}
+
 #[test]
 fn a_consumer_waits_for_the_commits_from_before_its_arrival_but_not_for_a_silent_mirror() {
     let cluster = &mut groups::cluster(1).upgraded();
     cluster.commit([mirrored(false)]);
-    let tell = |cluster: &mut Cluster, as_of| {
-        cluster.wait(10);
-        let topics = vec![cluster.image.topic_named(TOPIC).unwrap().uuid];
-        let question = serde_json::to_vec(&shoal_status::Question::CommitsCopied {
-            topics,
-            as_of,
-            again_within_ms: 1000,
-        });
-        let response =
-            cluster.ask(0, 0, &EnvelopeRequest::default().with_request_data(question.unwrap().into()));
-        cluster.wait(10);
-        serde_json::from_slice(&response.response_data.unwrap()).unwrap()
-    };
     let (before, consumer) = (tell(cluster, Default::default()), cluster.connect(0));
     let answer = |cluster: &mut Cluster| {
         cluster

@@ -5,6 +5,7 @@ use shoal_metadata::{CommitCopy, Mirror, Topic};
 
 use super::{Entry, Offsets};
 use crate::context::Context;
+use crate::record::Key;
 use crate::{Committed, Position, Refusal, Sender, Viewer};
 
 impl Entry {
@@ -51,10 +52,11 @@ impl Offsets {
     }
 
     /// To a tool, the safe commit of a group that has moved does not look copied.
-    pub fn make_safe(&mut self, cx: &Context, committed: &mut Committed, viewer: &Viewer) {
+    pub fn make_safe(&mut self, cx: &mut Context, committed: &mut Committed, viewer: &Viewer) {
         for (&id, position) in committed {
             let Some(entry) = self.entries.get_mut(&id) else { continue };
             let Some(safe) = entry.safe_in(cx, id) else { continue };
+            let had_moved = entry.has_moved;
             match viewer {
                 Viewer::Tool if entry.is_of_moved_group() => {
                     *position = Position { leader_epoch: -1, ..entry.taken_back_to(safe) }
@@ -64,6 +66,9 @@ impl Offsets {
                     entry.has_moved = true
                 }
                 Viewer::Consumer(_) => (*position, entry.has_moved) = (entry.taken_back_to(safe), false),
+            }
+            if entry.has_moved != had_moved && entry.is_copied() {
+                cx.save(Key::Offset(id), entry);
             }
         }
     }
@@ -105,7 +110,7 @@ impl Offsets {
     fn delete(&mut self, cx: &mut Context, id: PartitionId) {
         if self.entries.contains_key(&id) {
             self.set(id, None);
-            cx.erase(crate::record::Key::Offset(id));
+            cx.erase(Key::Offset(id));
         }
     }
 }

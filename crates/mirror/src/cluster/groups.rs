@@ -79,10 +79,18 @@ impl Cluster {
     /// Any group for which a transaction that has not ended has sent an offset of these partitions.
     pub(crate) async fn group_in_transaction(&self, keys: &[Key]) -> Result<Option<String>> {
         let (groups, meant) = (self.groups().await?, without_ends(keys));
+        // Unless they are named, Kafka tells only of the partitions that have a commit already.
+        let may_be_kafka = self.client.ask::<Vec<i32>>(&Question::Coordinators).await.is_err();
+        let named = meant.iter().map(|(topic, indexes)| {
+            OffsetFetchRequestTopics::default()
+                .with_name(topic_name(topic))
+                .with_partition_indexes(indexes.keys().copied().collect())
+        });
+        let named = may_be_kafka.then(|| Vec::from_iter(named));
         let ask = async |name: &String| {
             let asked = OffsetFetchRequestGroup::default()
                 .with_group_id(GroupId(name.clone().into()))
-                .with_topics(None);
+                .with_topics(named.clone());
             let request = OffsetFetchRequest::default()
                 .with_groups(vec![asked])
                 .with_require_stable(true)

@@ -10,6 +10,7 @@
 //! doubt/…              of a topic: why a forced promotion might leave it flawed
 //! sealed               of a topic: a forced promotion has begun
 //! closed               of a topic at a source: its copy has been promoted
+//! reopened             of a topic at a source: an operator has undone that
 //! ties/NAME            which markers belong to one transaction
 //! ```
 
@@ -26,7 +27,7 @@ use super::Cluster;
 use crate::ends::Key;
 
 pub(crate) const DOUBTS: &str = "doubt/";
-pub(crate) const ENDS: &str = "ends/";
+pub(crate) const ENDS: &str = CopyNote::ENDS;
 const BYTES_A_REQUEST: usize = 256 << 10;
 
 #[derive(Default)]

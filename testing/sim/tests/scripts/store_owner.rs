@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use shoal_metadata::StoreTrouble;
-use shoal_sim::{Sim, TopicPartition, script, secs};
+use shoal_sim::{Sim, StoreWeather, TopicPartition, script, secs};
 
 use crate::cast::*;
 use crate::tiers::{tiered, with_store, write_and_trim};
@@ -75,4 +75,23 @@ fn a_cluster_deletes_at_once_after_a_rolling_restart_and_unasked_after_a_blackou
             sim.expect(limit, "the objects go", || sim.objects().is_empty()).await;
         });
     }
+}
+
+/// `journal/bugs/moved-cluster-never-uploads-to-a-store-with-hiccups.md`
+#[test]
+fn a_store_that_is_never_well_for_long_is_taken_after_a_blackout() {
+    script(with_store(3), async |sim| {
+        let partition = up_to_the_snapshot(sim).await;
+        let hiccups = sim.spawn(async |sim: Sim| {
+            for (failing, seconds) in [(1.0, 2), (0.0, 10)].into_iter().cycle() {
+                sim.set_store_weather(StoreWeather { failing, ..Default::default() });
+                sim.sleep(secs(seconds)).await;
+            }
+        });
+        restart(sim).await;
+        sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, 5).await.unwrap();
+        sim.expect(secs(90), "the objects go", || sim.objects().is_empty()).await;
+        sim.cancel(hiccups);
+        sim.heal_store();
+    });
 }
