@@ -19,4 +19,6 @@
 | Refuse groups without a commit until a mirror is back | No new group could read a single copy, or a standby whose source is lost. |
 | Give such groups the log's start | A new group that asks for the latest would get all old records, and tools would show a commit that nobody made. |
 
+Neither would let the case hold. The standby's disks and the group's requests are the same whether the source has a commit of 40, of 70 or none, so no answer is right for all three. Only a refusal is never wrong.
+
 The guide says to move a group only while the mirror runs.
