@@ -2,14 +2,14 @@
 
 **Status:** fixed. **Kind:** B.
 
-**Found by:** an independent check of the fixes.
+**Found by:** an independent check of the fixes after 0.3.0.
 
-**How it showed.** A cut left a restored topic's leader in a minority, along with a group's coordinator. The new leader acknowledged 100 more records. A commit of 110 was confirmed, and the group stood at 10.
+**How it showed.** A topic was restored with 10 records. A cut left its leader and a group's coordinator in a minority, and the new leader took 100 more. A commit of 110 was confirmed, and the group was at 10.
 
-**The cause.** The fix of [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md) took the end from any broker that believed that it led.
+**The cause.** [An earlier fix](restore-in-place-keeps-a-commit-past-the-end.md) takes a commit back that lies beyond the end of a restored log. Any broker that believed that it led told its own end.
 
-**The fix.** The leader's answer waits at the read barrier, like one to a client. Without an answer, the commit is told to retry.
+**The fix.** It tells the end only once it has been confirmed as the leader, after the question came.
 
 **The tests.** The case.
 
-**The cost.** One more round trip for a group's first commit beyond a restored end.
+**The cost.** A group's first commit beyond a restored end takes one more round trip, and must be retried while that partition takes no writes.

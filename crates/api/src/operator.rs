@@ -8,7 +8,7 @@ use shoal_base::{BrokerId, PartitionId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
 use shoal_metadata::{Absence, Admin, CopyNote, Image, Mirror, MirrorChange, Operation, QuorumStatus};
-use shoal_status::{Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint};
+use shoal_status::{DeletedTopics, Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint};
 
 use crate::admin::{ReadIndexNeed, unconfirmed};
 use crate::failure::{Failure, Outcome};
@@ -77,7 +77,7 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
             Ok(Question::Mirrors) => Mirror::check_exists_in(image.version)
                 .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&MirroredTopic::all(image))),
-            Ok(Question::NeverDeleted { topics }) => answer(&image.deleted_names().unused_among(topics)),
+            Ok(Question::DeletedTopics) => answer(&DeletedTopics::of(image)),
             Ok(Question::CopyNotes) => {
                 check_notes(image).map_or_else(refuse, |()| answer(&Vec::from_iter(image.copy_notes())))
             }
@@ -147,6 +147,8 @@ fn status(api: &Api, call: &Call<'_>) -> Status {
         stall: api.troubles.stall,
         cannot_commit: api.troubles.cannot_commit,
         refuses_overdue_writes: call.replicas.refuses_overdue_writes(),
+        cannot_read_groups: api.groups.coordinator.has_unreadable_log(),
+        cannot_read_transactions: api.transactions.coordinator.has_unreadable_log(),
         rights_have_lapsed: api.lease.has_lapsed(call.now.at),
         without_udp: &api.troubles.without_udp,
     })

@@ -2,8 +2,7 @@
 //! may commit its old place there, and its group would miss the new records before that.
 //!
 //! So a group's first commit beyond that end waits until the partition's leader has told where the log ends now. One that
-//! lies further is of the lost history, and stands for all that was copied. A deposed leader would tell too early an end, so
-//! the answer waits at the read barrier.
+//! lies further is of the lost history, and stands for all that was copied.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +11,8 @@ use shoal_base::{BrokerId, Moment, Now, Offset, PartitionId, Ruling, Transaction
 use shoal_groups::{Committed, Position};
 use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{CopyNote, Image};
-use shoal_replication::{Arrival, Claim, Passage, Replicas};
+use shoal_replication::{Replicas, Waiter};
+use slab::Slab;
 
 use super::offset_commit::Commit;
 use crate::connections::Responder;
@@ -24,14 +24,15 @@ const ASK_AGAIN: Duration = Duration::from_millis(200);
 const GIVE_UP: Duration = Duration::from_secs(2);
 /// What the waiting requests may take. Any more are told to retry.
 const MOST_MEMORY: usize = 16 << 20;
+const OURS: u64 = 1 << 60;
 
 pub(crate) struct PastEnds {
     /// By the serials of their questions.
     waiting: BTreeMap<u64, Waiting>,
     serial: u64,
     due: Option<Moment>,
-    /// At a leader: who has asked, with which serial, and when.
-    at_barrier: BTreeMap<PartitionId, BTreeMap<(BrokerId, u64), Arrival>>,
+    /// Who has asked us, under which serial, about what. Replication soon tells of each whether we still lead.
+    unconfirmed: Slab<(BrokerId, u64, PartitionId)>,
 }
 
 pub(crate) enum Held {
@@ -64,7 +65,11 @@ struct Waiting {
 impl PastEnds {
     pub fn new(seed: u64) -> Self {
         // An answer to an earlier run's question must not pass for one to ours.
-        Self { waiting: BTreeMap::new(), serial: seed >> 1, due: None, at_barrier: BTreeMap::new() }
+        Self { waiting: BTreeMap::new(), serial: seed >> 1, due: None, unconfirmed: Slab::new() }
+    }
+
+    pub fn owns(waiter: Waiter) -> bool {
+        waiter.0 >> OURS.ilog2() == 1
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -73,43 +78,6 @@ impl PastEnds {
 
     pub fn deadline(&self) -> Option<Moment> {
         self.due
-    }
-
-    pub fn handle_question(
-        &mut self,
-        now: Now,
-        asker: (BrokerId, u64),
-        id: PartitionId,
-        replicas: &mut Replicas,
-    ) {
-        let arrival = replicas.note_arrival();
-        self.tell_end(now, asker, id, arrival, replicas);
-    }
-
-    pub fn wake_at_barrier(&mut self, now: Now, id: PartitionId, replicas: &mut Replicas) {
-        for (asker, arrival) in self.at_barrier.remove(&id).unwrap_or_default() {
-            self.tell_end(now, asker, id, arrival, replicas);
-        }
-    }
-
-    fn tell_end(
-        &mut self,
-        now: Now,
-        (to, serial): (BrokerId, u64),
-        partition: PartitionId,
-        arrival: Arrival,
-        replicas: &mut Replicas,
-    ) {
-        let Ok(end) = replicas.leading(partition).map(|it| it.log.end()) else { return };
-        match replicas.pass_barrier(now, partition, arrival, Claim::Absence) {
-            Passage::Passed => {
-                replicas.send_transaction(now, to, TransactionMessage::End { serial, partition, end });
-            }
-            Passage::Pending { .. } => {
-                self.at_barrier.entry(partition).or_default().entry((to, serial)).or_insert(arrival);
-            }
-            Passage::Failed => {}
-        }
     }
 }
 
@@ -170,6 +138,34 @@ impl Api {
         new.ask(now, *serial, replicas);
         waiting.insert(*serial, new);
         due.get_or_insert(now.at + ASK_AGAIN);
+    }
+
+    /// A deposed leader's log ends too early, and would take a sound commit back.
+    pub(crate) fn tell_end(
+        &mut self,
+        now: Now,
+        to: BrokerId,
+        serial: u64,
+        partition: PartitionId,
+        replicas: &mut Replicas,
+    ) {
+        let vacancy = self.past_ends.unconfirmed.vacant_entry();
+        if replicas.confirm(now, partition, Waiter(OURS | vacancy.key() as u64)).is_ok() {
+            vacancy.insert((to, serial, partition));
+        }
+    }
+
+    pub(crate) fn tell_confirmed_end(
+        &mut self,
+        now: Now,
+        waiter: Waiter,
+        leads: bool,
+        replicas: &mut Replicas,
+    ) {
+        let (to, serial, partition) = self.past_ends.unconfirmed.remove((waiter.0 ^ OURS) as usize);
+        if leads && let Ok(end) = replicas.leading(partition).map(|it| it.log.end()) {
+            replicas.send_transaction(now, to, TransactionMessage::End { serial, partition, end });
+        }
     }
 
     pub(crate) fn handle_end(

@@ -105,6 +105,10 @@ impl Api {
                 self.transactions.coordinator.handle_marked(now, replicas, partition, marker);
             }
             TransactionMessage::Query(query) => self.handle_query(now, from, query, replicas),
+            TransactionMessage::AskLastMarker(query) => queries::tell_last_marker(now, from, query, replicas),
+            TransactionMessage::LastMarker { query, marker } => {
+                self.transactions.coordinator.handle_last_marker(now, replicas, query, marker);
+            }
             TransactionMessage::Reply { query, is_open } => {
                 self.transactions.coordinator.handle_reply(now, replicas, query, is_open);
             }
@@ -115,7 +119,7 @@ impl Api {
                 self.handle_markers_for_groups(now, replicas, from, partition, &markers);
             }
             TransactionMessage::AskEnd { serial, partition } => {
-                self.past_ends.handle_question(now, (from, serial), partition, replicas)
+                self.tell_end(now, from, serial, partition, replicas)
             }
             TransactionMessage::End { serial, partition, end } => {
                 self.handle_end(now, serial, partition, end, replicas)

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Answer, Asked, Cluster, by_topic};
 use crate::ends::{Batches, Bounds, Cursor, Density, Fetched, Key, Limits, Located, Outcome, Source};
+use crate::flow::Deletions;
 
 const BACKOFF: Duration = Duration::from_millis(200);
 
@@ -141,6 +142,10 @@ impl Cluster {
         self.insist(keys, |keys| async move { self.locate(&keys).await }).await
     }
 
+    pub(crate) async fn deletions(&self, keys: &[Key]) -> Result<Deletions> {
+        Ok(Deletions::of(keys, self.locate_all(keys).await?.iter().map(|it| it.bounds.start)))
+    }
+
     pub(crate) async fn ends(&self, keys: &[Key]) -> Result<Vec<Offset>> {
         self.insist_on_ends(keys, false).await
     }
@@ -158,6 +163,12 @@ impl Cluster {
     pub(crate) async fn ends_now(&self, keys: &[Key], only_committed: bool) -> Vec<Outcome<Offset>> {
         _ = self.refresh(keys).await;
         self.offsets(keys, Edge::End, only_committed).await.into_iter().map(|it| Ok(it?.0)).collect()
+    }
+
+    /// Likewise.
+    pub(crate) async fn starts_now(&self, keys: &[Key]) -> Vec<Outcome<Offset>> {
+        _ = self.refresh(keys).await;
+        self.offsets(keys, Edge::Start, false).await.into_iter().map(|it| Ok(it?.0)).collect()
     }
 
     /// Their high watermarks, if one attempt gives all.

@@ -120,8 +120,15 @@ impl Log {
 
     /// No client is to be served a value that a tombstone before this offset has replaced. The log is compacted that
     /// far without waiting for it to be worth the copying. Only an entry of the WAL raises it, and never past the end.
+    ///
+    /// An election that loses a marker opens a transaction again, and no pass gets beyond that until it has ended. Only a
+    /// leader can tell this from a marker that is yet to be copied.
     pub fn promised(&self) -> Offset {
-        self.state.cleaning.clean_before
+        let promised = self.state.cleaning.clean_before;
+        if !self.leads || promised <= self.last_stable() {
+            return promised;
+        }
+        self.transactions().open().values().map(|open| open.first).fold(promised, Offset::min)
     }
 
     /// The log holds no value that a tombstone before this offset has replaced.
@@ -148,7 +155,7 @@ impl Log {
     pub(super) fn promise(&mut self, before: Offset) {
         // Only what is committed is ever compacted, and only then can we keep the promise.
         self.commit(before);
-        self.state.cleaning.clean_before = self.promised().max(before.min(self.end()));
+        self.state.cleaning.clean_before = self.state.cleaning.clean_before.max(before.min(self.end()));
     }
 
     /// Returns whether that is news.
@@ -347,13 +354,13 @@ impl Log {
         Compacted { cleaned: self.state.cleaning.cleaned, purged: self.purged() }
     }
 
-    /// Puts a repaired copy in a segment's place. There is none if compaction has left nothing of it.
-    pub(crate) fn replace_segment(&mut self, old: FileId, new: Option<Segment>, compacted: Compacted) {
+    /// Puts the parts of a repaired copy in a segment's place. There are none if compaction has left nothing of it.
+    pub(crate) fn replace_segment(&mut self, old: FileId, new: &[Segment], compacted: Compacted) {
         let State { segments, cleaning, .. } = &mut self.state;
         let at = segments.iter().position(|it| it.file == old).expect("a repair ends with its segment");
         // The patches say nothing of later tombstones.
         let purged = compacted.purged.min(segments[at].end);
-        segments.splice(at..=at, new);
+        segments.splice(at..=at, new.iter().copied());
         cleaning.cleaned = cleaning.cleaned.min(compacted.cleaned);
         cleaning.purged = cleaning.purged.max(purged);
         self.copied_clean = self.copied_clean.min(compacted.cleaned);
