@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (606)
+## Fixed (614)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -58,10 +58,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
   [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
-  [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
+  [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
   [needless-refusal-tears-a-transaction-of-kafkajs](needless-refusal-tears-a-transaction-of-kafkajs.md),
   [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
-  [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md), [old-replica-after-take-over](old-replica-after-take-over.md),
+  [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md),
+  [old-place-passes-in-a-transaction](old-place-passes-in-a-transaction.md), [old-replica-after-take-over](old-replica-after-take-over.md),
   [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
   [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md), [one-delete-takes-two-topics](one-delete-takes-two-topics.md),
   [one-logs-folder-for-two](one-logs-folder-for-two.md), [one-machines-clock](one-machines-clock.md),
@@ -71,8 +72,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [override-trusts-another-history](override-trusts-another-history.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
   [producer-id-after-take-over](producer-id-after-take-over.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
-  [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
-  [read-errors-for-a-moment](read-errors-for-a-moment.md),
+  [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
+  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md), [recreated-topic](recreated-topic.md),
   [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
   [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
@@ -129,11 +130,13 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [false-truncation](false-truncation.md), [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md),
   [follow-new-partition](follow-new-partition.md), [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
   [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md), [force-acts-on-old-risk](force-acts-on-old-risk.md),
-  [force-understates-loss](force-understates-loss.md), [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md),
-  [given-up-record-returns](given-up-record-returns.md), [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
-  [greatest-time-gone](greatest-time-gone.md), [greatest-time-names-a-record-with-another-time](greatest-time-names-a-record-with-another-time.md),
-  [group-hides-refusal](group-hides-refusal.md), [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md),
-  [groups-vanish-while-moving](groups-vanish-while-moving.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
+  [force-understates-loss](force-understates-loss.md),
+  [forced-tier-tells-a-wrong-end-of-the-sources-epoch](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md),
+  [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md), [given-up-record-returns](given-up-record-returns.md),
+  [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md), [greatest-time-gone](greatest-time-gone.md),
+  [greatest-time-names-a-record-with-another-time](greatest-time-names-a-record-with-another-time.md), [group-hides-refusal](group-hides-refusal.md),
+  [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [groups-vanish-while-moving](groups-vanish-while-moving.md),
+  [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
   [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
   [kafka-go-lists-some-groups-without-an-error](kafka-go-lists-some-groups-without-an-error.md),
@@ -160,10 +163,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
   [promote-forgets-a-flaw-once-compaction-ends](promote-forgets-a-flaw-once-compaction-ends.md),
   [promote-keeps-a-commit-that-the-source-has-deleted](promote-keeps-a-commit-that-the-source-has-deleted.md),
+  [promotion-overlooks-a-first-commit-at-kafka](promotion-overlooks-a-first-commit-at-kafka.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
   [ready-though-out-of-sync](ready-though-out-of-sync.md), [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md),
   [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
   [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
+  [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
   [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
   [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
@@ -223,7 +228,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [lying-peer-panics](lying-peer-panics.md), [many-acls-slow-restart](many-acls-slow-restart.md),
   [many-batches-of-one-producer](many-batches-of-one-producer.md), [many-groups-freeze-the-health-checks](many-groups-freeze-the-health-checks.md),
   [mirror-stops-at-replaced-transactions](mirror-stops-at-replaced-transactions.md), [move-to-full-disk](move-to-full-disk.md),
-  [moving-leader-stays](moving-leader-stays.md), [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
+  [moved-cluster-never-uploads-to-a-store-with-hiccups](moved-cluster-never-uploads-to-a-store-with-hiccups.md), [moving-leader-stays](moving-leader-stays.md),
+  [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
   [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
@@ -317,6 +323,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [large-groups-stop-every-backup](large-groups-stop-every-backup.md), [large-packets-lost](large-packets-lost.md),
   [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [late-join-fences-a-static-members-successor](late-join-fences-a-static-members-successor.md),
   [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md), [late-start-fences-a-standby](late-start-fences-a-standby.md),
+  [later-promotion-closes-a-topic-in-use](later-promotion-closes-a-topic-in-use.md),
   [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md), [limping-leader](limping-leader.md),
   [locked-status-after-blackout](locked-status-after-blackout.md), [login-test-is-weaker](login-test-is-weaker.md),
   [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
@@ -354,13 +361,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (42)
+## Partly fixed (43)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
   [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
   [old-broker-expires-while-the-alarm-says-that-nothing-does](old-broker-expires-while-the-alarm-says-that-nothing-does.md),
+  [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md),
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
   [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
@@ -395,12 +403,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (22)
+## There was no time for these (20)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
-  [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md),
-  [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md), [seal-can-be-forged](seal-can-be-forged.md),
-  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md).
+  [seal-can-be-forged](seal-can-be-forged.md), [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md).
 - **Crashes and hangs:** [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
@@ -420,7 +426,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
 - **Wrong answers:** [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
-  [forced-tier-tells-a-wrong-end-of-the-sources-epoch](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md),
+  [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md),
   [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md), [other-false-alarms](other-false-alarms.md).
 - **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md),
