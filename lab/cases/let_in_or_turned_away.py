@@ -172,3 +172,17 @@ def carriage_returns_hide_a_files_settings(cluster):
     cluster.harm(1), cluster.start(1, config=file), cluster.found(seconds=15)
     is_open = until(5, lambda: cluster.cli("topic create t", seconds=10).returncode == 0)
     return is_open and "the file is passed over, and a stranger creates a topic"
+
+
+@case
+def second_settings_file_is_not_read(cluster):
+    """A settings file names another in SHOAL_CONFIG, which demands logins. The broker must heed that or refuse it.
+    In the control it is given the second file itself."""
+    (logins := cluster.folder / "logins.env").write_text(
+        "SHOAL_SASL=true\nSHOAL_ADMIN_PASSWORD=a-long-enough-password\n"
+    )
+    (common := cluster.folder / "common.env").write_text(f"SHOAL_CONFIG={logins}\n")
+    cluster.flags[1], cluster.size = f"--config {common if FAULT else logins}", 1
+    cluster.harm(1), cluster.start(1), cluster.found(seconds=10)
+    is_open = until(10, lambda: cluster.cli("topic create t", seconds=5).returncode == 0)
+    return is_open and "the broker started without logins, and a stranger created a topic"

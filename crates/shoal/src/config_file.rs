@@ -6,7 +6,9 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::{env, fs};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+
+const VARIABLE: &str = "SHOAL_CONFIG";
 
 /// These have no flag, since anyone on the machine can read a command line.
 const SECRETS: [&str; 5] = [
@@ -25,9 +27,7 @@ const OF_LIBRARIES: [&str; 4] = ["AWS_", "GOOGLE_", "AZURE_", "SSL_CERT_"];
 /// # Safety
 /// No other thread may be running.
 pub unsafe fn load(command: &clap::Command, arguments: &[OsString]) -> Result<()> {
-    let Some(path) =
-        named_in(arguments.iter().cloned()).or_else(|| env::var_os("SHOAL_CONFIG").map(Into::into))
-    else {
+    let Some(path) = only_one_in(arguments)?.or_else(|| env::var_os(VARIABLE).map(Into::into)) else {
         return Ok(());
     };
     let text = fs::read_to_string(&path).with_context(|| match path.to_string_lossy() {
@@ -41,6 +41,13 @@ pub unsafe fn load(command: &clap::Command, arguments: &[OsString]) -> Result<()
         unsafe { env::set_var(name, value) };
     }
     Ok(())
+}
+
+fn only_one_in(arguments: &[OsString]) -> Result<Option<PathBuf>> {
+    let mut arguments = arguments.iter().cloned();
+    let mut named = BTreeSet::from_iter(std::iter::from_fn(|| named_in(&mut arguments)));
+    ensure!(named.len() <= 1, "only one --config is read; put all settings into one file");
+    Ok(named.pop_first())
 }
 
 fn named_in(mut arguments: impl Iterator<Item = OsString>) -> Option<PathBuf> {
@@ -70,6 +77,9 @@ fn parse<'a>(text: &'a str, known: &BTreeSet<&str>) -> Result<Vec<(&'a str, &'a 
         match sides
             .filter(|(name, _)| (name.starts_with("SHOAL_") || is_a_librarys(name)) && !line.contains('\0'))
         {
+            Some((VARIABLE, _)) => {
+                bail!("line {number}: a file cannot name another; put all settings into one")
+            }
             Some((name, value)) if known.contains(name) || is_a_librarys(name) => Ok((name, unquoted(value))),
             Some((name, _)) => {
                 bail!("line {number}: there is no setting {name}; `shoal broker --help` names them")
@@ -82,4 +92,17 @@ fn parse<'a>(text: &'a str, known: &BTreeSet<&str>) -> Result<Vec<(&'a str, &'a 
 
 fn unquoted(value: &str) -> &str {
     ['"', '\''].into_iter().find_map(|quote| value.strip_prefix(quote)?.strip_suffix(quote)).unwrap_or(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_file_is_refused_however_it_is_named() {
+        assert!(parse("SHOAL_CONFIG=b.env", &[VARIABLE].into()).is_err());
+        let arguments = ["--config", "a.env", "broker", "--config=b.env"].map(OsString::from);
+        assert!(only_one_in(&arguments).is_err());
+        assert_eq!(only_one_in(&arguments[..3]).unwrap(), Some("a.env".into()));
+    }
 }
