@@ -158,10 +158,10 @@ impl Offsets {
     }
 
     pub fn read(&self, wanted: Option<&Partitions>) -> Committed {
-        let copy = |(id, entry): (&PartitionId, &Box<Entry>)| (*id, entry.position.clone());
+        let copy = |id: &PartitionId, entry: &Entry| (*id, entry.position.clone());
         match wanted {
-            Some(wanted) => wanted.iter().filter_map(|id| self.entries.get_key_value(id)).map(copy).collect(),
-            None => self.entries.iter().map(copy).collect(),
+            Some(wanted) => wanted.iter().filter_map(|id| Some(copy(id, self.entries.get(id)?))).collect(),
+            None => self.entries.iter().map(|(id, entry)| copy(id, entry)).collect(),
         }
     }
 
