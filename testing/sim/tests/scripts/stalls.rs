@@ -697,3 +697,33 @@ fn a_follower_that_can_be_spared_makes_no_write_overdue() {
         });
     }
 }
+
+/// At some of these moments, the follower has written a batch to its segment that the leader has yet to sync.
+fn reboot_the_leader_amid_a_write(followers_reads: Duration) {
+    for moment in (500..2900).step_by(200).map(ms) {
+        apart(async move |sim| {
+            let (partition, producer) = written(sim, "t", &[B, A]).await;
+            let traffic = Traffic::start(sim, &partition, producer).await;
+            sim.delay_jobs(A, JobKind::Reads, followers_reads);
+            sim.delay_jobs(B, JobKind::Wal, secs(1));
+            sim.sleep(moment).await;
+            sim.cut_power(B);
+            sim.delay_jobs(B, JobKind::Wal, Duration::ZERO);
+            sim.start(B);
+            sim.sleep(FAILOVER).await;
+            sim.expect_throughout(secs(10), "writes flow", || traffic.is_flowing(sim)).await;
+            traffic.stop(sim);
+        });
+    }
+}
+
+#[test]
+fn writes_resume_after_a_leader_of_two_copies_reboots_amid_one() {
+    reboot_the_leader_amid_a_write(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "writes flow")]
+fn writes_resume_after_a_leader_reboots_beside_a_follower_whose_reads_hang() {
+    reboot_the_leader_amid_a_write(HANG);
+}
