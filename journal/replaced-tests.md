@@ -1105,7 +1105,7 @@ These rows take the place of the verdicts on the same tests elsewhere on this pa
 | Test | What it demands now |
 |---|---|
 | The seeds' 15 s after lost decisions | The run must have lost some. A broker that is down excuses the wait only if it is unheard, not gone, and has had no 15 s beside a majority. One that is up must have a log beyond every replica's. |
-| The audit of erasure | It excuses only batches beyond the end that its own power cut left. None of 2,000 seeds had one, so that cause is still inferred. A seed now ends by cutting and deleting a tiered topic, whose records must leave the store. |
+| The audit of erasure | It excuses only batches beyond the end that its own power cut left. None of 2,000 seeds had one, so that cause is still inferred. It is **looser** by the offsets that the run has damaged on that disk, which were never deleted. A seed now ends by cutting and deleting a tiered topic, whose records must leave the store. |
 | The audit of tiers | Each new object adds 10 ms and a disk's delay, and not 10 s. The fixed 20 s were wrong: one seed needed them for 1,425 uploads. |
 | `give_up_expired_objects` | It gives up nothing beyond the start that the lost decisions had set. |
 | `check_deleted_object` | The other object must have the same records, by offset, epoch, time, key and value. |

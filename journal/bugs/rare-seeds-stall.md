@@ -115,3 +115,12 @@ Each was traced there, and has a script that showed it on later code.
 | 770003679 | [A hole before a gap was mended for ever](hole-before-a-gap-is-mended-for-ever.md). | Fixed |
 | 770008255 | [Damage stopped a new partition](damage-stops-a-new-partition-of-two-copies.md). | Fixed |
 | 770008831 | [A demoted leader returned](demoted-leader-returns-beside-a-fenced-follower.md). | Open |
+
+## Four seeds from 900000000, at `bcb67db6`
+
+| Seed | The cause | |
+|---|---|---|
+| 900002427 | [A leader that two followers could not reach stayed](leader-that-two-cannot-reach-stays.md). | Open |
+| 900003832 | By its trace, the same hole before a gap. | Fixed |
+| 900005878 | The audit of erasure took the journal's copy of a batch for a deleted one, since the segment's was damaged. It now leaves out damaged offsets. | The check's |
+| 900007473 | [The retry of an erased batch was refused](retry-of-an-erased-batch-is-refused.md). | Fixed |

@@ -151,12 +151,14 @@ impl Leader {
     }
 }
 
-/// The follower has got these offsets, perhaps after compaction had thinned their batches.
+/// The follower has got these offsets, perhaps after compaction had thinned their batches, or an erasure the first.
 pub(super) fn tell_checksums(cx: &mut Context, to: BrokerId, session: Session, got: Range<Offset>) {
     let log = cx.log(session.partition);
-    let compacted = got.start..got.end.min(log.provenance().whole_from());
-    if cx.image.version >= Version::THIRD && !compacted.is_empty() {
-        for some in log.checksums_within(compacted).chunks(CHECKSUMS_A_MESSAGE) {
+    let whole_from = log.provenance().whole_from().max(log.start());
+    if cx.image.version >= Version::THIRD && whole_from > 0 && got.start <= whole_from && !got.is_empty() {
+        let mut checksums = log.checksums_within(got);
+        checksums.retain(|it| it.base_offset < whole_from);
+        for some in checksums.chunks(CHECKSUMS_A_MESSAGE) {
             cx.links.send(to, &Message::ToFollower(session, FromLeader::Checksums(some.to_vec())));
         }
     }

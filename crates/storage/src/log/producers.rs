@@ -97,7 +97,7 @@ pub struct Original {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FirstChecksum {
     producer: i64,
-    base_offset: Offset,
+    pub base_offset: Offset,
     checksum: u32,
 }
 

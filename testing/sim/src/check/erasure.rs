@@ -43,6 +43,8 @@ impl World {
         let served = &served_batches(&mut store, &copy, |_| 0) | &torn;
         let has_damage =
             rot.is_any() && store.partitions().any(|id| store.log(id).is_some_and(|it| it.is_damaged()));
+        let logs = store.partitions().filter(|_| has_damage).filter_map(|id| store.log(id));
+        let damage = Vec::from_iter(logs.flat_map(|log| log.damage()));
         // Without peers nothing is repaired, so a harmed file stays, and so do the shared files that it points into.
         let is_exempt = |name: &String| {
             rot.0.contains(name)
@@ -53,7 +55,9 @@ impl World {
             let mut bytes = vec![0; *size as usize];
             disk.open(name).and_then(|file| file.read_at(0, &mut bytes)).expect("a sound disk can be read");
             let is_deleted = |batch: &Batch| {
-                batch.header().record_count() > 0 && !served.contains(&batch.header().checksum())
+                batch.header().record_count() > 0
+                    && !served.contains(&batch.header().checksum())
+                    && !damage.iter().any(|offsets| offsets.contains(&batch.header().base_offset()))
             };
             if let Some(batch) = batches_in(&bytes).find(is_deleted) {
                 broken!(

@@ -85,3 +85,21 @@ fn a_leader_that_reaches_the_controller_but_no_follower_gives_way() {
         sim.expect_throughout(secs(60), "A is live, and does not get the partition back", gave_way).await;
     });
 }
+
+/// Seed 900002427 of bcb67db6, and `journal/bugs/leader-that-two-cannot-reach-stays.md`. About one run in twelve is late.
+#[test]
+#[should_panic(expected = "the one that all reach leads")]
+fn an_idle_leader_that_two_of_three_followers_cannot_reach_gives_way() {
+    for seed in 0..150 {
+        script(Setup { seed, ..Setup::of(5) }, async |sim| {
+            let replicas = [3, 4, 1, 2].map(BrokerId);
+            let config = [("min.insync.replicas", "3")];
+            let partition = sim.create_partition_with("t", &replicas, &config).await;
+            sim.filter(&replicas[1..3], &replicas[..1], shoal_sim::Cut::Tcp);
+            sim.expect(FAILOVER, "the one that all reach leads", || {
+                sim.leader_of(&partition) == Some(replicas[3])
+            })
+            .await;
+        });
+    }
+}

@@ -786,6 +786,11 @@ async fn lose_a_record_before_a_gap(sim: &Sim, may_skip: bool) -> TopicPartition
     sim.start(A);
     sim.sleep(FOR_GOOD).await;
     sim.expect(secs(120), "A leads again", || sim.leader_of(&partition) == Some(A)).await;
+    // An erasure moves A's batches from shared files into its segments.
+    sim.configure_cluster(&[("erasure.deadline.ms", "3000".to_owned())]).await;
+    written(sim, "u", &[A, C]).await;
+    sim.delete_topic("u").await;
+    sim.sleep(FOR_GOOD).await;
     if may_skip {
         give_up(sim, &partition, A).await;
         // It is then not vouched for before the skip, and its copy takes longer to replace than B's to repair.

@@ -766,3 +766,25 @@ fn a_start_is_not_told_while_it_is_on_one_disk_alone() {
         assert_eq!(sim.within(FAILOVER, "it is settled", sim.consumer(&partition).start()).await, 1);
     });
 }
+
+/// Seed 900007473 of bcb67db6.
+#[test]
+fn a_retry_is_recognised_by_a_copy_that_got_its_batch_after_an_erasure_had_cut_it() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.configure_cluster(&[("erasure.deadline.ms", "3000".to_owned())]).await;
+        drop_follower(sim, &partition, B).await;
+        sim.hang_disk(C, Drive::Logs);
+        producer.enqueue(6).await;
+        producer.work_for(ms(50)).await;
+        sim.repair_disk(C, Drive::Logs);
+        sim.sleep(secs(1)).await;
+        sim.delete_records(A, &partition, 4).await.unwrap();
+        sim.sleep(FOR_GOOD).await;
+        sim.start(B);
+        sim.settle().await;
+        sim.crash(A);
+        sim.sleep(secs(3)).await;
+        assert_eq!(producer.try_write_at(B).await.unwrap(), 1);
+    });
+}

@@ -51,3 +51,19 @@ fn logs_that_were_blank_are_due_to_elect_only_once_a_leader_has_stamped_them() {
         assert!(sim.leader_of(&partition).is_some_and(|it| it != A));
     });
 }
+
+/// Seed 900005878 of bcb67db6.
+#[test]
+fn the_journals_copy_of_a_batch_that_is_damaged_in_its_segment_is_not_a_deleted_one() {
+    shoal_sim::script(shoal_sim::Setup::of(3), async |sim| {
+        let (partition, mut producer) = written(sim, "t", &sim.brokers()).await;
+        (producer.least_record_bytes, producer.record_bytes) = (60, 60);
+        while producer.write().await < 5 {}
+        sim.sleep(secs(3)).await;
+        sim.brokers()
+            .into_iter()
+            .skip(1)
+            .zip(3..)
+            .for_each(|(it, offset)| sim.damage_batch(it, &partition, offset));
+    });
+}
