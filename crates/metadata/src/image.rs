@@ -141,9 +141,9 @@ impl Image {
         notes.get(&(Some(topic), name.to_owned())).map(String::as_str)
     }
 
-    /// The offset from which a partition gives out those again that were lost with a restore or a forced promotion.
-    pub fn reused_from(&self, topic: Uuid, index: u32) -> Option<shoal_base::Offset> {
-        CopyNote::end_in(self.copy_note(topic, &CopyNote::name_of_ends(CopyNote::REUSED, index))?, index)
+    /// A partition's offset among [`CopyNote::ENDS`] or [`CopyNote::REUSED`].
+    pub fn noted_end(&self, prefix: &str, topic: Uuid, index: u32) -> Option<shoal_base::Offset> {
+        CopyNote::end_in(self.copy_note(topic, &CopyNote::name_of_ends(prefix, index))?, index)
     }
 
     pub fn copy_notes(&self) -> impl Iterator<Item = CopyNote> {
@@ -263,6 +263,11 @@ impl Image {
             && self.deleted_topics.get_min().is_some_and(|(oldest, _)| id < *oldest);
         self.topic(id).is_none()
             && self.deleted_topics.get(&id).map_or(is_long_ago, |deleted| *deleted == uuid)
+    }
+
+    /// Those that it remembers, and whether they are all.
+    pub fn deleted_topics(&self) -> (impl Iterator<Item = Uuid>, bool) {
+        (self.deleted_topics.values().copied(), self.deleted_topics.len() < DELETED_TOPICS_KEPT)
     }
 
     pub fn deleted_names(&self) -> &DeletedNames {
