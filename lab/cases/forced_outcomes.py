@@ -10,12 +10,11 @@ from copying import member, put, said, take
 from doors import do
 from mirrors import KAFKA, addresses, commit, committed, mirror, start_kafka
 from operators_tools import output_lags
-from quorums import look_through, place, voters
-from rig import FAULT, Cluster, ask, case, host
+from quorums import place
+from rig import FAULT, Cluster, case, host
 from shoal_rig.broker import join_list
-from shoal_rig.codec import about, batch, compact_string, pack, string
 from shoal_rig.shell import sh, until
-from transactions import begin, committed_values, move, producer, servers
+from transactions import begin, committed_values, producer, servers
 
 COMPACTED = "cleanup.policy=compact segment.bytes=4096 min.cleanable.dirty.ratio=0.01 delete.retention.ms=1000"
 
