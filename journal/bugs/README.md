@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (615)
+## Fixed (616)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -346,8 +346,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [retired-address-admitted](retired-address-admitted.md),
-  [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md), [revoked-fetch](revoked-fetch.md),
-  [right-timestamps-are-refused](right-timestamps-are-refused.md), [rivals-both-make-way](rivals-both-make-way.md),
+  [retry-of-an-erased-batch-is-refused](retry-of-an-erased-batch-is-refused.md), [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md),
+  [revoked-fetch](revoked-fetch.md), [right-timestamps-are-refused](right-timestamps-are-refused.md), [rivals-both-make-way](rivals-both-make-way.md),
   [runbook-waits-for-ever](runbook-waits-for-ever.md), [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
   [seed-name-is-gone](seed-name-is-gone.md), [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md),
   [slow-and-lossy-leader](slow-and-lossy-leader.md), [slow-broker-fails-readiness](slow-broker-fails-readiness.md),
@@ -404,7 +404,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (20)
+## There was no time for these (22)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [seal-can-be-forged](seal-can-be-forged.md), [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md).
@@ -412,16 +412,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md).
 - **Crashes and hangs:** [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
-  [hang-up-ends-the-admin-of-an-older-sarama](hang-up-ends-the-admin-of-an-older-sarama.md), [leader-must-compact-first](leader-must-compact-first.md),
+  [hang-up-ends-the-admin-of-an-older-sarama](hang-up-ends-the-admin-of-an-older-sarama.md),
+  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md),
   [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
-  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
+  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
 
-## No test shows these yet (22)
+## No test shows these yet (21)
 
 - **Lost data:** [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md), [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
@@ -430,8 +432,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md),
   [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md), [other-false-alarms](other-false-alarms.md).
 - **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
-  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md),
-  [start-is-refused-for-good](start-is-refused-for-good.md), [starved-writes-expire](starved-writes-expire.md).
+  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [start-is-refused-for-good](start-is-refused-for-good.md),
+  [starved-writes-expire](starved-writes-expire.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
   [waiting-audit-lines-end-with-their-broker](waiting-audit-lines-end-with-their-broker.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
