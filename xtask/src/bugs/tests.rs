@@ -68,7 +68,10 @@ fn every_case_that_is_expected_to_fail_has_an_open_bug() {
 
 #[test]
 fn every_fixed_loss_or_wrong_answer_has_a_test_that_ci_runs() {
-    let (cases, tests) = (cases_in("every-run.txt"), ["test]", "tokio::test"].map(functions_with).concat());
+    let (cases, tests) = (
+        &cases_in("every-run.txt") - &failing_cases(),
+        ["test]", "tokio::test"].map(functions_with).concat(),
+    );
     let is_run = |words: &str| {
         let wanted = words.rsplit("::").next().unwrap();
         let is_meant = |(file, name): &(String, String)| match wanted.strip_suffix('…') {
