@@ -10,11 +10,12 @@ from copying import member, put, said, take
 from doors import do
 from mirrors import KAFKA, addresses, commit, committed, mirror, start_kafka
 from operators_tools import output_lags
-from quorums import place
-from rig import FAULT, Cluster, case, host
+from quorums import look_through, place, voters
+from rig import FAULT, Cluster, ask, case, host
 from shoal_rig.broker import join_list
+from shoal_rig.codec import about, batch, compact_string, pack, string
 from shoal_rig.shell import sh, until
-from transactions import begin, committed_values, producer, servers
+from transactions import begin, committed_values, move, producer, servers
 
 COMPACTED = "cleanup.policy=compact segment.bytes=4096 min.cleanable.dirty.ratio=0.01 delete.retention.ms=1000"
 
@@ -150,3 +151,29 @@ def later_promotion_closes_an_idle_topic_that_was_reopened(cluster):
     do(cluster, "mirror reopen")
     done = second.cli(f"mirror promote {source}" + ("" if FAULT else " --topics u"))
     return cluster.cli("produce t", "x\n").returncode and f"t is closed again: {said(done)}"
+
+
+@case
+def deposed_leader_takes_a_commit_back(cluster):
+    """P55, P14. A cut leaves a group's coordinator with the old leader of a restored topic. The control's was never restored."""
+    cluster.segment(6), cluster.grow(6), time.sleep(5)
+    voting = voters(cluster, 1)
+    ranked = sorted(cluster.running, key=lambda it: (it in voting, it == cluster.controller()))
+    few, many = ranked[:3], ranked[3:]
+    cluster.create("t"), put(cluster, "t", range(10)), commit(servers(cluster), 5)
+    if FAULT:
+        do(cluster, f"backup --to {(store := cluster.folder / 'backups')}"), do(cluster, "topic delete t --yes")
+        do(cluster, f"restore --from {store} --topics t")
+    move(cluster, "t", [few[0], *many[:2]])
+    home = compact_string("__consumer_offsets") + pack("bib3i", 2, ord("g") % 50, 4, *few)
+    ask(1, 45, 0, pack("bib", 0, 5000, 2) + home + bytes(3))
+    assert until(40, lambda: ask(1, 10, 0, string("g")).take("hi")[1] == few[0]), "the group did not move"
+    time.sleep(3), cluster.cut(few), look_through(cluster, many[0])
+    assert until(30, lambda: cluster.leader("t") in many) and cluster.write("t", batch(b"k", b"v", 100))
+    asked = string("g") + pack("i", -1) + string("") + pack("q", -1) + about("t", pack("q", 110) + string(""))
+    is_confirmed = ask(few[0], 8, 2, asked).partition("h") == 0
+    cluster.mend(), cluster.healthy()
+    if is_confirmed and (found := committed(servers(cluster))[0]) != 110:
+        return (
+            f"the log has {len(cluster.read('t'))} records, a commit of 110 was confirmed, and the group is at {found}"
+        )
