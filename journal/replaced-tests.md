@@ -1105,7 +1105,7 @@ These rows take the place of the verdicts on the same tests elsewhere on this pa
 | Test | What it demands now |
 |---|---|
 | The seeds' 15 s after lost decisions | The run must have lost some. A broker that is down excuses the wait only if it is unheard, not gone, and has had no 15 s beside a majority. One that is up must have a log beyond every replica's. |
-| The audit of erasure | It excuses only batches beyond the end that its own power cut left. None of 2,000 seeds had one, so that cause is still inferred. It is **looser** by the offsets that the run has damaged on that disk, which were never deleted. A seed now ends by cutting and deleting a tiered topic, whose records must leave the store. |
+| The audit of erasure | It excuses only batches beyond the end that its own power cut left. None of 2,000 seeds had one, so that cause is still inferred. It is **looser** by damaged offsets, and [more so than it need be](#since-bcb67db6). A seed now ends by cutting and deleting a tiered topic, whose records must leave the store. |
 | The audit of tiers | Each new object adds 10 ms and a disk's delay, and not 10 s. The fixed 20 s were wrong: one seed needed them for 1,425 uploads. |
 | `give_up_expired_objects` | It gives up nothing beyond the start that the lost decisions had set. |
 | `check_deleted_object` | The other object must have the same records, by offset, epoch, time, key and value. |
@@ -1119,12 +1119,12 @@ These rows take the place of the verdicts on the same tests elsewhere on this pa
 | CI's audits | They judge five more checks of safety. A third has an upgrade, and two brokers down at once. |
 | The storm `pairs` | Writes that may crawl must still add 8 records in 15 s. |
 | Eight deleted marks | All are back, and the seeds lower the tiers' thresholds more often. That of a permit after its marker is asserted by a test. |
-| `a_damaged_leader_that_has_yielded_in_vain…` | [A fix](bugs/damage-stops-a-new-partition-of-two-copies.md) took its alarm away, so it wipes the follower, and demands the same. **Not yet checked by another.** |
+| `a_damaged_leader_that_has_yielded_in_vain…` | [A fix](bugs/damage-stops-a-new-partition-of-two-copies.md) took its alarm away, so it wipes the follower, and demands the same. By an independent reading it is [**narrower**](#since-bcb67db6). |
 
 CI now fails unless it runs a test of each fixed loss or wrong answer. That added 37 cases to every run. Five entries named Rust tests that had been deleted.
 The Rust tests of tiers since 0.3.0, and that of `late-writes-outlast-their-leader`, had not been seen to fail. We planted 22 bugs, and they caught all.
 
-**Still weaker:** the seeds pass stalls that recur, each under 15 s, and let the survivors of a forgotten move be only set aside. The client that oversends is not stock, and audits 620001 and 630001 were not repeated on a starved machine.
+**Still weaker:** the seeds pass stalls that recur, each under 15 s, and let the survivors of a forgotten move be only set aside. The client that oversends is not stock. Audits 620001 and 630001 were [repeated once on few cores](bugs/starved-writes-expire.md), without transactions, tiers or an upgrade, and the first broke three checks.
 
 ## What we learnt
 
@@ -1146,6 +1146,41 @@ each excuse to what the run did, and not to what a broker says.
 | The seeds' audits of erasure and of tiers, and three new checks ([the list](features-meet-in-the-seeds.md)) | Each was relaxed after it had failed, two on a cause that was only inferred. | By an independent reading: **Weaker than they need be**, and the old audits were not shown wrong. That of tiers now waits only for an untrimmed partition's own uploads. That of erasure still excuses what is deleted in its idle 15 s |
 | [The copies' storm](copy-storm.md) | Each attempt has a new client, since one had failed to run. | By an independent reading: As strict |
 | The cases of drills, and the script of erasure under stress | They wait longer, and it is split in two. | By an independent reading: Stricter, but one recovery gets 30 s for 15. The script is about as strict, and also no longer assumes one object |
-| `every-copy-syncs-first` ([why](bugs/follower-with-slow-syncs-leaves-at-once.md)) | It delays each sync by 300 ms, and no longer each `pwrite` of the journal's thread. | Not yet checked |
-| `paused-broker-does-not-follow-voters-that-went-back` ([why](bugs/paused-broker-does-not-follow-voters-that-went-back.md)) | It starts the broker again if that has exited for the lost decisions. | Not yet checked |
-| `a_copy_that_cannot_catch_up_seldom_holds_up_…` | Removed. It allowed three stalls, and its twin, which allows none, now passes. | Not yet checked |
+| `every-copy-syncs-first` ([why](bugs/follower-with-slow-syncs-leaves-at-once.md)) | It delays each sync by 300 ms, and no longer each `pwrite` of the journal's thread. | By an independent reading: Stricter in its demand, since a broker that never synced could pass before. But its fault was made **milder** after it had failed. The bug that the old fault found has only a simulated test |
+| `paused-broker-does-not-follow-voters-that-went-back` ([why](bugs/paused-broker-does-not-follow-voters-that-went-back.md)) | It starts the broker again if that has exited for the lost decisions. | By an independent reading: **Looser.** It demanded that the broker rejoin without a restart, and still would fail so. It now accepts an exit with the right words, and allows up to 100 s for 60. It also demands every record. CI does not run it |
+| `a_copy_that_cannot_catch_up_seldom_holds_up_…` | Removed. It allowed three stalls, and its twin, which allows none, now passes. | By an independent reading: Stricter. The twin has the same story and times, and also demands that the copy catch up. Neither counted the first 20 s |
+
+## Since `bcb67db6`
+
+An independent check read the diff from there to `c9f946a4`. It ran no test. The last three verdicts above are its own too. A change marked † was missing from this page.
+
+### Looser
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `cut_off_broker_keeps_acls` † ([the lease](lease-on-rights.md)) | It was expected to fail, and demanded that a deleted user's login be refused 30 s into a cut. Its successor waits 120 s, demands that the login still *pass*, and that describing a topic fail, on a standing connection too. | **Looser**, in time and in demand. It had to change, since it contradicted its twin. But the product would still fail it, and "gets nothing" in the new name is too much: the user keeps the status and the events. Reads and writes are tried by `deleted-user-reads-behind-a-cut`, which is unchanged, and which CI does not run. |
+| The audit of erasure | It passes over a batch whose first offset lies in any damage on that disk. | **Looser than it need be.** The old audit was wrong, as a new script shows. But the damage of all partitions is pooled, so damage in one excuses deleted batches of any other at those offsets, even of a deleted topic. And the offsets are those that the store reports, once the run has harmed any file. It should excuse only the batches that the run has damaged. Its excuse for torn writes is narrower than before. |
+| `a_damaged_leader_that_has_yielded_in_vain…` | It wipes the follower first. | **Narrower.** The demands are the same, but the old story now demands the opposite in another script: the blank follower leads, with no operator. That follows a weaker rule, by which [two disks can forget with no alarm](bugs/damage-stops-a-new-partition-of-two-copies.md). |
+| `idle-kafkajs-holds-up-its-group` † | It fails on a wait of over 15 s, and not 10. Both members must have joined, and the partition avoids the coordinator. | **Looser** by 5 s, though the guide already said 15. Its trigger is surer, and the bug's 30 s still fail it. It is still marked `luck`, so CI accepts either outcome. `other-clients-wait` keeps its 10 s. |
+| The seeds' check of exits † | It excuses a broker that exits because "the voters have lost decisions", and starts it again. | **Looser.** The run must have lost decisions at some time. Nothing checks that this broker had applied any of them, or that it exits only once. |
+| The scheduler's test driver † | A connection that is closed for want of memory no longer fails every test. | **Slightly looser.** Older tests now notice that only by what they count. |
+| The storm's drills † | After a take-over with a store, the operator hands that over as the status says. | It demands that advice, but gives the cluster **help** that it did not give before. |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `a_user_logs_in_while_no_voter_is_heard` † | Stricter: the user must be served after 95 s, and not only log in after 30. But its successor also demands a refusal after 155 s, so the promise behind it, P29, is **narrower**. |
+| `rebalance-stands-five-minutes` † | As strict, with the same 100 s, and still expected to fail. It picks the client that the fix cannot reach. A sibling gives the other 50 s. CI runs neither. |
+| `old-password-after-a-crash` † | Stricter. It looks for the status's headline, and demands that the new password work. Its 20 s come before the change, and make the trigger surer. CI runs only its simulated twin. |
+| `trimmed-standby-tells-a-wrong-end-of-the-sources-epoch` † | Stricter. An error, or an end below 10, passed and now fails. |
+| `demoted_leader_keeps_it` †, `slow_voters_demote_nobody` † | Moved to `lost_leaders.rs` word for word under other names, and no longer expected to fail. |
+| `so_does_one_that_has_restarted_since` †, `a_huge_record_goes_when_it_is_deleted` † | The same demands, and no longer expected to fail. |
+| `a_key_stays_deleted_although_its_batch_inflates…` † | As strict. A huge key keeps its batch undecodable, which a huge value no longer does. |
+| The bursts of `floods.rs` † | Both keep their 5 s, and one still fails. The new one, which shows the fix, allows 30 s. |
+| `a_client_that_stalls_loses_its_place_to_the_next` †, the tests of the mirror's flow † | As strict. The first stalls amid a request. The others now tell the flow to repeat deletions. |
+| The audit of tiers | Stricter in the time that an upload earns, though any partition's uploads earn it again. |
+| The seeds' 15 s, `give_up_expired_objects`, `check_deleted_object`, the stories of holes and of a revert, the recovery beside a drill, the audit's commits and retention, CI's audits, `pairs` | Stricter, as [their author says](#weaker-checks-made-strict-again). |
+| Three models of voters † | Only renamed, so that the long run skips them. They have never finished. |
+| The golden bytes of `groups::Entry` and `storage::Checkpoint` † | Written anew for added fields. The test that the last release's layouts only grow is unchanged. |
+| Five planted bugs † | Refitted. `overdue-transaction-is-never-timed` is now another bug, a start that is dated a day late. This check did not see any of them caught. |
