@@ -1118,3 +1118,4 @@ each excuse to what the run did, and not to what a broker says.
 | The seeds' audits of erasure and of tiers, and three new checks ([the list](features-meet-in-the-seeds.md)) | Each was relaxed after it had failed, two on a cause that was only inferred. | By an independent reading: **Weaker than they need be**, and the old audits were not shown wrong. That of tiers now waits only for an untrimmed partition's own uploads. That of erasure still excuses what is deleted in its idle 15 s |
 | [The copies' storm](copy-storm.md) | Each attempt has a new client, since one had failed to run. | By an independent reading: As strict |
 | The cases of drills, and the script of erasure under stress | They wait longer, and it is split in two. | By an independent reading: Stricter, but one recovery gets 30 s for 15. The script is about as strict, and also no longer assumes one object |
+| Two tests of the API that expected a hang-up on Sarama ([the bug](bugs/hang-up-ends-the-admin-of-an-older-sarama.md)) | They demand an answer that cannot be decoded, and an open connection. | Not yet checked independently |

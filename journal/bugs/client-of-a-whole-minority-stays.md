@@ -10,6 +10,6 @@
 
 **Found by:** a run of all the cases.
 
-Each [hang-up](two-cut-off-brokers-keep-their-producers.md) is only a chance that the client asks elsewhere. The first case failed in one run of five, and the second in three of fourteen. There librdkafka goes back to its seed, which still names its neighbour as the leader.
+Each [hang-up](two-cut-off-brokers-keep-their-producers.md) is only a chance that the client asks elsewhere. The first case failed in one run of five, and the second in three of fourteen. There librdkafka went back to its seed, which still named its neighbour as the leader.
 
-**A fix to try.** Name no leader behind the same cut either, if its partition needs a broker that is not heard.
+**What was done.** A broker now names no leader on its own side of a cut, if the partition needs a broker beyond it. Each case then held in six runs of six, which is too few to show that chance has gone.

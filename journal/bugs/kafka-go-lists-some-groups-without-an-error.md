@@ -8,7 +8,7 @@
 
 **The cause.** A broker [refuses its list](stock-list-misses-groups-in-a-clean-restart.md) while the sum may have a gap, and kafka-go drops the brokers' error codes.
 
-**The fix.** A broker closes the connection in place of any such refusal, if the client is Sarama, or has asked for the versions without naming its software. Shoal's own tools are told as before.
+**The fix.** A broker closes the connection in place of any such refusal, if the client is Sarama, or has asked for the versions without naming its software. Sarama [now keeps its connection](hang-up-ends-the-admin-of-an-older-sarama.md). Shoal's own tools are told as before.
 
 **The tests.** The case, and `crates/api/tests/api/transaction_coordinator/failovers.rs`.
 

@@ -66,6 +66,15 @@ def uncommitted_kafkajs_keeps_a_dead_follower(cluster):
 
 
 @case
+def tuned_kafkajs_keeps_a_dead_follower(cluster):
+    """P109. The same, with `maxBytes` too."""
+    cluster.grow(3), place(cluster, "t", [1, 2, 3])
+    stuck = readers(cluster, READER.replace("rackId:", "readUncommitted: true, maxBytes: 5e6, rackId:"))
+    cluster.end(2), time.sleep(2)
+    return stuck("killed")
+
+
+@case
 def returning_follower_strands_kafkajs(cluster):
     """P109. They start while that follower is stopped, and read from the leader. Then it is started again."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3]), coordinator(cluster, "a", 0), cluster.stop(2), time.sleep(2)

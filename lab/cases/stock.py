@@ -202,13 +202,25 @@ func main() {
 @case
 def cut_off_broker_keeps_kafka_go_out(cluster):
     """The first broker of a bootstrap list is cut off, and a new member of kafka-go must read. The control kills it."""
+    return unless_kafka_go_joins(cluster, is_coordinator=False)
+
+
+@case
+def cut_off_coordinator_keeps_kafka_go_out(cluster):
+    """The same, and that broker was the group's coordinator."""
+    return unless_kafka_go_joins(cluster, is_coordinator=True)
+
+
+def unless_kafka_go_joins(cluster, is_coordinator):
     (source := cluster.folder / "main.go").write_text(KAFKA_GO_MEMBER)
     program, modules = cluster.folder / "reader", SOURCES.parents[3] / "crates/shoal/tests/clients/go"
     subprocess.run(["go", "build", "-o", program, source], cwd=modules, check=True)
-    cluster.segment(3), cluster.grow(3), place(cluster, "t", [2, 3])
+    cluster.segment(3), cluster.grow(3)
     assert until(20, lambda: ask(2, 10, 0, string("g")).take("h") == 0), "the group has no coordinator"
-    cluster.cut([1]) if FAULT else cluster.end(1)
+    first = ask(2, 10, 0, string("g")).take("2xi") if is_coordinator else 1
+    place(cluster, "t", others := [it for it in (1, 2, 3) if it != first])
+    cluster.cut([first]) if FAULT else cluster.end(first)
     time.sleep(15)
     assert put(cluster, "t", batch(b"k", b"v")), "the other brokers take no writes"
-    reader = subprocess.Popen([program, bootstrap()])
+    reader = subprocess.Popen([program, ",".join(f"{host(it)}:9092" for it in (first, *others))])
     return not until(40, lambda: reader.poll() == 0) and "kafka-go read nothing"

@@ -87,8 +87,9 @@ struct Connection {
     has_shown_purpose: bool,
     has_asked_for_versions: bool,
     has_named_software: bool,
-    /// See [`Connections::may_overlook_errors`].
-    may_overlook_errors: bool,
+    /// It began by asking for the versions, and named no software.
+    is_nameless: bool,
+    is_of_sarama: bool,
     /// When it was first told to send a transaction's offsets again, since the last event that put those in doubt.
     told_to_repeat: Option<Box<Point>>,
     answers_in_doubt: u8,
@@ -147,7 +148,8 @@ impl Connections {
             has_shown_purpose: false,
             has_asked_for_versions: false,
             has_named_software: false,
-            may_overlook_errors: false,
+            is_nameless: false,
+            is_of_sarama: false,
             told_to_repeat: None,
             answers_in_doubt: 0,
             logged_in_as: None,
@@ -205,9 +207,10 @@ impl Connections {
         connection.has_asked_for_versions |= header.key == ApiKey::ApiVersions;
         connection.has_named_software |= header.key == ApiKey::ApiVersions && header.version >= 3;
         if connection.asked == 0 {
-            let is_nameless = header.key == ApiKey::ApiVersions && !connection.has_named_software;
-            connection.may_overlook_errors =
-                *request.client_id == *SARAMA.as_bytes() || is_nameless && *request.client_id != *b"shoal";
+            connection.is_nameless = header.key == ApiKey::ApiVersions
+                && !connection.has_named_software
+                && *request.client_id != *b"shoal";
+            connection.is_of_sarama = *request.client_id == *SARAMA.as_bytes();
         }
         let turn = connection.asked;
         connection.asked += 1;
@@ -291,21 +294,35 @@ impl Connections {
 
     pub fn note_software(&mut self, id: ConnectionId, name: &str) {
         if let Some(connection) = self.open.get_mut(&id).filter(|_| !name.is_empty()) {
-            connection.may_overlook_errors = name == SARAMA;
+            (connection.is_nameless, connection.is_of_sarama) = (false, name == SARAMA);
             connection.is_of_java = name == "apache-kafka-java";
         }
     }
 
+    pub fn is_of_sarama(&self, id: ConnectionId) -> bool {
+        self.open.get(&id).is_some_and(|connection| connection.is_of_sarama)
+    }
+
     /// Sarama and kafka-go take some lists and descriptions that have an error for empty ones. The second names no software.
-    /// Both report a closed connection.
     pub fn may_overlook_errors(&self, id: ConnectionId) -> bool {
-        self.open.get(&id).is_some_and(|connection| connection.may_overlook_errors)
+        self.open.get(&id).is_some_and(|connection| connection.is_nameless || connection.is_of_sarama)
+    }
+
+    /// Refuses in a way that such a client reports. Sarama 1.45 would never open a closed connection again, so it gets
+    /// an answer that is too short to decode.
+    pub fn refuse_unmistakably(&mut self, to: Responder, why: &str) {
+        if !self.is_of_sarama(to.connection) {
+            return self.close(to, why);
+        }
+        let mut writer = Writer::responding(to.header, 1);
+        writer.bool(false);
+        self.reply(to, writer.finish());
     }
 
     /// `code` is the response's own.
     pub fn respond_with_list(&mut self, to: Responder, code: i16, response: &impl Encodable) {
         match code != 0 && self.may_overlook_errors(to.connection) {
-            true => self.close(to, "its client would take a refusal for an empty list"),
+            true => self.refuse_unmistakably(to, "its client would take a refusal for an empty list"),
             false => self.respond(to, response),
         }
     }

@@ -274,12 +274,15 @@ impl Api {
         {
             return self.connections.close(to, "too much of the audit log waits to be written");
         }
-        // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
-        if request.read_index_need == ReadIndexNeed::Description
-            && read_index.is_none()
-            && (self.quorum.controller.is_some() || self.connections.may_overlook_errors(connection))
-        {
-            return self.connections.close(to, "the controller has not confirmed this broker's metadata");
+        if request.read_index_need == ReadIndexNeed::Description && read_index.is_none() {
+            let why = "the controller has not confirmed this broker's metadata";
+            // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
+            if self.quorum.controller.is_some() {
+                return self.connections.close(to, why);
+            }
+            if self.connections.may_overlook_errors(connection) {
+                return self.connections.refuse_unmistakably(to, why);
+            }
         }
         match probe {
             Some(probe) => self.run_after(probe, request.handler, to),

@@ -163,7 +163,7 @@ impl MetadataCache {
 #[derive(Default)]
 struct Pieces {
     listener: Option<&'static str>,
-    /// Those of partitions that we lead in vain.
+    /// Those of partitions that are led in vain.
     hides_leaders: bool,
     /// As when the pieces were made.
     beyond_a_cut: Vec<BrokerId>,
@@ -233,7 +233,7 @@ impl Pieces {
                     index,
                     partition,
                     &self.live,
-                    self.hides_leaders && replicas.leads_in_vain(partition),
+                    self.hides_leaders && replicas.is_led_in_vain(partition),
                 )
             });
         })

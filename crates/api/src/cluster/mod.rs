@@ -22,17 +22,18 @@ pub(crate) use api_versions::TooNew;
 pub(crate) use metadata::{MetadataCache, write_broker};
 pub(crate) use missing_topics::MissingTopics;
 
+pub(crate) const CUT_OFF: &str = "this broker is cut off from the cluster";
 /// What any stock client needs in order to start, at a cluster that has no controller at all.
 const MOST_ANSWERS_IN_DOUBT: u8 = 5;
 /// The connection may carry writes that succeed. Librdkafka makes the next one at once, unless its last is younger than 10 s.
 const LEAST_STAY_IN_DOUBT: std::time::Duration = std::time::Duration::from_secs(12);
 
 impl Api {
-    /// Hangs up if this broker hears from no other, or gets no metadata. Its image may be long out of date, and a
+    /// Whether to hang up, because this broker hears from no other, or gets no metadata. Its image may be long out of date, and a
     /// client that got any answer would keep asking here instead of trying another broker.
     ///
     /// One that hears only some cannot tell whether the rest have a controller. So it answers, but not for ever.
-    pub(crate) fn unless_cut_off<'a>(&mut self, call: Call<'a>) -> Option<Call<'a>> {
+    pub(crate) fn must_send_away(&mut self, call: &Call<'_>) -> bool {
         let in_doubt = self
             .connections
             .count_answers_in_doubt(call.to.connection, !call.replicas.beyond_a_cut().is_empty());
@@ -44,14 +45,17 @@ impl Api {
                     .connections
                     .fence(call.to.connection)
                     .is_some_and(|it| call.now.at - it.opened.at < LEAST_STAY_IN_DOUBT);
-        if !call.replicas.is_cut_off() && !self.troubles.lacks_metadata && may_stay {
+        call.replicas.is_cut_off() || self.troubles.lacks_metadata || !may_stay
+    }
+
+    pub(crate) fn unless_cut_off<'a>(&mut self, call: Call<'a>) -> Option<Call<'a>> {
+        if !self.must_send_away(&call) {
             return Some(call);
         }
-        let why = "this broker is cut off from the cluster";
         match call.to.header.key {
             // KafkaJS tries its next seed only if the connection fails. Later on, a reset could cost earlier answers.
-            ApiKey::ApiVersions => self.connections.reset(call.to, why),
-            _ => self.connections.close(call.to, why),
+            ApiKey::ApiVersions => self.connections.reset(call.to, CUT_OFF),
+            _ => self.connections.close(call.to, CUT_OFF),
         }
         None
     }

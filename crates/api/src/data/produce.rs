@@ -35,6 +35,8 @@ use crate::topics::{self, TopicKey};
 
 /// In one request. This bounds the memory taken by entries that hold no records.
 const MAX_ENTRIES: usize = 1 << 16;
+/// The version of Produce, as of Sarama 1.45.
+const NEWEST_OF_AN_OLDER_SARAMA: i16 = 7;
 /// No request may decompress to more than this. A client may fill Kafka's 100 MiB for a request before it compresses.
 const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
 const ALLOWANCE_SPENT: &str =
@@ -78,6 +80,7 @@ struct Entry {
     has_outgrown: bool,
     /// See [`Shown::WindsBack`].
     winds_back: bool,
+    is_of_kafkajs: bool,
 }
 
 enum Stage {
@@ -144,6 +147,7 @@ impl Produce {
                     bytes: records.len() as u32,
                     has_outgrown: false,
                     winds_back: false,
+                    is_of_kafkajs: false,
                 });
             }
             body.skip_tags()?;
@@ -162,7 +166,11 @@ impl Produce {
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
             self.refuse_as_misdirected();
         }
-        self.entries.iter_mut().for_each(|it| it.winds_back = self.may_be_split);
+        let is_of_kafkajs =
+            !api.connections.has_named_software(connection) && !api.connections.is_of_sarama(connection);
+        self.entries
+            .iter_mut()
+            .for_each(|it| (it.winds_back, it.is_of_kafkajs) = (self.may_be_split, is_of_kafkajs));
     }
 
     fn refuse_as_misdirected(&mut self) {
@@ -443,9 +451,14 @@ impl Entry {
             Some(log) => writers.shown(id, sequence, to.connection, log),
             None => Shown::None,
         };
+        let has_lost_count = self.is_of_kafkajs
+            && connections
+                .gaps(to.connection)
+                .is_some_and(|it| it.has_lost_count(now.at, replicas, id, sequence));
         let given_up =
             connections.given_up(to.connection).filter(|it| it.is_replaced_by(id, sequence, first_record));
         let shown = match shown {
+            Shown::None if has_lost_count => Shown::LostCount,
             Shown::None if given_up.is_some() => Shown::Replacement,
             Shown::None if self.winds_back => Shown::WindsBack,
             shown => shown,
@@ -509,8 +522,8 @@ impl Api {
         let (key, position) = place_of(waiter);
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
-        let Produce { entries, quota, .. } = &mut *waiting.request;
-        let Entry { topic, index, id, sequence, stage, bytes, .. } = &mut entries[position];
+        let Produce { entries, quota, transactional_id, .. } = &mut *waiting.request;
+        let Entry { topic, index, id, sequence, stage, bytes, is_of_kafkajs, .. } = &mut entries[position];
         let Stage::Appended { broker_time, records, first_record } = *stage else {
             unreachable!("an append has one outcome")
         };
@@ -535,6 +548,14 @@ impl Api {
                         .owed(waiting.to.connection)
                         .is_some_and(|it| !it.has_earlier(topic, *index, batch))
             });
+        // Sarama takes a new epoch for each record that fails, and sends what it has numbered before under that. If those
+        // gaps linger, more records are numbered meanwhile, and each fails in its turn. It need not ask for versions.
+        let has_stale_numbers = outcome == Err(Refusal::OutOfOrderSequence)
+            && transactional_id.is_none()
+            && sequence.is_some_and(|it| it.epoch > 0)
+            && waiting.to.header.version <= NEWEST_OF_AN_OLDER_SARAMA
+            && (self.connections.is_of_sarama(waiting.to.connection)
+                || !self.connections.has_asked_for_versions(waiting.to.connection));
         let gaps = id.zip(*sequence).and_then(|it| Some((self.connections.gaps(waiting.to.connection)?, it)));
         *stage = match outcome {
             Ok(Written { base_offset, max_timestamp, is_new }) => {
@@ -553,9 +574,21 @@ impl Api {
             }
             // On OUT_OF_ORDER_SEQUENCE_NUMBER it queues the batch again, and its abort then awaits that batch's time-out.
             Err(_) if is_gap_final => Stage::Failed(Failure::new(ErrorCode::UnknownProducerId, GAP_OF_ABORT)),
+            Err(refusal) if has_stale_numbers => Stage::Failed(refusal.into()),
             Err(refusal) => Stage::Failed(match gaps {
                 Some((gaps, (id, batch))) if refusal == Refusal::OutOfOrderSequence => {
                     gaps.refuse(now.at, replicas, id, batch)
+                }
+                // Once its sequence has skipped, the log takes a producer that winds back for one that was evicted.
+                Some((gaps, (id, batch)))
+                    if refusal == Refusal::EvictedProducer
+                        && *is_of_kafkajs
+                        && replicas.log(id).is_some_and(|log| {
+                            log.has_used(batch) && log.originals(batch).next().is_none()
+                        }) =>
+                {
+                    gaps.refuse(now.at, replicas, id, batch);
+                    refusal.into()
                 }
                 _ => refusal.into(),
             }),

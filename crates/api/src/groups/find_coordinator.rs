@@ -1,15 +1,22 @@
 //! FindCoordinator. The first use of any group, or of any transactional id, creates the topic that they all live in.
+//!
+//! A broker that is cut off names its best guess before it hangs up. KafkaJS ends for good if no broker names any, and
+//! kafka-go asks only the first that it can connect to. A wrong guess is refused by the broker that it names.
 
-use shoal_base::Version;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use shoal_base::{PartitionId, Version};
 use shoal_kafka_codec::messages::find_coordinator_response::Coordinator;
 use shoal_kafka_codec::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Broker, Endpoint, Operation};
+use shoal_replication::Replicas;
 
-use crate::Api;
+use crate::cluster::CUT_OFF;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::transactions::tell_of_search;
+use crate::{Api, ConnectionId};
 
 const GROUP: i8 = 0;
 const TRANSACTION: i8 = 1;
@@ -17,14 +24,15 @@ const NOBODY: BrokerId = BrokerId(-1);
 
 impl Handler for FindCoordinatorRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let Some(Call { now, replicas, to }) = api.unless_cut_off(call) else { return };
+        let sends_away = api.must_send_away(&call);
+        let Call { now, replicas, to } = call;
         let (kind, image) = (self.key_type, replicas.image());
         let mut find = |topic, key: &str| {
             let home = shoal_coordinator::home_of(image, topic, key);
-            if home.is_none() {
+            if home.is_none() && !sends_away {
                 api.forwarded_requests.create_unasked(topic, || shoal_coordinator::creation(topic));
             }
-            let leader = home.and_then(|home| image.broker(replicas.leader_of(home)?.0));
+            let leader = home.and_then(|home| image.broker(likely_leader(replicas, home, to.connection)?));
             let found =
                 leader.filter(|leader| leader.is_live()).and_then(|it| Some((it, it.endpoint(to.listener)?)));
             found.ok_or(ErrorCode::CoordinatorNotAvailable.into())
@@ -56,8 +64,31 @@ impl Handler for FindCoordinatorRequest {
             let response = response.with_error_code(error_code).with_error_message(error_message);
             response.with_node_id(node_id).with_host(host).with_port(port)
         };
-        api.connections.respond(to, &response);
+        // An old image must refuse nothing, since some errors are final.
+        let is_found = response.error_code == 0 && response.coordinators.iter().all(|it| it.error_code == 0);
+        let connection = to.connection;
+        if is_found || !sends_away {
+            api.connections.respond(to, &response);
+        }
+        if sends_away {
+            api.connections.hang_up(connection, CUT_OFF);
+        }
     }
+}
+
+/// If a cut has stopped the leader on record, each connection is told one of those that may have succeeded it.
+fn likely_leader(
+    replicas: &Replicas,
+    home: PartitionId,
+    asker: ConnectionId,
+) -> Option<shoal_base::BrokerId> {
+    let partition = replicas.image().partition(home)?;
+    if let Some((leader, _)) = replicas.leader_of(home).filter(|_| !replicas.is_led_in_vain(partition)) {
+        return Some(leader);
+    }
+    let others = partition.in_sync().filter(|&it| Some(it) != partition.leader);
+    let beyond = others.filter(|it| replicas.is_cut_off() || replicas.beyond_a_cut().contains(it));
+    beyond.max_by_key(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one((asker, it)))
 }
 
 /// Not an error that clients retry, or they would wait for ever.

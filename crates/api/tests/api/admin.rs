@@ -153,7 +153,7 @@ fn electing_everywhere_asks_only_where_the_preferred_replica_does_not_lead() {
 }
 
 #[test]
-fn sarama_is_hung_up_on_where_others_are_told_that_no_controller_answers() {
+fn sarama_gets_an_undecodable_answer_where_others_are_told_that_no_controller_answers() {
     for (software, is_told) in [("sarama", false), ("apache-kafka-java", true)] {
         let mut cluster = Cluster::new(1);
         let clients @ [describer, lister] = [0, 0].map(|broker| cluster.connect(broker));
@@ -167,7 +167,7 @@ fn sarama_is_hung_up_on_where_others_are_told_that_no_controller_answers() {
         cluster.silent = true;
         cluster.send(describer, 2, &DescribeConfigsRequest::default());
         cluster.send(lister, 0, &ListPartitionReassignmentsRequest::default());
-        assert_eq!(clients.map(|it| cluster.frame(it).is_some()), [is_told; 2]);
-        assert_eq!(clients.map(|it| cluster.closed.contains(&it.id)), [!is_told; 2]);
+        assert_eq!(clients.map(|it| cluster.is_told(it)), [Some(is_told); 2]);
+        assert_eq!(cluster.closed, []);
     }
 }

@@ -310,6 +310,11 @@ impl Cluster {
         self.replies.get_mut(&client.id).unwrap().pop_front()
     }
 
+    /// Whether an answer has come that holds more than the one byte which no client can decode.
+    pub fn is_told(&mut self, client: Client) -> Option<bool> {
+        self.frame(client).map(|frame| frame.len() > 10)
+    }
+
     pub fn receive<R: shoal_kafka_codec::Request>(
         &mut self,
         client: Client,

@@ -2,12 +2,13 @@
 
 use shoal_base::{NewBatch, Sequence};
 use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::ApiVersionsRequest;
 use shoal_metadata::{Record, TopicConfig};
 use shoal_records::{BatchBuilder, Codec};
 use shoal_storage::Limits;
 
 use crate::cluster::{Cluster, partition};
-use crate::requests::{produce, small};
+use crate::requests::{batch, produce, small};
 
 /// Two records, of which only the second tells one batch from another.
 fn pair(first: i32, value: &str, time: i64, codec: Codec) -> NewBatch {
@@ -116,4 +117,42 @@ fn retry_after_the_deletion(before: &[(&str, &str)], after: &[(&str, &str)]) {
     cluster.commit(short_and(after));
     let outcomes = ["a", "b"].map(|value| write(&mut cluster, 0, &pair(0, value, 1, Codec::None)));
     assert_eq!(outcomes, [Ok(0), Err(ErrorCode::UnknownServerError.code())], "only the retry is recognised");
+}
+
+#[test]
+fn an_overtaken_batch_that_comes_again_under_a_later_sequence_is_refused_once() {
+    let mut cluster = Cluster::new(1);
+    let sent = [(0, "a"), (0, "b"), (2, "c"), (4, "a"), (4, "d"), (6, "a")];
+    assert_eq!(
+        sent.map(|(first, value)| write(&mut cluster, 0, &pair(first, value, 1, Codec::None))),
+        [Ok(0), Ok(2), Ok(4), Err(ErrorCode::UnknownServerError.code()), Ok(6), Ok(8)]
+    );
+}
+
+/// A known bug: `journal/bugs/concurrent-kafkajs-stores-twice.md`.
+#[test]
+#[should_panic(expected = "it is stored twice")]
+fn the_next_leader_refuses_an_overtaken_batch_too() {
+    let mut cluster = Cluster::new(1);
+    assert_eq!(["a", "b"].map(|it| write(&mut cluster, 0, &pair(0, it, 1, Codec::None))), [Ok(0), Ok(2)]);
+    cluster.elect(0, 1);
+    cluster.wait(200);
+    assert!(write(&mut cluster, 1, &pair(2, "a", 1, Codec::None)).is_err(), "it is stored twice");
+}
+
+#[test]
+fn a_gap_in_a_later_epoch_of_an_older_sarama_is_final_at_once() {
+    use ErrorCode::{OutOfOrderSequenceNumber, RequestTimedOut};
+    for (software, epoch, error) in [
+        ("sarama", 1, OutOfOrderSequenceNumber),
+        ("sarama", 0, RequestTimedOut),
+        ("librdkafka", 1, RequestTimedOut),
+    ] {
+        let mut cluster = Cluster::new(1);
+        let client = cluster.connect(0);
+        cluster.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
+        let ahead = batch(&[1], 5, Codec::None, Some(Sequence { producer: 1, epoch, first: 4, last: 4 }));
+        let response = cluster.call(client, 7, &produce(&[(0, &ahead)]));
+        assert_eq!(response.responses[0].partition_responses[0].error_code, error.code());
+    }
 }

@@ -15,6 +15,7 @@ mod generations;
 mod in_sync;
 mod markers;
 mod matching;
+mod overtaken;
 mod prefix;
 mod progress;
 mod proposer;

@@ -19,14 +19,18 @@
 //! | Used by the last batch | None | Other keys or values | New |
 //! | Used by an earlier one | None | Other keys or values | `OutOfOrder` |
 //!
+//! Two rules are for a producer whose concurrent sends have confused its count. A [`Shown::LostCount`] is new wherever it
+//! would be `OutOfOrder`. And what would be new is `Unknowable`, once, if it repeats an [overtaken](super::overtaken) batch.
+//!
 //! Nearly every retry is its original byte for byte, which the checksum shows. Some clients date a retry anew, so if the
 //! checksums differ, the original is read and the records are compared. A write that is no retry pays for none of this.
 
 use std::mem;
 use std::ops::Range;
+use std::task::Poll;
 use std::time::Duration;
 
-use shoal_base::{Batch, BrokerId, NewBatch, Offset, Version};
+use shoal_base::{Batch, BrokerId, NewBatch, Offset, PartitionId, Sequence, Version};
 use shoal_records::{Likeness, has_same_bytes, likeness};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
@@ -56,7 +60,14 @@ impl Leader {
         shown: Shown,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
-        let check = self.decide(cx, &batch, shown)?;
+        let mut check = self.decide(cx, &batch, shown)?;
+        // To refuse a part of a split send would have the other parts overtaken in turn.
+        if let Some((decided, sequence)) = check.zip(batch.header().sequence())
+            && shown != Shown::WindsBack
+            && !batch.header().is_transactional()
+        {
+            check = self.heed_overtaken(cx, &batch, sequence, decided)?;
+        }
         // After an error that it retries, librdkafka takes the next batch's success for this one's too.
         if check != Some(SequenceCheck::Reused) {
             cx.may_take(batch.len())?;
@@ -67,6 +78,40 @@ impl Leader {
         self.writes.doubted.push(Doubted { batch, shown, waiter, since: cx.now.at });
         self.watch(cx);
         Ok(())
+    }
+
+    /// `None` while an original is read from the disk.
+    fn heed_overtaken(
+        &mut self,
+        cx: &mut Context,
+        batch: &NewBatch,
+        sequence: Sequence,
+        check: SequenceCheck,
+    ) -> Result<Option<SequenceCheck>, Refusal> {
+        let (now, log, producer) = (cx.now.at, cx.log(self.id), sequence.producer);
+        let is_new = check == SequenceCheck::Next;
+        if is_new && log.check_sequence(sequence) != SequenceCheck::Next {
+            self.writes.overtaken.get_or_insert_default().note(
+                now,
+                producer,
+                log.last_at_each_leader(sequence),
+            );
+        }
+        let Some(overtaken) = &mut self.writes.overtaken else { return Ok(Some(check)) };
+        if let SequenceCheck::Duplicate { base_offset, .. } = check {
+            overtaken.settle(producer, base_offset);
+        }
+        let fits = |it: &Original| it.end_offset - it.base_offset <= batch.header().record_count().into();
+        for original in Vec::from_iter(overtaken.of(now, producer).filter(|it| is_new && fits(it))) {
+            let Poll::Ready(stored) = read(cx, self.id, &original) else { return Ok(None) };
+            let likeness = stored.map(|stored| compare(cx, batch, &stored)).transpose()?.flatten();
+            if likeness.is_none_or(|it| it < Likeness::OtherHeaders) {
+                cx.may_take(batch.len())?;
+                overtaken.settle(producer, original.base_offset);
+                return Ok(Some(SequenceCheck::Unknowable));
+            }
+        }
+        Ok(Some(check))
     }
 
     /// `None` while an original is read from the disk.
@@ -85,13 +130,14 @@ impl Leader {
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
         let is_used = header.is_transactional() && log.has_used(sequence);
-        let is_wound_back = shown == Shown::WindsBack && log.begins_as_last(sequence);
+        let is_wound_back =
+            shown == Shown::LostCount || shown == Shown::WindsBack && log.begins_as_last(sequence);
         let settled = match (check, shown) {
             (_, Shown::Redone) if is_used && began.is_none() => Some(Next),
             (Duplicate { .. }, _) if began.is_some() || !header.is_transactional() => None,
             (Duplicate { .. }, _) => Some(Reused),
             _ if is_used => Some(Reused),
-            (OutOfOrder, Shown::First) | (Unknowable, Shown::Redone) => Some(Next),
+            (OutOfOrder, Shown::First) | (Unknowable, Shown::Redone | Shown::LostCount) => Some(Next),
             (OutOfOrder, _) if is_wound_back => Some(Next),
             (Unknowable, Shown::NewEpoch) if sequence.first == 0 => Some(Next),
             _ => Some(check),
@@ -105,7 +151,7 @@ impl Leader {
         Ok(Some(match self.judge(cx, batch, &originals)? {
             Verdict::Loading => return Ok(None),
             Verdict::Retry(original) => original.into(),
-            Verdict::Unknowable if shown != Shown::Replacement => Unknowable,
+            Verdict::Unknowable if !matches!(shown, Shown::Replacement | Shown::LostCount) => Unknowable,
             Verdict::OtherRecords if header.is_transactional() => Reused,
             _ if is_last || is_wound_back => Next,
             _ => OutOfOrder,
@@ -129,12 +175,8 @@ impl Leader {
         }
         let mut verdict = Verdict::OtherRecords;
         for &original in originals {
-            let found = match cx.store.read(self.id, original.base_offset, original.end_offset, 0) {
-                Lookup::Loading => return Ok(Verdict::Loading),
-                Lookup::Found(found) => found,
-                Lookup::Damaged => Vec::new(),
-            };
-            let stored = found.first().filter(|it| it.header().sequence() == batch.header().sequence());
+            let Poll::Ready(found) = read(cx, self.id, &original) else { return Ok(Verdict::Loading) };
+            let stored = found.as_ref().filter(|it| it.header().sequence() == batch.header().sequence());
             match stored.map(|stored| compare(cx, batch, stored)).transpose()?.flatten() {
                 Some(Likeness::Same | Likeness::HeadersRepeated) => return Ok(Verdict::Retry(original)),
                 None if cx.image.version < Version::THIRD
@@ -148,6 +190,17 @@ impl Leader {
             }
         }
         Ok(verdict)
+    }
+}
+
+/// What is left of it.
+fn read(cx: &mut Context, id: PartitionId, original: &Original) -> Poll<Option<Batch>> {
+    match cx.store.read(id, original.base_offset, original.end_offset, 0) {
+        Lookup::Loading => Poll::Pending,
+        Lookup::Found(found) => Poll::Ready(
+            found.into_iter().next().filter(|it| it.header().base_offset() == original.base_offset),
+        ),
+        Lookup::Damaged => Poll::Ready(None),
     }
 }
 

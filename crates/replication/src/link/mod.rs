@@ -49,6 +49,10 @@ impl Links {
         self.peers.get(&id).is_some_and(|peer| peer.link().is_none())
     }
 
+    pub fn is_up(&self, id: BrokerId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.link().is_some())
+    }
+
     pub fn peers(&mut self) -> impl Iterator<Item = &mut Peer> {
         self.peers.values_mut()
     }

@@ -1,7 +1,7 @@
 //! What clients can ask of the partitions that this broker leads.
 
 use shoal_base::{BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, Offset, PartitionId};
-use shoal_metadata::{Broker, Image};
+use shoal_metadata::{Broker, Image, Partition};
 use shoal_storage::Log;
 
 use super::Replicas;
@@ -159,9 +159,18 @@ impl Replicas {
         &self.contact.beyond_a_cut
     }
 
-    /// Whether this broker leads it on record, and cannot serve it without a replica beyond the cut.
-    pub fn leads_in_vain(&self, partition: &shoal_metadata::Partition) -> bool {
-        partition.leader == Some(self.cx.me.id) && self.contact.is_split(partition)
+    /// Whether its leader on record is on our side of a cut, and cannot serve it without a replica beyond that.
+    pub fn is_led_in_vain(&self, partition: &Partition) -> bool {
+        partition.leader.is_some_and(|it| self.is_on_our_side(it)) && self.contact.is_split(partition)
+    }
+
+    /// If so, no controller beyond a cut can give it another leader.
+    pub fn is_wholly_on_our_side(&self, partition: &Partition) -> bool {
+        partition.leader.is_some() && partition.in_sync().all(|it| self.is_on_our_side(it))
+    }
+
+    fn is_on_our_side(&self, broker: BrokerId) -> bool {
+        broker == self.cx.me.id || self.cx.links.is_up(broker) && !self.beyond_a_cut().contains(&broker)
     }
 
     /// Whether every peer has fallen silent for longer than a rack takes to be fenced. If it is our rack,

@@ -171,6 +171,15 @@ impl From<Sent> for StoredSent {
 }
 
 impl Sent {
+    fn original(&self) -> Original {
+        Original {
+            base_offset: self.base_offset,
+            end_offset: self.end_offset(),
+            max_timestamp: self.stamp.max_timestamp(),
+            checksum: self.checksum,
+        }
+    }
+
     fn end_offset(&self) -> Offset {
         self.base_offset.saturating_add(self.count.into())
     }
@@ -395,18 +404,29 @@ impl Producers {
         newest.is_some_and(|newest| (newest.epoch, newest.first) == (sequence.epoch, sequence.first))
     }
 
+    pub fn has_reached(&self, sequence: Sequence) -> bool {
+        self.has_used(sequence)
+            || self.awaited_in_epoch(sequence).any(|it| it.next_sequence() == sequence.first)
+    }
+
     /// The batches that had this sequence, newest first.
     pub fn originals(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
-        let asked = (sequence.epoch, sequence.first, sequence.last.wrapping_add(1) & i32::MAX);
-        let awaited = self.known.get(sequence.producer).into_iter().flat_map(Producer::awaited);
-        awaited.filter(move |sent| (sent.epoch, sent.first, sent.next_sequence()) == asked).map(|sent| {
-            Original {
-                base_offset: sent.base_offset,
-                end_offset: sent.end_offset(),
-                max_timestamp: sent.stamp.max_timestamp(),
-                checksum: sent.checksum,
-            }
-        })
+        let asked = (sequence.first, sequence.last.wrapping_add(1) & i32::MAX);
+        self.awaited_in_epoch(sequence)
+            .filter(move |it| (it.first, it.next_sequence()) == asked)
+            .map(Sent::original)
+    }
+
+    pub fn last_at_each_leader(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
+        let mut later = None;
+        let last = self
+            .awaited_in_epoch(sequence)
+            .filter(move |it| later.replace(it.leader_epoch) != Some(it.leader_epoch));
+        last.map(Sent::original)
+    }
+
+    fn awaited_in_epoch(&self, Sequence { producer, epoch, .. }: Sequence) -> impl Iterator<Item = &Sent> {
+        self.known.get(producer).into_iter().flat_map(Producer::awaited).filter(move |it| it.epoch == epoch)
     }
 
     pub fn checksums_within(&self, offsets: Range<Offset>) -> Vec<FirstChecksum> {

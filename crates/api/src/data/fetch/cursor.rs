@@ -134,6 +134,9 @@ pub(super) struct Terms {
     pub is_throttled: bool,
     /// A mirror needs every placeholder of records that were given up, since a marker may have been among them.
     pub is_mirror: bool,
+    /// A partition that is led in vain gets no end and no error, since the client would drop the others' records for that.
+    /// It is decided once there is a cut.
+    pub stays_behind_a_cut: Option<bool>,
     /// Whether it may ask the disk for more than it has already.
     pub may_load: bool,
     pub whereabouts: Whereabouts,
@@ -248,6 +251,12 @@ impl Cursor {
             match error {
                 // The client has heard of an election before us, and was probably sent here by a hint.
                 ErrorCode::UnknownLeaderEpoch => Progress::Waiting,
+                ErrorCode::NotLeaderOrFollower
+                    if terms.stays_behind_a_cut == Some(true) && self.is_led_in_vain(cx.replicas) =>
+                {
+                    part.error = None;
+                    Progress::Waiting
+                }
                 ErrorCode::NotLeaderOrFollower if let Some(leader) = self.way_back(cx, terms) => {
                     (part.error, part.preferred_replica) = (None, Some(leader));
                     Progress::Answered
@@ -255,6 +264,10 @@ impl Cursor {
                 _ => Progress::Answered,
             }
         })
+    }
+
+    fn is_led_in_vain(&self, replicas: &Replicas) -> bool {
+        self.id.and_then(|id| replicas.image().partition(id)).is_some_and(|it| replicas.is_led_in_vain(it))
     }
 
     /// The leader, for a consumer that may have us as its preferred replica. On an error it would ask for metadata, find

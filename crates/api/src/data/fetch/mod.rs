@@ -143,6 +143,7 @@ impl Handler for FetchRequest {
                     isolation: isolation_of(self.isolation_level),
                     is_throttled: false,
                     is_mirror: self.unknown_tagged_fields.contains_key(&MIRROR_TAG),
+                    stays_behind_a_cut: (!is_kafkajs).then_some(false),
                     may_load: true,
                     whereabouts,
                     arrival: replicas.note_arrival(),

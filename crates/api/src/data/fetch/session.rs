@@ -12,7 +12,7 @@ use slab::Slab;
 use uuid::Uuid;
 
 use super::cursor::{Cursor, Expecting, Part, Progress, Terms};
-use super::{Context, NO_SESSION, Watch, response, successor};
+use super::{Context, NO_SESSION, Watch, kafkajs, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
 use crate::connections::Responder;
@@ -323,6 +323,12 @@ impl Session {
     fn gather(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
         let (now, poll) = (cx.now, self.poll.as_mut()?);
         self.unchecked = 0;
+        if !cx.replicas.beyond_a_cut().is_empty() {
+            let topics = self.keys.keys().map(|(topic, _)| topic);
+            poll.terms
+                .stays_behind_a_cut
+                .get_or_insert_with(|| kafkajs::has_nowhere_to_go(topics, cx.replicas));
+        }
         while let Some(&key) = self.marked.front() {
             let cursor = &mut self.cursors[key];
             let position = *cursor.part.get_or_insert_with(|| {

@@ -87,8 +87,9 @@ fn a_stock_client_is_told_if_the_brokers_lists_may_not_add_up() {
 }
 
 #[test]
-fn a_client_that_may_overlook_the_error_of_a_list_is_hung_up_on() {
-    for (version, software, is_told) in [(0, "", false), (3, "sarama", false), (3, "apache-kafka-java", true)]
+fn a_client_that_may_overlook_the_error_of_a_list_gets_no_list() {
+    for (version, software, is_told) in
+        [(0, "", None), (3, "sarama", Some(false)), (3, "apache-kafka-java", Some(true))]
     {
         let cluster = &mut cluster();
         let client = cluster.connect(0);
@@ -100,8 +101,8 @@ fn a_client_that_may_overlook_the_error_of_a_list_is_hung_up_on() {
         cluster.hand_over(cluster.home_of_group(), Some(1));
         cluster.send(client, 2, &ListGroupsRequest::default());
         assert_eq!(
-            (cluster.frame(client).is_some(), cluster.closed.contains(&client.id)),
-            (is_told, !is_told)
+            (cluster.is_told(client), cluster.closed.contains(&client.id)),
+            (is_told, is_told.is_none())
         );
     }
 }
@@ -158,4 +159,16 @@ fn a_beginning_is_written_down_until_the_leaders_can_be_asked_about_it() {
     producer.write(cluster, 0).unwrap();
     cluster.hand_over(cluster.home(), Some(1));
     assert_eq!(cluster.state().unwrap(), "Ongoing");
+}
+
+#[test]
+fn a_coordinator_that_is_cut_off_names_a_successor_and_hangs_up() {
+    let cluster = &mut cluster();
+    let client = cluster.connect(0);
+    cluster.silent = true;
+    cluster.brokers[0].replicas.handle_controller(cluster.now, None);
+    cluster.wait(10_000);
+    let found = cluster.call(client, 1, &FindCoordinatorRequest::default().with_key(GROUP.into()));
+    assert_eq!((found.error_code, found.node_id.0), (0, 1));
+    assert_eq!(cluster.closed, [client.id]);
 }
