@@ -6,7 +6,7 @@
 
 **Met:** in one fault.
 
-**Test:** `the_next_leader_refuses_an_overtaken_batch_too`.
+**Test:** `the_next_leader_refuses_an_overtaken_batch_too`, `an_overtaken_batch_of_a_split_send_is_not_stored_again`.
 
 **Found by:** an independent check of the fixes.
 

@@ -10,6 +10,6 @@
 
 **The fix.** A broker that is cut off names a coordinator, and then hangs up, whoever asks. That is the one on record, or a possible successor if the cut has stopped that one. A wrong guess is refused by the broker that it names, with an error that clients retry.
 
-**The tests.** The case of this name, which failed before, and `a_coordinator_that_is_cut_off_names_a_successor_and_hangs_up`.
+**The tests.** The case of this name, which failed before, and `but_it_first_names_the_coordinator_on_record_or_its_own_successor`.
 
 **The cost.** A client may try a wrong coordinator before it asks elsewhere. If that one has lost power, this takes its connection's time-out.

@@ -32,13 +32,16 @@ shoal_base::stored_form! {
         owner: Account,
         #[serde(deserialize_with = "or_default")]
         safe: Option<Offset>,
+        #[serde(deserialize_with = "or_default")]
+        has_moved: bool,
     }
-    without has_moved, fence
+    without fence
 }
 
 #[derive(Default)]
 pub struct Offsets {
-    entries: BTreeMap<PartitionId, Entry>,
+    /// Boxed, since half of a tree's places are empty.
+    entries: BTreeMap<PartitionId, Box<Entry>>,
     bytes: usize,
 }
 
@@ -157,10 +160,10 @@ impl Offsets {
     }
 
     pub fn read(&self, wanted: Option<&Partitions>) -> Committed {
-        let copy = |(id, entry): (&PartitionId, &Entry)| (*id, entry.position.clone());
+        let copy = |id: &PartitionId| Some((*id, self.entries.get(id)?.position.clone()));
         match wanted {
-            Some(wanted) => wanted.iter().filter_map(|id| self.entries.get_key_value(id)).map(copy).collect(),
-            None => self.entries.iter().map(copy).collect(),
+            Some(wanted) => wanted.iter().filter_map(copy).collect(),
+            None => self.entries.keys().filter_map(copy).collect(),
         }
     }
 
@@ -181,13 +184,13 @@ impl Offsets {
         self.bytes -= self.entries.remove(&id).map_or(0, |old| weight(&old.position));
         if let Some(entry) = entry {
             self.bytes += weight(&entry.position);
-            self.entries.insert(id, entry);
+            self.entries.insert(id, Box::new(entry));
         }
     }
 }
 
 pub fn weight(position: &Position) -> usize {
-    96 + position.note.len()
+    168 + position.note.len()
 }
 
 #[cfg(test)]

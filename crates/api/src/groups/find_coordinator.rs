@@ -24,7 +24,7 @@ const NOBODY: BrokerId = BrokerId(-1);
 
 impl Handler for FindCoordinatorRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let sends_away = api.must_send_away(&call);
+        let sends_away = api.sends_away(&call);
         let Call { now, replicas, to } = call;
         let (kind, image) = (self.key_type, replicas.image());
         let mut find = |topic, key: &str| {
@@ -60,6 +60,13 @@ impl Handler for FindCoordinatorRequest {
             let is_librdkafka = api.transactions.hang_ups.fingerprint(to.connection).is_some();
             if kind == TRANSACTION && error_code == 0 && is_librdkafka {
                 tell_of_search(now, replicas, &self.key);
+            }
+            if kind == GROUP
+                && error_code == 0
+                && is_librdkafka
+                && api.connections.can_rebootstrap(to.connection)
+            {
+                api.referrals.note(to.connection, shoal_base::BrokerId(node_id.0));
             }
             let response = response.with_error_code(error_code).with_error_message(error_message);
             response.with_node_id(node_id).with_host(host).with_port(port)

@@ -19,9 +19,19 @@ fn write(
     indexes: &[i32],
     sequence: Sequence,
 ) -> Option<Vec<(i16, i64)>> {
+    write_sized(cluster, client, indexes, sequence, 5 + sequence.first as usize)
+}
+
+fn write_sized(
+    cluster: &mut Cluster,
+    client: Client,
+    indexes: &[i32],
+    sequence: Sequence,
+    value_size: usize,
+) -> Option<Vec<(i16, i64)>> {
     let mut bytes = batch(
         &vec![1; (sequence.last - sequence.first) as usize + 1],
-        5 + sequence.first as usize,
+        value_size,
         Codec::None,
         Some(sequence),
     )
@@ -101,4 +111,17 @@ fn a_producer_that_has_lost_count_goes_on_after_a_while_but_never_past_a_gap() {
     // In turn: inside an earlier batch, before the last, a retry, behind that retry, and behind a real gap.
     let sent = [(0, 2), (3, 9), (2, 5), (1, 1), (3, 9), (10, 10), (20, 20)];
     assert_eq!(sent.map(&mut twice), [[0, 0], [3, 3], [-1, 10], [-1, 14], [3, 3], [-1, 15], [-1, -1]]);
+}
+
+/// A known bug: `journal/bugs/concurrent-kafkajs-stores-twice.md`.
+#[test]
+#[should_panic(expected = "it is stored twice")]
+fn an_overtaken_batch_of_a_split_send_is_not_stored_again() {
+    let mut cluster = Cluster::new(2);
+    let client = cluster.connect(0);
+    let offsets = [(0, 5), (0, 6), (1, 5)].map(|(first, size)| {
+        let sequence = Sequence { producer: 5, epoch: 0, first, last: first };
+        write_sized(&mut cluster, client, &[0, 1], sequence, size).unwrap()[0].1
+    });
+    assert_ne!(offsets, [0, 1, 2], "it is stored twice");
 }

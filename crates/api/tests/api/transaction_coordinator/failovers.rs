@@ -160,15 +160,3 @@ fn a_beginning_is_written_down_until_the_leaders_can_be_asked_about_it() {
     cluster.hand_over(cluster.home(), Some(1));
     assert_eq!(cluster.state().unwrap(), "Ongoing");
 }
-
-#[test]
-fn a_coordinator_that_is_cut_off_names_a_successor_and_hangs_up() {
-    let cluster = &mut cluster();
-    let client = cluster.connect(0);
-    cluster.silent = true;
-    cluster.brokers[0].replicas.handle_controller(cluster.now, None);
-    cluster.wait(10_000);
-    let found = cluster.call(client, 1, &FindCoordinatorRequest::default().with_key(GROUP.into()));
-    assert_eq!((found.error_code, found.node_id.0), (0, 1));
-    assert_eq!(cluster.closed, [client.id]);
-}
