@@ -2,14 +2,14 @@
 
 **Status:** fixed. **Kind:** C.
 
-**Found by:** an independent check of the fixes after 0.3.0.
+**Found by:** an independent check of the fixes.
 
-**How it showed.** Three brokers were cut from each other for 10 s. Of 20 consumers of KafkaJS, 7 to 17 crashed with "Failed to find group coordinator", and did not restart.
+**How it showed.** Three brokers were cut from each other for 10 s. Up to 17 of 20 consumers of KafkaJS ended for good with "Failed to find group coordinator".
 
-**The cause.** A broker that is cut off hangs up on FindCoordinator. If all do, KafkaJS throws an error that it does not retry.
+**The cause.** Every broker hung up on FindCoordinator. KafkaJS tries each once, and does not restart if none names a coordinator. An error code would end it too.
 
-**The fix.** A client with KafkaJS's version that names no software is told the coordinator on record, if that is another broker. Whatever then goes wrong is retried. The broker still hangs up afterwards, so that no client keeps asking it.
+**The fix.** A broker that is cut off names a coordinator, and then hangs up, whoever asks. That is the one on record, or a possible successor if the cut has stopped that one. A wrong guess is refused by the broker that it names, with an error that clients retry.
 
-**The tests.** The case, and `but_it_first_tells_kafkajs_of_a_coordinator_that_is_another_broker`.
+**The tests.** The case of this name, which failed before, and `but_it_first_names_the_coordinator_on_record_or_its_own_successor`.
 
-**The cost.** The answer may be out of date, and then costs the client one retry.
+**The cost.** A client may try a wrong coordinator before it asks elsewhere. If that one has lost power, this takes its connection's time-out.
