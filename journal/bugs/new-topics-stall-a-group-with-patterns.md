@@ -14,6 +14,9 @@ A member for which nobody can stand in is told GROUP_MAX_SIZE_REACHED. To work o
 **Elsewhere,** by reading. Three more kinds of work now have a budget, and go on at the next heartbeat or poll: trying patterns on new topics, the rounds in which the uniform assignor evens shares out, and the timers of many large groups that ring together.
 A member keeps the topics on which its pattern has yet to be tried.
 
-**The tests.** The case, and `new_topics_past_the_limit_on_pairs_…` in `api/tests/api/groups/bounds.rs`.
+**The tests.** The case, and `new_topics_past_the_limit_on_pairs_…` in `api/tests/api/groups/bounds.rs`. The budgets have `patterns_are_tried_over_several_heartbeats_…` and `sessions_that_end_together_…` there, and
+the assignor's `a_chain_of_subscriptions_…`. Each of those three failed with its budget lifted.
 
-**The cost.** A group at twice its limit has idle members, and the log says so. If a user's ACLs differ by host, a topic that only a spare may see is then not read.
+**What failed.** The first form of this fix could [leave a topic unread](spare-member-leaves-a-topic-unread.md).
+
+**The cost.** A group at twice its limit has idle members, and the log says so.

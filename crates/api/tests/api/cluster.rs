@@ -198,7 +198,8 @@ impl Cluster {
         true
     }
 
-    fn step(&mut self, me: usize) -> bool {
+    /// One poll of one broker. Returns whether anything came of it.
+    pub fn step(&mut self, me: usize) -> bool {
         let (now, Broker { api, replicas, .. }) = (self.now, &mut self.brokers[me]);
         let (mut answers, mut work) = (Vec::new(), Vec::new());
         replicas.handle_date(Date { agreed: true, ..Date::by_own_clock(now) });

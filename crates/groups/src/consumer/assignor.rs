@@ -191,4 +191,19 @@ mod tests {
             Vec::from_iter(shares.iter().map(|share| Vec::from_iter(share.iter().map(|id| id.index))));
         assert_eq!(indexes, [&[0, 1, 2, 0, 1, 2][..], &[3, 4, 3, 4]]);
     }
+
+    #[test]
+    fn a_chain_of_subscriptions_is_evened_out_over_several_assignments_that_each_give_out_everything() {
+        let link =
+            |at: usize| (TopicId(at as u32), Demand { partitions: 1000, subscribers: vec![at, at + 1] });
+        let demands = Demands::from_iter((0..30).map(link));
+        let whole = |&topic| (0..1000).map(|index| PartitionId { topic, index }).collect();
+        let mut shares = Vec::from_iter(demands.keys().map(whole));
+        let assignments = (1..50).find(|_| {
+            shares = assign(Assignor::Uniform, &demands, std::mem::take(&mut shares), 31);
+            assert_eq!(BTreeSet::from_iter(shares.iter().flatten()).len(), 30_000);
+            shares.windows(2).all(|pair| pair[0].len().abs_diff(pair[1].len()) <= 1)
+        });
+        assert!(assignments.expect("it ends even") > 1, "one assignment took all the rounds");
+    }
 }

@@ -1,6 +1,7 @@
 //! A member of a consumer group, and its steps towards its target.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,10 @@ impl Profile {
 
     pub fn principal(&self) -> Option<&str> {
         self.user.as_ref().map(|user| user.principal.as_str())
+    }
+
+    pub fn host(&self) -> Option<IpAddr> {
+        self.user.as_ref().map(|user| user.host.to_canonical())
     }
 
     pub fn sees(&self, image: &Image, topic: &Topic) -> bool {

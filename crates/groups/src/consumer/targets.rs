@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{PartitionId, TopicId};
-use shoal_metadata::{Image, Topic};
+use shoal_metadata::{Image, Operation, ResourceKind, Topic};
 
 use super::member::Member;
 use super::patterns::Patterns;
@@ -98,16 +98,37 @@ pub(super) fn patterns_of<'a>(members: impl Iterator<Item = &'a Member>) -> BTre
     members.filter_map(|member| member.profile.pattern.as_deref()).collect()
 }
 
+/// A user's rights may differ by host. So each match that the `first` of a kind may not see goes to one spare that may.
+fn offer_hidden(
+    image: &Image,
+    members: &[&Member],
+    first: usize,
+    spares: &[usize],
+    offered: &mut [Vec<TopicId>],
+) {
+    let profile = &members[first].profile;
+    let Some(user) = profile.principal() else { return };
+    let spare_at =
+        BTreeMap::from_iter(spares.iter().filter_map(|&rank| Some((members[rank].profile.host()?, rank))));
+    let (hosts, access) = (spare_at.keys().copied().collect(), image.access());
+    let matches = offered[first].iter().filter_map(|&id| image.topic(id));
+    for topic in Vec::from_iter(matches.filter(|topic| !profile.sees(image, topic))) {
+        let host = access.allowed_host(user, &hosts, Operation::Describe, ResourceKind::Topic, &topic.name);
+        if let Some(host) = host {
+            offered[spare_at[&host]].push(topic.id);
+        }
+    }
+}
+
 impl Wishes {
     fn of(image: &Image, patterns: &Patterns, members: &[&Member]) -> Self {
         let mut wishes = Self::default();
-        let served = wishes.choose_served(patterns, members);
+        let offered = wishes.share_matches(image, patterns, members);
         for (rank, Member { profile, target, .. }) in members.iter().enumerate() {
-            let pattern = profile.pattern.iter().filter(|_| served.contains(&rank));
-            let matched = pattern.flat_map(|pattern| {
+            let matched = profile.pattern.iter().flat_map(|pattern| {
                 // It keeps what it has of the topics on which its pattern has yet to be tried.
                 let untried = target.range(PartitionId { topic: patterns.untried(pattern), index: 0 }..);
-                patterns.matches(pattern).iter().copied().chain(untried.map(|id| id.topic))
+                offered[rank].iter().copied().chain(untried.map(|id| id.topic))
             });
             let seen = matched.filter_map(|id| image.topic(id)).filter(|topic| profile.sees(image, topic));
             let named = profile.topics.iter().filter_map(|name| image.topic_named(name));
@@ -116,9 +137,14 @@ impl Wishes {
         wishes
     }
 
-    /// The members whose patterns count. Past the limit on pairs, those with the same pattern and user stand in for
+    /// The matches that count for each member. Past the limit on pairs, those with the same pattern and user stand in for
     /// each other: first comes one of each such kind, then a second, and so on.
-    fn choose_served(&mut self, patterns: &Patterns, members: &[&Member]) -> BTreeSet<usize> {
+    fn share_matches(
+        &mut self,
+        image: &Image,
+        patterns: &Patterns,
+        members: &[&Member],
+    ) -> Vec<Vec<TopicId>> {
         self.pairs = members.iter().map(|member| member.profile.topics.len()).sum();
         let mut kinds = BTreeMap::<_, Vec<_>>::new();
         for (rank, Member { profile, .. }) in members.iter().enumerate() {
@@ -127,22 +153,30 @@ impl Wishes {
             }
         }
         let mut queue = Vec::from_iter(kinds.iter().flat_map(|((pattern, _), ranks)| {
-            let pairs = patterns.matches(pattern).len();
-            ranks.iter().enumerate().map(move |(place, &rank)| (place, pairs, rank))
+            let matches = patterns.matches(pattern);
+            ranks.iter().enumerate().map(move |(place, &rank)| (place, matches, rank))
         }));
-        queue.sort_unstable();
-        let mut served = BTreeSet::new();
-        for (place, pairs, rank) in queue {
-            if pairs == 0 || self.pairs < MOST_PAIRS_ASSIGNED {
-                self.pairs += pairs;
-                served.insert(rank);
-            } else if place == 0 {
-                self.crowded_out.insert(rank);
-            } else {
-                self.spares += 1;
+        queue.sort_unstable_by_key(|&(place, matches, rank)| (place, matches.len(), rank));
+        let mut offered = vec![Vec::new(); members.len()];
+        for (_, matches, rank) in queue {
+            if self.pairs < MOST_PAIRS_ASSIGNED {
+                self.pairs += matches.len();
+                offered[rank] = matches.to_vec();
             }
         }
-        served
+        for ((pattern, _), ranks) in kinds {
+            let matches = patterns.matches(pattern);
+            match ranks.split_at(ranks.partition_point(|&rank| offered[rank].len() == matches.len())) {
+                (_, []) => {}
+                ([], unserved) => self.crowded_out.extend(unserved),
+                (&[first, ..], spares) => {
+                    self.spares += spares.len();
+                    self.pairs += matches.len();
+                    offer_hidden(image, members, first, spares, &mut offered);
+                }
+            }
+        }
+        offered
     }
 
     fn add(&mut self, rank: usize, topic: &Topic) {

@@ -89,9 +89,12 @@ impl Rule {
 
     pub(super) fn covers(&self, host: IpAddr, operation: Operation) -> bool {
         let same = |own: IpAddr| own.to_canonical() == host.to_canonical();
+        self.is_about(operation) && (self.host == ANY || self.host.parse().is_ok_and(same))
+    }
+
+    pub(super) fn is_about(&self, operation: Operation) -> bool {
         let named = self.operation == operation || self.operation == Operation::All;
-        (named || self.allow && self.operation.implies(operation))
-            && (self.host == ANY || self.host.parse().is_ok_and(same))
+        named || self.allow && self.operation.implies(operation)
     }
 }
 

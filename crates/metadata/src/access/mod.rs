@@ -4,6 +4,7 @@ mod acl;
 mod grants;
 mod spellings;
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -90,6 +91,31 @@ impl Access {
             }
         }
         allowed
+    }
+
+    /// One of these hosts from which it [is allowed](Self::allows), if there is any. They must be in canonical form.
+    /// The work does not grow with their number.
+    pub fn allowed_host(
+        &self,
+        principal: &str,
+        hosts: &BTreeSet<IpAddr>,
+        operation: Operation,
+        kind: ResourceKind,
+        name: &str,
+    ) -> Option<IpAddr> {
+        let (mut from_anywhere, mut allowed, mut denied) = (false, BTreeSet::new(), BTreeSet::new());
+        let rules = self.grants_of(principal).flat_map(|grants| grants.rules_on(kind, name));
+        for rule in rules.filter(|rule| rule.is_about(operation)) {
+            let host = rule.host.parse().ok().map(|it: IpAddr| it.to_canonical());
+            match (rule.host == acl::ANY, rule.allow) {
+                (true, true) => from_anywhere = true,
+                (true, false) => return None,
+                (false, true) => allowed.extend(host.filter(|it| hosts.contains(it))),
+                (false, false) => denied.extend(host),
+            }
+        }
+        let candidates = if from_anywhere { hosts } else { &allowed };
+        candidates.iter().copied().find(|host| !denied.contains(host))
     }
 
     /// Whether there is any name on which it [is allowed](Self::allows).

@@ -70,3 +70,19 @@ fn the_search_for_prefixes_finds_what_a_scan_would() {
         assert_eq!(access, Access::default());
     }
 }
+
+#[test]
+fn the_search_for_an_allowed_host_finds_what_asking_for_each_would() {
+    let hosts = BTreeSet::from([1, 2, 3].map(|last| IpAddr::from([10, 0, 0, last])));
+    let named = ["*", "10.0.0.1", "::ffff:10.0.0.2", "10.0.0.4"];
+    let rules = [(true, "User:ann", Read), (false, "User:ann", Read), (false, "User:*", Describe)];
+    let acls =
+        named.map(|host| rules.map(|(allow, user, operation)| acl(allow, user, host, operation, "t%")));
+    for chosen in 0..1 << acls.as_flattened().len() {
+        let acls = (0..).zip(acls.as_flattened()).filter(|(bit, _)| chosen >> bit & 1 == 1);
+        let access = access(acls.map(|(_, acl)| acl.clone()));
+        let by_asking =
+            hosts.iter().copied().find(|&host| access.allows("User:ann", host, Describe, Topic, "t"));
+        assert_eq!(access.allowed_host("User:ann", &hosts, Describe, Topic, "t"), by_asking, "{chosen:b}");
+    }
+}

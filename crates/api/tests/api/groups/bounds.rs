@@ -1,13 +1,17 @@
 //! Groups keep to their limits on work and memory, also when topics come and grow under them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use shoal_api::Origin;
 use shoal_base::TopicId;
 use shoal_kafka_codec::messages::join_group_request::JoinGroupRequestProtocol;
 use shoal_kafka_codec::messages::offset_delete_request::OffsetDeleteRequestTopic;
+use shoal_metadata::{Operation, ResourceKind};
 
 use super::*;
 use crate::limits::full_of_groups;
+use crate::locked::{allowing, origin};
 
 const FULL: i16 = ErrorCode::GroupMaxSizeReached.code();
 
@@ -45,6 +49,110 @@ fn new_topics_past_the_limit_on_pairs_are_all_read_by_some_of_the_members_who_wa
     let targets = || members.iter().map(|member| &member.target_assignment.topic_partitions);
     assert_eq!(BTreeSet::from_iter(targets().flatten().map(|it| it.topic_id)).len(), 4000);
     assert_eq!((members.len(), targets().filter(|it| !it.is_empty()).count()), (1001, 250));
+}
+
+#[test]
+fn past_the_limit_on_pairs_a_topic_that_only_some_hosts_may_see_is_read_from_one_of_them() {
+    let mut cluster = with_groups(Cluster::locked(1));
+    let on_topics = |(prefix, host, allow): (&str, &str, bool)| {
+        let mut acl = allowing("app", Operation::Read, ResourceKind::Topic, prefix);
+        (acl.prefixed, acl.rule.host, acl.rule.allow) = (true, host.into(), allow);
+        acl.rule.operation = if allow { Operation::Read } else { Operation::All };
+        Record::AclAdded(acl)
+    };
+    let rules = [
+        ("x-all", "*", true),
+        ("x-second", "::ffff:10.0.0.2", true),
+        ("x-third", "*", true),
+        ("x-third", "10.0.0.1", false),
+        ("x-third", "10.0.0.2", false),
+        ("x-absent", "10.0.0.4", true),
+        ("x-denied", "10.0.0.2", true),
+        ("x-denied", "*", false),
+    ];
+    cluster.commit(rules.map(on_topics));
+    cluster.commit([Record::AclAdded(allowing("app", Operation::Read, ResourceKind::Group, "*"))]);
+    let clients = [1, 2, 3].map(|host| {
+        cluster.connect_from(0, Origin { certificate: Some("app".into()), ..origin(host, true) })
+    });
+    let crowd = (0..260).map(|number| (format!("m{number:03}"), clients[0]));
+    for (id, client) in crowd.chain([("second".into(), clients[1]), ("third".into(), clients[2])]) {
+        assert_eq!(cluster.call(client, 1, &by_pattern(&id, "x.*")).error_code, OK);
+    }
+    let epoch = cluster.call(clients[0], 1, &by_pattern("m000", "x.*")).member_epoch;
+    create_topics(&mut cluster, "x-all", 2000);
+    for prefix in ["x-second", "x-third", "x-absent", "x-denied"] {
+        create_topics(&mut cluster, prefix, 1);
+    }
+    assert_eq!(
+        cluster.call(clients[0], 1, &by_pattern("m000", "x.*").with_member_epoch(epoch)).error_code,
+        OK
+    );
+
+    let (admin, describe) = (cluster.connect_as("admin"), ConsumerGroupDescribeRequest::default());
+    let members = cluster.call(admin, 0, &describe.with_group_ids(vec![group()])).groups.remove(0).members;
+    let targets = members.iter().flat_map(|member| {
+        let topics = member.target_assignment.topic_partitions.iter();
+        topics.map(|it| (member.member_id.as_str(), it.topic_name.trim_end_matches(char::is_numeric)))
+    });
+    let (common, special): (Vec<_>, Vec<_>) = targets.partition(|&(_, topic)| topic == "x-all");
+    assert_eq!((common.len(), special), (2000, vec![("second", "x-second"), ("third", "x-third")]));
+}
+
+#[test]
+fn patterns_are_tried_over_several_heartbeats_and_a_new_coordinator_takes_nothing_away_meanwhile() {
+    let mut cluster = cluster(1);
+    for name in (0..31).map(|number| format!("idle{number}")) {
+        assert_eq!(cluster.ask(0, 1, &by_pattern(&name, &name)).error_code, OK);
+    }
+    let mut request = by_pattern("reader", "x.*");
+    let mut beat = |cluster: &mut Cluster, broker| {
+        let told = cluster.ask(broker, 1, &request);
+        request.member_epoch = told.member_epoch;
+        told.assignment.unwrap().topic_partitions.len()
+    };
+    assert_eq!(beat(&mut cluster, 0), 0);
+    create_topics(&mut cluster, &"x".repeat(240), 2500);
+    assert_eq!([0, 0].map(|broker| beat(&mut cluster, broker)), [0, 2500]);
+
+    let describe = ConsumerGroupDescribeRequest::default().with_group_ids(vec![group()]);
+    let epoch = cluster.ask(0, 0, &describe).groups[0].group_epoch;
+    move_coordinator(&mut cluster, 1);
+    assert_eq!([1, 1].map(|broker| beat(&mut cluster, broker)), [2500, 2500]);
+    assert_eq!(cluster.ask(1, 0, &describe).groups[0].group_epoch, epoch, "a target has changed");
+}
+
+#[test]
+fn sessions_that_end_together_in_many_large_groups_are_dealt_with_over_several_polls() {
+    let mut cluster = cluster(1);
+    let large = cluster.image.next_topic_id();
+    create_topics(&mut cluster, "x", 1);
+    cluster.commit([Record::PartitionsAdded(large, vec![Partition::new([BrokerId(2)]); 4999])]);
+    let names = (0..100).map(|number| format!("group{number}"));
+    let homes = names.map(|name| (shoal_groups::home_of(&cluster.image, &name).unwrap(), name));
+    let groups = Vec::from_iter(BTreeMap::from_iter(homes).into_iter().take(15));
+    for id in ["early", "late"] {
+        for (_, name) in &groups {
+            let request = by_pattern(id, "x.*").with_group_id(GroupId(name.clone().into()));
+            assert_eq!(cluster.ask(0, 1, &request).error_code, OK);
+        }
+        cluster.wait(20_000);
+    }
+    let ends = |cluster: &Cluster| {
+        let replicas = &cluster.brokers[0].replicas;
+        Vec::from_iter(groups.iter().map(|&(home, _)| replicas.leading(home).unwrap().log.end()))
+    };
+    let before = ends(&cluster);
+    let mut written = BTreeSet::new();
+    for _ in 0..1000 {
+        cluster.now.at = cluster.now.at + Duration::from_millis(10);
+        for _ in 0..3 {
+            cluster.step(0);
+            written.insert(ends(&cluster).iter().zip(&before).filter(|(now, then)| now != then).count());
+        }
+        cluster.settle();
+    }
+    assert_eq!(written, [0, 10, 15].into(), "how many groups had expelled a member after each poll");
 }
 
 /// Gives the error's code, and how many partitions the member is told to have.
