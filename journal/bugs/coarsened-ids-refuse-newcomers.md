@@ -14,3 +14,7 @@ This is the price of [never storing an evicted producer's retry](evicted-retry-s
 
 The log cannot tell a newcomer from a retry there. To let the newcomer in was the earlier choice, and stored such a retry twice. The ids of expired producers now give way first, which makes it rarer.
 One list of evicted ids for the whole broker, in place of one for each log, would put it out of reach of honest producers. It would have to go into checkpoints and to new replicas, and was not built.
+
+**Why no list of bounded size can do.** Let each of G runs of brokers have given out two ids, of which just one has written here and been evicted. There are 2^G such histories, so in fewer than G bits two of them leave the same state.
+Some id has written in the first and not in the second. Its first batch, dated anew, must be refused in the first and taken in the second, and the log can give only one answer. A forger makes G as large as it likes.
+So a better list can only make this rarer, and closing it takes storage that grows with the flood.

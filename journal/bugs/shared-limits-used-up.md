@@ -24,6 +24,9 @@ A second look then found or confirmed three holes.
 | Five users could take the reserve too. | A second quarter is divided equally among all users that the cluster knows of. | `shares::tests::all_other_users_together_leave_one_its_part` |
 | A turn at the controller was one request. So a user with costly ones let another's cheap ones through one at a time, and that other then had most, and was turned away. | A turn is measured in effort. | `warrants::a_costly_request_of_one_user_…` |
 
+**Why the clients of one user cannot be kept apart.** Suppose that some rule always let in one more small group. A greedy client has the same user as a modest one, and can have its address and its client id. It sends the modest
+one's request over and over, each time with a new name for the group, and the memory has no bound. To drop an older group in its place would lose committed offsets. Shares by address would help only among clients that differ in that, and were not built.
+
 None of this was tried on real processes. Nothing was done about very many topics.
 
 **Cost.** Up to 208 MiB more for a broker, and five bytes for each committed offset. Requests of different users may be decided in another order than they came in.

@@ -8,8 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::mem;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use shoal_base::{Moment, Strangers, earliest};
@@ -82,6 +83,8 @@ pub struct TlsAcceptor {
     waiting: BTreeMap<u64, Caller>,
     /// The same callers.
     strangers: Strangers<u64>,
+    /// The addresses at which clients have since proved who they are.
+    proofs: Receiver<IpAddr>,
     max_waiting: usize,
     permits: Permit,
     lines: Lines,
@@ -90,7 +93,7 @@ pub struct TlsAcceptor {
 }
 
 impl TlsAcceptor {
-    pub fn listen(port: Port, certificates: Certificates) -> io::Result<Self> {
+    pub fn listen(port: Port, certificates: Certificates, proofs: Receiver<IpAddr>) -> io::Result<Self> {
         let reactor = Reactor::new()?;
         let listener = port.listen(reactor.registry())?;
         let (waiting, strangers, permits, lines, last_id, failure) = Default::default();
@@ -101,6 +104,7 @@ impl TlsAcceptor {
             certificates,
             waiting,
             strangers,
+            proofs,
             max_waiting,
             permits,
             lines,
@@ -117,6 +121,7 @@ impl TlsAcceptor {
             let oldest = self.waiting.values().next().map(|caller| caller.expires);
             let unheard = (!self.lines.order.is_empty()).then_some(Moment::START);
             self.reactor.wait(earliest([oldest, unheard, self.listener.deadline()]), &mut Vec::new());
+            self.proofs.try_iter().for_each(|from| self.strangers.note_proof(from));
             self.note_events();
             self.shake_hands(&mut let_in);
             while self.is_crowded()

@@ -2,9 +2,10 @@
 
 use std::io::{self, ErrorKind};
 use std::mem;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 use mio::Registry;
@@ -24,6 +25,9 @@ use crate::events::Source;
 use crate::listeners::Terms;
 use crate::log_throttle::LogThrottle;
 use crate::net::{Scratch, Stream};
+
+/// That a TLS acceptor has yet to hear of. It reads them at every handshake, and does without any further ones.
+const MOST_UNREAD_PROOFS: usize = 4096;
 
 type Client = clients::Client<Connection>;
 
@@ -68,6 +72,7 @@ impl Plane for DataPlane {
 pub struct Clients {
     all: clients::Clients<Connection>,
     pub watch: Option<Watch>,
+    tls_acceptors: Vec<SyncSender<IpAddr>>,
     limits: Limits,
     last_id: u64,
     stopwatch: Stopwatch,
@@ -95,12 +100,32 @@ impl Clients {
         Self {
             all: clients::Clients::new(limits.clients),
             watch,
+            tls_acceptors: Vec::new(),
             limits,
             last_id,
             stopwatch,
             crowding,
             nonsense,
         }
+    }
+
+    /// For a TLS acceptor: the address of each client that proves who it is from now on.
+    pub fn proofs(&mut self) -> Receiver<IpAddr> {
+        let (sender, receiver) = sync_channel(MOST_UNREAD_PROOFS);
+        self.tls_acceptors.push(sender);
+        receiver
+    }
+
+    /// The client has logged in.
+    pub fn welcome(&mut self, now: Moment, id: ConnectionId, user: String) {
+        if let Some(client) = self.scheduler.socket(id) {
+            self.tell_of_proof(client.address);
+        }
+        self.scheduler.welcome(now, id, user);
+    }
+
+    fn tell_of_proof(&self, from: SocketAddr) {
+        self.tls_acceptors.iter().for_each(|acceptor| _ = acceptor.try_send(from.ip()));
     }
 
     /// Returns the news for the data plane: of this client unless it was turned away, and of any that made room.
@@ -118,6 +143,9 @@ impl Clients {
             None if terms.demands_identity => Tenant::Strangers,
             None => Tenant::Address(from.ip()),
         };
+        if certificate.is_some() {
+            self.tell_of_proof(from);
+        }
         let mut news = Vec::new();
         if self.scheduler.is_full() {
             if self.crowding.is_due() {

@@ -376,7 +376,7 @@ impl DataLoop {
             DataOutput::Listen => self.listen()?,
             DataOutput::Serve => self.serve()?,
             DataOutput::Reply(client, frame) => self.clients.reply(now, client, frame, &mut self.io_threads),
-            DataOutput::Welcome(client, user) => self.clients.scheduler.welcome(now, client, user),
+            DataOutput::Welcome(client, user) => self.clients.welcome(now, client, user),
             DataOutput::Mute(client, until) => self.clients.scheduler.mute(client, until),
             DataOutput::Probe(client, frame) => self.clients.probe(now, client, frame, &mut self.io_threads),
             DataOutput::ResetOnClose(client) => self.clients.note(now, client, |it| it.reset_on_close()),
@@ -426,8 +426,8 @@ impl DataLoop {
                 self.clients.watch =
                     Some(certified_clients::watch(certificates.clone(), end).map_err(Error::System)?);
             }
-            let (tls_acceptor, inside) =
-                (TlsAcceptor::listen(port, certificates).map_err(trouble)?, self.reactor.mailbox());
+            let (proofs, inside) = (self.clients.proofs(), self.reactor.mailbox());
+            let tls_acceptor = TlsAcceptor::listen(port, certificates, proofs).map_err(trouble)?;
             let run = move || {
                 tls_acceptor
                     .run(|stream, from, permit| inside.send(DataMail::Client(stream, from, terms, permit)))

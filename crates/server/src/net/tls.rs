@@ -7,7 +7,7 @@ use std::mem;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use shoal_tls::rustls::Connection;
+use shoal_tls::rustls::{self, Connection};
 
 use crate::clock;
 
@@ -37,8 +37,9 @@ pub struct Tls {
     surplus: BytesMut,
     /// Encrypted, but more than the socket had room for.
     unwritten_bytes: usize,
-    /// The other side has said goodbye, which the reader is told after all that came before.
+    /// The other side has said goodbye or the session has failed, which the reader is told after all that came before.
     ended: bool,
+    failure: Option<rustls::Error>,
 }
 
 impl Tls {
@@ -50,6 +51,7 @@ impl Tls {
             surplus: BytesMut::new(),
             unwritten_bytes: 0,
             ended: false,
+            failure: None,
         }
     }
 
@@ -77,7 +79,7 @@ impl Tls {
             return Ok(count);
         }
         if self.ended {
-            return Err(ErrorKind::UnexpectedEof.into());
+            return Err(self.failure().unwrap_or(ErrorKind::UnexpectedEof.into()));
         }
         let decrypted = CIPHERTEXT.with_borrow_mut(|ciphertext| {
             if !self.undecrypted.is_empty() {
@@ -120,7 +122,8 @@ impl Tls {
         while !ciphertext.is_empty() && !self.ended {
             self.session.read_tls(&mut ciphertext)?;
             let state = self.session.process_new_packets();
-            self.ended = state.map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?.peer_has_closed();
+            self.ended = state.as_ref().map_or(true, |state| state.peer_has_closed());
+            self.failure = state.err();
             let mut reader = self.session.reader();
             while let Ok(plain @ [_, ..]) = reader.fill_buf() {
                 let (fits, surplus) = plain.split_at(plain.len().min(into.len() - filled));
@@ -135,7 +138,11 @@ impl Tls {
                 break;
             }
         }
-        Ok(filled)
+        self.failure().filter(|_| filled == 0 && self.surplus.is_empty()).map_or(Ok(filled), Err)
+    }
+
+    fn failure(&self) -> Option<io::Error> {
+        self.failure.clone().map(|why| io::Error::new(ErrorKind::InvalidData, why))
     }
 }
 
@@ -200,6 +207,22 @@ mod tests {
             client.read(&mut wire, &mut []).unwrap();
         }
         (client, broker)
+    }
+
+    #[test]
+    fn a_failure_is_told_after_all_that_was_decrypted_before_it() {
+        for room in [100, MAX_READ_BYTES] {
+            let ((mut client, mut broker), mut wire) = (sessions(), VecDeque::new());
+            assert_eq!(client.write(&mut wire, &[IoSlice::new(&[7; 20_000])]), 20_000);
+            wire.extend([0xff; 30]);
+            let (mut scratch, mut received) = (vec![0; room], Vec::new());
+            let failure = (0..1000).find_map(|_| {
+                let count = broker.read(&mut wire, &mut scratch);
+                assert!(broker.is_readable() || !wire.is_empty(), "nobody would come back for the failure");
+                count.map(|count| received.extend_from_slice(&scratch[..count])).err()
+            });
+            assert_eq!((received.len(), failure.unwrap().kind()), (20_000, ErrorKind::InvalidData));
+        }
     }
 
     #[test]
