@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (616)
+## Fixed (623)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -198,25 +198,28 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
   [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
-  [compaction-of-large-keys](compaction-of-large-keys.md), [consume-waits-for-ever](consume-waits-for-ever.md),
+  [compaction-of-large-keys](compaction-of-large-keys.md), [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
+  [consume-waits-for-ever](consume-waits-for-ever.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
-  [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md), [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md),
-  [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md), [dead-member-outlives-moves](dead-member-outlives-moves.md),
-  [delay-finer-than-the-clock](delay-finer-than-the-clock.md), [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md),
-  [demoted-while-moving](demoted-while-moving.md), [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md),
-  [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md), [drain-waits-for-ever](drain-waits-for-ever.md),
-  [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
-  [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
+  [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md), [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md),
+  [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md), [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
+  [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
+  [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
+  [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md),
+  [drain-waits-for-ever](drain-waits-for-ever.md), [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md),
+  [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
   [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
   [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
   [greatest-time-scans-the-store](greatest-time-scans-the-store.md), [half-deaf-voter](half-deaf-voter.md),
+  [hang-up-ends-the-admin-of-an-older-sarama](hang-up-ends-the-admin-of-an-older-sarama.md),
   [hang-ups-end-consumers-of-kafkajs](hang-ups-end-consumers-of-kafkajs.md), [heartbeat-while-loading-ends-aiokafka](heartbeat-while-loading-ends-aiokafka.md),
   [hole-before-a-gap-is-mended-for-ever](hole-before-a-gap-is-mended-for-ever.md), [hung-leader-elected-again](hung-leader-elected-again.md),
   [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
   [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
+  [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md),
   [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
@@ -238,6 +241,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-broker-answers-a-detour](old-broker-answers-a-detour.md),
   [one-cut-link-holds-readers-past-the-time-out](one-cut-link-holds-readers-past-the-time-out.md),
   [one-offset-delete-stalls-the-coordinator](one-offset-delete-stalls-the-coordinator.md),
+  [one-refusal-stops-an-older-sarama](one-refusal-stops-an-older-sarama.md),
   [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md),
   [open-transaction-stops-a-copy-of-the-last-release](open-transaction-stops-a-copy-of-the-last-release.md), [own-name-is-loopback](own-name-is-loopback.md),
   [pair-swaps-addresses](pair-swaps-addresses.md),
@@ -253,7 +257,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [short-key-lets-a-stranger-end-the-broker](short-key-lets-a-stranger-end-the-broker.md),
   [single-copy-stalls-behind-a-deletion](single-copy-stalls-behind-a-deletion.md),
   [single-copy-stalls-while-the-source-deletes](single-copy-stalls-while-the-source-deletes.md), [skip-never-fills](skip-never-fills.md),
-  [slow-consumer-starves](slow-consumer-starves.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md), [stale-names](stale-names.md),
+  [slow-consumer-starves](slow-consumer-starves.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md),
+  [spare-member-leaves-a-topic-unread](spare-member-leaves-a-topic-unread.md), [stale-names](stale-names.md),
   [stop-before-the-raise-is-not-believed](stop-before-the-raise-is-not-believed.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
   [sync-while-loading](sync-while-loading.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
   [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
@@ -355,14 +360,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
   [small-mismatches-with-kafka](small-mismatches-with-kafka.md), [start-blames-the-write](start-blames-the-write.md),
   [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md), [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md),
-  [tickles-starve](tickles-starve.md), [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md),
-  [two-clean-stops](two-clean-stops.md), [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
+  [tickles-starve](tickles-starve.md), [tls-alert-drops-unawaited-writes](tls-alert-drops-unawaited-writes.md),
+  [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md), [two-clean-stops](two-clean-stops.md),
+  [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-ends-anonymous-producers](upgrade-ends-anonymous-producers.md),
   [upgrade-never-run](upgrade-never-run.md), [upload-lands-behind-its-deletion](upload-lands-behind-its-deletion.md),
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (43)
+## Partly fixed (45)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -373,8 +379,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
   [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
-  [given-up-transaction-state](given-up-transaction-state.md), [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md),
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
+  [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md), [given-up-transaction-state](given-up-transaction-state.md),
+  [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md),
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
   [second-given-up-offsets-count](second-given-up-offsets-count.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
@@ -382,7 +389,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
   [lost-record-strands-new-copies](lost-record-strands-new-copies.md),
   [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md), [producer-ids-run-out](producer-ids-run-out.md),
-  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md).
+  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md), [old-password-after-a-crash](old-password-after-a-crash.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
@@ -392,10 +399,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [starved-failover-is-late](starved-failover-is-late.md),
   [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (3)
+## Tried without success (2)
 
 - **Lost data:** [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
-- **Crashes and hangs:** [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md).
 
 ## No fix is possible (5)
@@ -404,7 +410,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (22)
+## There was no time for these (20)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [seal-can-be-forged](seal-can-be-forged.md), [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md).
@@ -412,11 +418,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md).
 - **Crashes and hangs:** [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
-  [hang-up-ends-the-admin-of-an-older-sarama](hang-up-ends-the-admin-of-an-older-sarama.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
-  [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md),
-  [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
+  [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
