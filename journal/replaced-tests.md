@@ -1119,7 +1119,6 @@ These rows take the place of the verdicts on the same tests elsewhere on this pa
 | CI's audits | They judge five more checks of safety. A third has an upgrade, and two brokers down at once. |
 | The storm `pairs` | Writes that may crawl must still add 8 records in 15 s. |
 | Eight deleted marks | All are back, and the seeds lower the tiers' thresholds more often. That of a permit after its marker is asserted by a test. |
-| `a_damaged_leader_that_has_yielded_in_vain…` | [A fix](bugs/damage-stops-a-new-partition-of-two-copies.md) took its alarm away, so it wipes the follower, and demands the same. By an independent reading it is [**narrower**](#since-bcb67db6). |
 
 CI now fails unless it runs a test of each fixed loss or wrong answer. That added 37 cases to every run. Five entries named Rust tests that had been deleted.
 The Rust tests of tiers since 0.3.0, and that of `late-writes-outlast-their-leader`, had not been seen to fail. We planted 22 bugs, and they caught all.
@@ -1160,7 +1159,7 @@ An independent check read the diff from there to `c9f946a4`. It ran no test. The
 |---|---|---|
 | `cut_off_broker_keeps_acls` † ([the lease](lease-on-rights.md)) | It was expected to fail, and demanded that a deleted user's login be refused 30 s into a cut. Its successor waits 120 s, demands that the login still *pass*, and that describing a topic fail, on a standing connection too. | **Looser**, in time and in demand. It had to change, since it contradicted its twin. But the product would still fail it, and "gets nothing" in the new name is too much: the user keeps the status and the events. Reads and writes are tried by `deleted-user-reads-behind-a-cut`, which is unchanged, and which CI does not run. |
 | The audit of erasure | It passes over a batch whose first offset lies in any damage on that disk. | **Looser than it need be.** The old audit was wrong, as a new script shows. But the damage of all partitions is pooled, so damage in one excuses deleted batches of any other at those offsets, even of a deleted topic. And the offsets are those that the store reports, once the run has harmed any file. It should excuse only the batches that the run has damaged. Its excuse for torn writes is narrower than before. |
-| `a_damaged_leader_that_has_yielded_in_vain…` | It wipes the follower first. | **Narrower.** The demands are the same, but the old story now demands the opposite in another script: the blank follower leads, with no operator. That follows a weaker rule, by which [two disks can forget with no alarm](bugs/damage-stops-a-new-partition-of-two-copies.md). |
+| `a_damaged_leader_that_has_yielded_in_vain…` | It wipes the follower first. | **Narrower.** The demands are the same, but the old story now demands the opposite in another script: the blank follower leads, with no operator. That follows a weaker rule, by which [two disks can forget with no alarm](bugs/damage-stops-a-new-partition-of-two-copies.md). So that fix was undone, and the script is back as it was. |
 | `idle-kafkajs-holds-up-its-group` † | It fails on a wait of over 15 s, and not 10. Both members must have joined, and the partition avoids the coordinator. | **Looser** by 5 s, though the guide already said 15. Its trigger is surer, and the bug's 30 s still fail it. It is still marked `luck`, so CI accepts either outcome. `other-clients-wait` keeps its 10 s. |
 | The seeds' check of exits † | It excuses a broker that exits because "the voters have lost decisions", and starts it again. | **Looser.** The run must have lost decisions at some time. Nothing checks that this broker had applied any of them, or that it exits only once. |
 | The scheduler's test driver † | A connection that is closed for want of memory no longer fails every test. | **Slightly looser.** Older tests now notice that only by what they count. |

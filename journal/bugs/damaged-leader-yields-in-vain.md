@@ -16,4 +16,3 @@ Tests: the script `a_damaged_leader_yields_to_two_followers_that_never_had_anyth
 `a_damaged_leader_that_has_yielded_in_vain_raises_an_alarm_and_can_be_overridden` shows the second part. The seed itself takes another course on today's code.
 
 **Since then.** Three elections of 5 s left the partition without a leader for 15.4 s, but for 25 ms after each. The script held only while its check happened to look in one of those moments. The leader now yields for 4 s.
-A leader that has committed nothing now [yields to one such replica too](damage-stops-a-new-partition-of-two-copies.md).

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** D.
 
-**What is left:** A broker without a controller gives `shoal status` for the last password that it knows, which may have been replaced since. That takes a user who could describe the cluster, and gets no record and no change.
+**What is left:** A broker without a controller gives the status, the events and the coordinators' addresses for the last password that it knows, which may have been replaced since. That takes a user who could describe the cluster, and gets no record and no change.
 
 **Met:** in rare faults.
 

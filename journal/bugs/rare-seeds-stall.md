@@ -113,7 +113,7 @@ Each was traced there, and has a script that showed it on later code.
 | Seed | The cause | |
 |---|---|---|
 | 770003679 | [A hole before a gap was mended for ever](hole-before-a-gap-is-mended-for-ever.md). | Fixed |
-| 770008255 | [Damage stopped a new partition](damage-stops-a-new-partition-of-two-copies.md). | Fixed |
+| 770008255 | [Damage stopped a new partition](damage-stops-a-new-partition-of-two-copies.md). | Open |
 | 770008831 | [A demoted leader returned](demoted-leader-returns-beside-a-fenced-follower.md). | Open |
 
 ## Four seeds from 900000000, at `bcb67db6`

@@ -199,8 +199,6 @@ shoal_base::stored_form! {
 impl LogReport {
     /// The `end` of a damaged log that has seen another hold all it had committed, and wants to lose to it.
     pub const YIELDS: Offset = -1;
-    /// Likewise, of one that may lose even to a blank log, since nothing can have been committed.
-    pub const YIELDS_TO_ALL: Offset = -2;
 
     pub fn reach(&self) -> Reach {
         (self.stamp, self.end)

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, PartitionId};
-use shoal_metadata::{Fitness, LogReport, ReassignmentRole, Replica, ReplicaState, Request, Unreadable};
+use shoal_metadata::{Fitness, ReassignmentRole, Replica, ReplicaState, Request, Unreadable};
 use shoal_storage::{Cutoffs, Log, Lookup, Unfitting};
 
 use crate::asks::Asks;
@@ -39,8 +39,6 @@ pub struct Damage {
     pub was_trusted: bool,
     report: Report,
     was_reported: bool,
-    /// The disk has given wrong bytes, and not only refused to read.
-    has_forgotten: bool,
     reread_to_skip: Asked,
     reread_to_confirm: Asked,
     /// When we last led with records that we cannot pass on, so that we must lose the next election.
@@ -99,17 +97,6 @@ impl Damage {
         self.stranding_at.is_some_and(|at| now - at < YIELDS_FOR)
     }
 
-    /// If ours is the one disk that has forgotten, a blank follower has never had anything. And should that be old after all,
-    /// nothing was acknowledged, since we would have synced that it was committed.
-    pub fn end_to_yield_with(&self, cx: &Context, id: PartitionId) -> Offset {
-        let mut replicas = cx.image.partition(id).into_iter().flat_map(|it| &it.replicas);
-        let are_sound = replicas.all(|it| cx.image.has_sound_disk(it));
-        match self.has_forgotten && are_sound && cx.log(id).committed() == 0 {
-            true => LogReport::YIELDS_TO_ALL,
-            false => LogReport::YIELDS,
-        }
-    }
-
     /// The parts of one damaged range that each of the `others` has said it lacks.
     fn lacked_by_all(&self, ours: Range<Offset>, others: &[BrokerId]) -> Vec<Range<Offset>> {
         let Some(first) = others.first() else { return vec![ours] };
@@ -164,7 +151,6 @@ impl Repairs {
             let has_lasted = cx.now.at - *damage.unrepaired_since.get_or_insert(cx.now.at) >= YIELDS_AFTER;
             // They are taken in every role, so that none is older than the last review.
             let bad_reads = cx.store.take_bad_reads(id);
-            damage.has_forgotten |= !bad_reads.is_empty();
             match roles.get_mut(&id) {
                 Some(Role::Leader(leader)) => {
                     damage.vain_yields += u32::from(std::mem::take(&mut damage.is_yielding_an_election));

@@ -2,7 +2,7 @@
 //! looks at just those partitions, and gathers what they need from the controller into a few requests.
 
 use shoal_base::{Now, PartitionId};
-use shoal_metadata::ReplicaState;
+use shoal_metadata::{LogReport, ReplicaState};
 
 use super::Replicas;
 use crate::asks::{Asks, report_of};
@@ -79,8 +79,8 @@ impl Replicas {
                     let mut report = report_of(id, *epoch, cx.log(id));
                     report.committed_within = *committed_within;
                     report.was_trusted = self.repairs.damage_of(id).is_some_and(|damage| damage.was_trusted);
-                    if let Some(damage) = self.repairs.damage_of(id).filter(|it| it.yields(cx.now.at)) {
-                        (report.stamp, report.end) = (None, damage.end_to_yield_with(cx, id));
+                    if self.repairs.damage_of(id).is_some_and(|damage| damage.yields(cx.now.at)) {
+                        (report.stamp, report.end) = (None, LogReport::YIELDS);
                     }
                     asks.reports.push(report);
                 }

@@ -43,8 +43,16 @@ impl World {
         let served = &served_batches(&mut store, &copy, |_| 0) | &torn;
         let has_damage =
             rot.is_any() && store.partitions().any(|id| store.log(id).is_some_and(|it| it.is_damaged()));
-        let logs = store.partitions().filter(|_| has_damage).filter_map(|id| store.log(id));
-        let damage = Vec::from_iter(logs.flat_map(|log| log.damage()));
+        // A batch does not name its partition, so in the journal's files its epoch must tell.
+        let is_damaged = |name: &str, header: BatchHeader<'_>| {
+            let owners = store
+                .partitions()
+                .filter(|id| name.starts_with("journal-") || name.starts_with(&format!("{id}-")));
+            owners.filter(|_| has_damage).filter_map(|id| store.log(id)).any(|log| {
+                log.damage_at(header.base_offset()).is_some()
+                    && log.reign_at(header.base_offset()).is_some_and(|it| it.epoch == header.leader_epoch())
+            })
+        };
         // Without peers nothing is repaired, so a harmed file stays, and so do the shared files that it points into.
         let is_exempt = |name: &String| {
             rot.0.contains(name)
@@ -57,7 +65,7 @@ impl World {
             let is_deleted = |batch: &Batch| {
                 batch.header().record_count() > 0
                     && !served.contains(&batch.header().checksum())
-                    && !damage.iter().any(|offsets| offsets.contains(&batch.header().base_offset()))
+                    && !is_damaged(name, batch.header())
             };
             if let Some(batch) = batches_in(&bytes).find(is_deleted) {
                 broken!(

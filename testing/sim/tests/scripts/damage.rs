@@ -414,13 +414,11 @@ fn a_damaged_leader_yields_to_two_followers_that_never_had_anything() {
     });
 }
 
-/// The follower has lost its disk, and the leader may have lost the word that its records were committed.
+/// The follower may have an old disk, for all that anybody can tell.
 #[test]
 fn a_damaged_leader_that_has_yielded_in_vain_raises_an_alarm_and_can_be_overridden() {
     apart(async |sim| {
         let partition = stillborn(sim, &[A, B]).await;
-        sim.wipe(B, &[Drive::Logs]);
-        sim.start(B);
         await_alarm(sim).await;
         let leads = || sim.leader_of(&partition) == Some(A);
         sim.expect_throughout(FOR_GOOD, "the elections end", leads).await;
@@ -827,12 +825,16 @@ fn until_then_its_segment_is_mended_only_once() {
     });
 }
 
-/// Seed 770008255 of 55896bb3.
+/// Seed 770008255 of 55896bb3, and `journal/bugs/damaged-leader-yields-in-vain.md`.
 #[test]
-fn a_damaged_leader_that_has_committed_nothing_yields_to_one_follower_that_never_had_anything() {
+#[should_panic(expected = "writes go on without the records that nobody acknowledged")]
+fn a_new_partition_needs_no_operator_if_its_follower_was_full_and_its_leader_is_damaged() {
     apart(async |sim| {
+        sim.leave_room(B, 0);
         let partition = stillborn(sim, &[A, B]).await;
-        sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
-        assert_eq!(sim.producer(&partition).await.write().await, 0);
+        sim.grow_disks();
+        sim.allow_alarms();
+        let what = "writes go on without the records that nobody acknowledged";
+        sim.within(secs(90), what, async { sim.producer(&partition).await.write().await }).await;
     });
 }
