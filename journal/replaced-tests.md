@@ -1188,3 +1188,8 @@ An independent check read the diff from there to `c9f946a4`. It ran no test. The
 | `every-copy-syncs-first` ([why](bugs/follower-with-slow-syncs-leaves-at-once.md)) | It delays each sync by 300 ms, and no longer each `pwrite` of the journal's thread. | Not yet checked |
 | `paused-broker-does-not-follow-voters-that-went-back` ([why](bugs/paused-broker-does-not-follow-voters-that-went-back.md)) | It starts the broker again if that has exited for the lost decisions. | Not yet checked |
 | `a_copy_that_cannot_catch_up_seldom_holds_up_…` | Removed. It allowed three stalls, and its twin, which allows none, now passes. | Not yet checked |
+
+## After that reading
+
+- The audit of erasure excuses a damaged offset only in its own partition's files, and in the journal only for a batch of the epoch that the damaged log has there.
+- The doctor plants a vanished commit again, beside a late one.

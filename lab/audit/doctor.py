@@ -164,6 +164,10 @@ def stalls_of_2_s_move_no_leader(history):
 
 
 def committed_offsets_stay(history):
+    history.answered("committed")[-1]["offset"] = -1
+
+
+def committed_offsets_stay_too(history):
     read = history.answered("committed")[-1]
     first = next(commit for commit in history.notes["commit"] if commit["group"] == read["group"])
     first["error"], read["offset"] = "closed", first["value"]
@@ -238,12 +242,14 @@ def it_leaves_a_failed_follower(history):
 def main():
     missed = 0
     for _, check in checks_of(History(Path(sys.argv[1]))):
-        history = History(Path(sys.argv[1]))
-        before = set(check(history))
-        (globals() | vars(feature_lies))[check.__name__](history)
-        caught = bool(set(check(history)) - before)
-        print(f"{check.__name__.replace('_', ' '):<42}{'caught its lie' if caught else 'MISSED its lie'}")
-        missed += not caught
+        lies = globals() | vars(feature_lies)
+        for lie in filter(None, (lies[check.__name__], lies.get(f"{check.__name__}_too"))):
+            history = History(Path(sys.argv[1]))
+            before = set(check(history))
+            lie(history)
+            caught = bool(set(check(history)) - before)
+            print(f"{lie.__name__.replace('_', ' '):<42}{'caught its lie' if caught else 'MISSED its lie'}")
+            missed += not caught
     sys.exit(missed)
 
 
