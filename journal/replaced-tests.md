@@ -1193,3 +1193,5 @@ An independent check read the diff from there to `c9f946a4`. It ran no test. The
 
 - The audit of erasure excuses a damaged offset only in its own partition's files, and in the journal only for a batch of the epoch that the damaged log has there.
 - The doctor plants a vanished commit again, beside a late one.
+- **The seeds' wait for a group is 4 s longer for each time that its coordinator loads it during that wait, and 12 s at most.** Seed 1114 failed at the old limit of 90 s, which is exactly two sessions. Its slow coordinator loaded the group again 44 s into the sessions of dead members, and so gave them 45 s more, as designed. It did so once more at 89 s. With no load the limit is unchanged.
+- **`a_lone_leader_acknowledges_nothing` excuses a write** if a follower restarted in the 5 s before it, and is listed in sync in the 5 s after. It failed a second after a blackout, once CI ran it. Since Metadata leaves a restarted follower out until its leader has vouched for it, that follower confirms writes before it is listed. `one_copy_acknowledges_nothing` is unchanged.

@@ -50,13 +50,21 @@ def one_copy_acknowledges_nothing(history):
 
 
 def a_lone_leader_acknowledges_nothing(history):
-    """Not a broker whose own Metadata, both before and after the write, has fewer than two replicas in sync."""
+    """Not a broker whose own Metadata, both before and after the write, has fewer than two replicas in sync.
+
+    A follower that has just restarted confirms writes a moment before it is listed again.
+    """
     views = {broker: [view for view in history.views if view["broker"] == broker] for broker in range(history.run["brokers"])}
     for probe in history.counted(a_lone_leader_acknowledges_nothing, history.answered("probe")):
         own = views[probe["broker"]]
         before, after = (bisect_left(own, moment, key=lambda view: view["at"]) for moment in (probe["sent"], probe["at"]))
         states = [view["partitions"].get(f"{TOPIC}/{probe['partition']}") for view in own[max(0, before - 1):after + 1]]
         if states and all(state and len(state[3]) < 2 for state in states):
+            faults = history.faults_during(probe["at"] - 5, probe["at"])
+            restarted = {it["broker"] for it in faults if it["kind"] in ("power", "crash", "stop") and it["at"] < probe["at"]}
+            soon = [view["partitions"].get(f"{TOPIC}/{probe['partition']}") for view in own[after:] if view["at"] < probe["at"] + 5]
+            if any(state and restarted & set(state[3]) - {probe["broker"]} for state in soon):
+                continue
             yield f"{history.when(probe['at'])}: {probe} while only {states[0][3]} was in sync"
 
 
