@@ -1,8 +1,8 @@
 # full-cluster-cannot-end-a-transaction
 
-**Status:** open, no time. **Kind:** C.
+**Status:** partly fixed. **Kind:** C.
 
-**What is left:** If every disk fills with records that lie behind one open transaction, nothing expires until an operator shortens retention or deletes records. That transaction may then commit without its first records.
+**What is left:** If every disk fills behind one open transaction, and it commits or half of the disks' margin is gone too, nothing behind it expires without an operator. Shortening retention or deleting records ends that, and the transaction may then commit without its first records.
 
 **Met:** in overload.
 
@@ -10,6 +10,12 @@
 
 **Found by:** reading, while mending [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md).
 
-A leader that is elected just after the retention was shortened does not know of that either.
+**The cause.** Retention waits for the abort, and a disk that counts as full took no write, not even the coordinator's.
 
-**A fix to try:** Let decisions and markers use a full disk's margin, on followers too.
+**The fix.** While a full disk has half of its margin of 8 MB left, the leaders and in-sync followers of `__transaction_state` go on storing batches. So the time-out is recorded, and retention passes the transaction without its marker. The other half stays for followers that must reach an epoch's start.
+
+**The tests.** The case of this name, and `a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks`. That script has a real broker's limits. With the simulator's margin of 32 KB the abort was still refused.
+
+**The cost.** Transactional producers that go on trying can use up that half. A commit can be confirmed whose markers must wait for room.
+
+**A fix to try:** Let markers use the margin, which needs a full follower to be sent some batches and not others. Keep room for decisions in the reserve, for disks that another program fills. A leader that is elected just after the retention was shortened does not know of that either.

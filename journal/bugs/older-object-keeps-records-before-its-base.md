@@ -1,12 +1,14 @@
 # older-object-keeps-records-before-its-base
 
-**Status:** open, not reproduced. **Kind:** E.
+**Status:** open, no time. **Kind:** E.
 
 **What is left:** If DeleteRecords cut a batch before 0.3.0 uploaded it, the deleted records of that batch stay in the object until the start moves again.
 
 **Met:** in rare faults.
 
-**Found by:** reading the code, along with [the same bug of new objects](record-deleted-before-its-upload-is-never-erased.md). No test shows this yet.
+**Test:** `older-object-keeps-records-before-its-base`.
+
+**Found by:** reading the code, along with [the same bug of new objects](record-deleted-before-its-upload-is-never-erased.md).
 
 **Cause:** `Listing::cut_by` goes by the name, whose base is the start.
 

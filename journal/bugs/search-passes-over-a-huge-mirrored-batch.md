@@ -1,13 +1,19 @@
 # search-passes-over-a-huge-mirrored-batch
 
-**Status:** open, not reproduced. **Kind:** E.
+**Status:** partly fixed. **Kind:** E.
 
-**What is left:** A search by time misses the records that lie beyond the first 64 MiB of a mirrored batch, once inflated, and answers with a later offset.
+**What is left:** A search by time answers with too early an offset if its record lies beyond the first 64 MiB of a mirrored batch, once inflated. The offset is in the right batch, and comes with the batch's greatest time.
 
 **Met:** in rare faults.
 
+**Test:** `a_search_by_time_is_exact_at_the_end_of_a_huge_batch`.
+
 **Found by:** reading the code, beside [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md).
 
-**Cause:** `Search::first_in` in `api/src/data/list_offsets.rs` takes a batch that it cannot read to the end for one without a match.
+**The cause.** `Search::first_in` in `api/src/data/list_offsets.rs` took a batch that it could not read to the end for one without a match. It answered with a later offset, so a consumer missed records. Nor was that work charged to the user.
 
-**A fix to try:** Answer with the first offset that was not read, which misses nothing. An exact answer needs another thread.
+**The fix.** It answers with the first offset that it has not read, which misses nothing, and counts what it has inflated.
+
+**The tests.** `a_search_by_time_passes_over_no_record_of_a_huge_batch`.
+
+**A fix to try:** Read such a batch on another thread. The data thread cannot spare the time for a gigabyte.

@@ -1,10 +1,12 @@
 # unseen-damage-is-a-second-disk
 
-**Status:** open, not reproduced. **Kind:** A.
+**Status:** partly fixed. **Kind:** A.
 
 **What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part, short of parity within each copy, which would cover only small damage.
 
 **Met:** in rare faults.
+
+**Test:** `a_wipe_costs_nothing_although_one_bit_of_the_other_copy_has_flipped`.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 

@@ -17,19 +17,37 @@ from tiers import await_cold, fill, local_start, with_store
 from tiers_after_disasters import start
 
 
-@case
-def record_deleted_before_its_upload_is_never_erased(cluster):
-    """DeleteRecords cuts a batch that is uploaded just afterwards. In the control it is uploaded first."""
+def delete_the_secret(cluster):
     store = with_store(cluster, 3, settings="remote.storage.enable=true local.retention.ms=4000")
     must(cluster, "settings set erasure.deadline.ms=30000")
     assert put(cluster, "t", batch_of([(b"k", b"the-secret"), (b"k", b"what-stays")]))
     FAULT or await_cold(cluster, 2)
     cluster.delete_records("t", 1), await_cold(cluster, 2)
     assert offset_at(cluster, EARLIEST) == (0, 1)
+    return store
+
+
+def secret_left_in(cluster, store):
     time.sleep(90)
     assert cluster.read("t") == ["what-stays"]
     held = [it.name[:24] for it in files_of_partition(store) if b"the-secret" in it.read_bytes()]
     return held and f"after three times the deadline the deleted record is in the object {held[0]}"
+
+
+@case
+def record_deleted_before_its_upload_is_never_erased(cluster):
+    """DeleteRecords cuts a batch that is uploaded just afterwards. In the control it is uploaded first."""
+    return secret_left_in(cluster, delete_the_secret(cluster))
+
+
+@case
+def older_object_keeps_records_before_its_base(cluster):
+    """The same in the last release, which is then upgraded. In the control the batch is uploaded first."""
+    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    store = delete_the_secret(cluster)
+    cluster.shoal = new
+    roll(cluster, new), must(cluster, "raise-version 11")
+    return secret_left_in(cluster, store)
 
 
 @case

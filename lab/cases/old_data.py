@@ -363,6 +363,17 @@ def open_transaction_keeps_a_full_cluster_full(cluster):
 
 
 @case
+def full_cluster_cannot_end_a_transaction(cluster):
+    """Every disk fills with expired records behind an open transaction, and nobody helps. In the control nothing fills."""
+    small_disks(cluster, 3, 150), cluster.grow(3)
+    cluster.create("t", "--partitions 1 --set segment.bytes=10000000 --set retention.ms=1000")
+    begin(_writer := producer(cluster, "a", **{"transaction.timeout.ms": 90_000}), "open", "t")
+    FAULT and fill_by_writing(cluster)
+    if not until(150, lambda: time.sleep(1) or cluster.write("t", batch(b"k", b"v"))):
+        return "a minute after the transaction has timed out no write is taken"
+
+
+@case
 def folder_object_stops_all_emptying(cluster):
     """One partition's folder in S3 has an empty object whose key ends with a slash, as copying tools make. Four tiered topics
     are deleted."""

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, TokenBucket};
-use shoal_metadata::{BrokerState, Image, Task};
+use shoal_metadata::{BrokerState, Image, Task, Topic};
 use shoal_storage::{Log, Lsn, Store};
 use shoal_tier::Tiering;
 
@@ -29,6 +29,8 @@ pub struct Context {
     pub controller: Option<BrokerId>,
     pub controller_since: Moment,
     pub disk_full: bool,
+    /// The disk is full, but has half of its margin left. See [`Self::may_use_margin`].
+    pub has_margin: bool,
     /// A follower has shown that this run has forgotten records, and it is about to exit.
     pub is_reverted: bool,
     /// The disk is so far behind that writes are refused.
@@ -96,6 +98,7 @@ impl Context {
             controller: None,
             controller_since: Moment::START,
             disk_full: false,
+            has_margin: false,
             is_reverted: false,
             overwhelmed: false,
             comparisons: Default::default(),
@@ -169,8 +172,17 @@ impl Context {
         self.owed_compactions.extend(log.must_compact_first(log.start()).then_some(id));
     }
 
-    pub fn may_take(&mut self, bytes: usize) -> Result<(), Refusal> {
-        if self.disk_full || self.overwhelmed || !self.store.can_store(bytes) {
+    /// Retention waits for open transactions, so their coordinators must be able to abort them on disks that are full.
+    pub fn may_use_margin(&self, id: PartitionId) -> bool {
+        self.has_margin && self.keeps_decisions(id)
+    }
+
+    pub fn keeps_decisions(&self, id: PartitionId) -> bool {
+        self.image.topic(id.topic).is_some_and(|topic| &*topic.name == Topic::OF_TRANSACTIONS)
+    }
+
+    pub fn may_take(&mut self, id: PartitionId, bytes: usize) -> Result<(), Refusal> {
+        if self.disk_full && !self.may_use_margin(id) || self.overwhelmed || !self.store.can_store(bytes) {
             return Err(Refusal::DiskTrouble);
         }
         if self.controller.is_none() && self.image.settings().writes_need_controller {

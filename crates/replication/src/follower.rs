@@ -117,7 +117,7 @@ impl Follower {
 
     fn ask_for_batches(&self, cx: &mut Context) {
         let (id, position) = (self.session.partition, self.position(cx));
-        let is_in_sync = || cx.image.partition(id).is_some_and(|it| it.in_sync().any(|it| it == cx.me.id));
+        let is_in_sync = || self.is_in_sync(cx);
         let opening = if cx.copying == Copying::Nothing || position.is_full && !is_in_sync() {
             FromFollower::Leave(position)
         } else {
@@ -138,9 +138,14 @@ impl Follower {
         }
     }
 
+    fn is_in_sync(&self, cx: &Context) -> bool {
+        cx.image.partition(self.session.partition).is_some_and(|it| it.in_sync().any(|it| it == cx.me.id))
+    }
+
     fn position(&self, cx: &Context) -> Position {
         let log = cx.log(self.session.partition);
-        let is_full = cx.copying == Copying::UpToEpochStart || self.unfit_bytes.is_some();
+        let uses_margin = cx.may_use_margin(self.session.partition) && self.is_in_sync(cx);
+        let is_full = cx.copying == Copying::UpToEpochStart && !uses_margin || self.unfit_bytes.is_some();
         let (start, end, committed, purged) = (log.start(), log.end(), log.committed(), log.purged());
         Position {
             last: log.reign_at(end - 1),

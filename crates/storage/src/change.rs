@@ -56,6 +56,8 @@ pub(crate) enum Change {
     Checksums(Vec<FirstChecksum>),
     /// Since version 11: raises [`Log::tier_start`](crate::Log::tier_start).
     TierStart(Offset),
+    /// Since version 11: the log's start, while it [is newly tiered](crate::Log::is_newly_tiered).
+    UntieredStart(Option<Offset>),
 }
 
 impl Change {

@@ -45,6 +45,9 @@ pub(crate) struct Checkpoint {
     /// Since version 11, of the batches in segments that are not committed.
     #[serde(deserialize_with = "or_default")]
     pub fingerprints: Vec<(PartitionId, Vec<Fingerprint>)>,
+    /// Since version 11, of the logs that have deleted records and were then tiered, until their tiers meet them.
+    #[serde(deserialize_with = "or_default")]
+    pub untiered_starts: Vec<(PartitionId, Offset)>,
 }
 
 impl Checkpoint {
@@ -62,6 +65,7 @@ impl Checkpoint {
         transactions: Vec::new(),
         tier_starts: Vec::new(),
         fingerprints: Vec::new(),
+        untiered_starts: Vec::new(),
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.

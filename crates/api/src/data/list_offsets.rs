@@ -523,22 +523,36 @@ impl Search {
         if batch.header().max_timestamp() < self.time {
             return None;
         }
-        let epoch = batch.header().leader_epoch().0;
-        // Every batch was read through when it was produced, so neither of these fails.
-        let mut records = Records::of(batch).ok()?;
-        let mut found = None;
-        while found.is_none()
-            && let Some(record) = records.next_record().ok()?
-        {
-            if record.timestamp >= self.time && record.offset >= start {
-                found = Some(Found { offset: record.offset, time: record.timestamp, epoch });
-                if self.greatest.is_some() {
-                    (self.greatest, self.time) = (found.take(), record.timestamp.saturating_add(1));
+        let (header, mut records) = (batch.header(), Records::of(batch));
+        let (epoch, mut unread, mut found) = (header.leader_epoch().0, header.base_offset().max(start), None);
+        while found.is_none() {
+            match records.as_mut().map(Records::next_record) {
+                Ok(Ok(None)) => break,
+                Ok(Ok(Some(record))) if record.offset < start => {}
+                Ok(Ok(Some(record))) => {
+                    unread = record.offset.saturating_add(1);
+                    found = self.weigh(Found { offset: record.offset, time: record.timestamp, epoch });
+                }
+                // A mirror's batch may inflate to more than this thread has time for. Whoever reads from here misses nothing.
+                Ok(Err(_)) | Err(_) => {
+                    if unread < header.end_offset() {
+                        found = self.weigh(Found { offset: unread, time: header.max_timestamp(), epoch });
+                    }
+                    break;
                 }
             }
         }
-        if records.inflated() > 0 {
-            *searched_bytes += records.inflated() + COMPRESSED_BYTE * batch.len();
+        if let Ok(inflated @ 1..) = records.map(|it| it.inflated()) {
+            *searched_bytes += inflated + COMPRESSED_BYTE * batch.len();
+        }
+        found
+    }
+
+    /// Returns the candidate if it ends the search.
+    fn weigh(&mut self, candidate: Found) -> Option<Found> {
+        let mut found = Some(candidate).filter(|it| it.time >= self.time);
+        if found.is_some() && self.greatest.is_some() {
+            (self.greatest, self.time) = (found.take(), candidate.time.saturating_add(1));
         }
         found
     }

@@ -11,6 +11,7 @@ use shoal_records::{Codec, marker_batch};
 use crate::cluster::{Cluster, TOPIC, partition};
 use crate::groups;
 use crate::locked::allowing;
+use crate::offsets::look_up;
 use crate::requests::{batch, fetch, fetched, produce, small};
 
 fn mirrored(is_promoted: bool) -> Record {
@@ -315,4 +316,29 @@ fn no_change_that_was_planned_before_a_promotion_is_made_after_it() {
             .map(|it| it.error_code),
     );
     assert_eq!(codes, [PolicyViolation.code(); 6]);
+}
+
+/// What searches find in 70 records of 1 MiB, whose times are their offsets, and a small one behind them.
+fn found_in_a_huge_batch<const N: usize>(times: [i64; N]) -> [i64; N] {
+    let cluster = &mut Cluster::new(1).upgraded();
+    cluster.commit([mirrored(false)]);
+    let huge = batch(&Vec::from_iter(0..70), 1 << 20, Codec::Zstd, None);
+    for (end, batch) in [(0, huge), (70, batch(&[70], 1, Codec::None, None))] {
+        assert_eq!(outcome(cluster, &copy_of(end, &batch.place(end, LeaderEpoch(0)))), None);
+    }
+    times.map(|time| look_up(cluster, 0, 7, time).unwrap().0)
+}
+
+/// `journal/bugs/search-passes-over-a-huge-mirrored-batch.md`
+#[test]
+fn a_search_by_time_passes_over_no_record_of_a_huge_batch() {
+    let [early, late, behind] = found_in_a_huge_batch([5, 68, 70]);
+    assert_eq!((early, behind), (5, 70));
+    assert!((63..=68).contains(&late), "{late}");
+}
+
+#[test]
+#[should_panic(expected = "the search is exact")]
+fn a_search_by_time_is_exact_at_the_end_of_a_huge_batch() {
+    assert_eq!(found_in_a_huge_batch([68]), [68], "the search is exact");
 }

@@ -23,7 +23,7 @@ fn list(time: i64) -> ListOffsetsRequest {
 }
 
 /// The offset and its time, or the error.
-fn look_up(cluster: &mut Cluster, broker: usize, version: i16, time: i64) -> Result<(i64, i64), i16> {
+pub fn look_up(cluster: &mut Cluster, broker: usize, version: i16, time: i64) -> Result<(i64, i64), i16> {
     let found = cluster.ask(broker, version, &list(time)).topics.remove(0).partitions.remove(0);
     if found.error_code == 0 { Ok((found.offset, found.timestamp)) } else { Err(found.error_code) }
 }

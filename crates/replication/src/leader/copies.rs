@@ -15,7 +15,7 @@ impl Leader {
         batches: Vec<NewBatch>,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
-        cx.may_take(batches.iter().map(|batch| batch.len()).sum())?;
+        cx.may_take(self.id, batches.iter().map(|batch| batch.len()).sum())?;
         self.begin_write(cx)?;
         if cx.log(self.id).end() != log_end {
             mark!("replication: a mirror's write does not continue the log");

@@ -52,7 +52,7 @@ fn tell_if(
 impl Leader {
     pub fn append_marker(&mut self, cx: &mut Context, marker: Marker, waiter: Waiter) -> Result<(), Refusal> {
         let batch = marker_batch(marker, cx.store.timekeeper().time(cx.now).unix_ms);
-        let outcome = cx.may_take(batch.len()).and_then(|()| {
+        let outcome = cx.may_take(self.id, batch.len()).and_then(|()| {
             // They would open another transaction, about which nobody has asked the coordinator.
             self.writes.give_up_doubted_of(cx, marker.producer.id);
             if self.followers.can_take_writes() || self.writes.stuck || !self.followers.can_commit() {

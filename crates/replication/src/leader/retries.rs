@@ -59,7 +59,7 @@ impl Leader {
         let check = self.decide(cx, &batch, shown)?;
         // After an error that it retries, librdkafka takes the next batch's success for this one's too.
         if check != Some(SequenceCheck::Reused) {
-            cx.may_take(batch.len())?;
+            cx.may_take(self.id, batch.len())?;
         }
         if let Some(check) = check {
             return self.take(cx, batch, check, waiter);

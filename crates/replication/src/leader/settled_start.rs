@@ -77,7 +77,7 @@ impl SettledStart {
 
 /// A topic that has just been tiered keeps its start as it did before, until the store has been heard.
 fn tier_to_go_by(log: &Log) -> Option<Range<Offset>> {
-    log.remote().filter(|it| !(it.is_empty() && it.end < log.start() && log.starts_as_untiered()))
+    log.remote().filter(|_| !log.is_newly_tiered())
 }
 
 /// The start that a session began with is on the follower's disk only once it has reported a sync.

@@ -180,9 +180,13 @@ impl Replicas {
             Health { full: true, .. } => Copying::UpToEpochStart,
             _ => Copying::All,
         };
-        if std::mem::replace(&mut self.cx.copying, copying) != copying {
+        let has_margin = health.full && self.cx.store.has_half_its_margin();
+        let concerns_all = std::mem::replace(&mut self.cx.copying, copying) != copying;
+        if std::mem::replace(&mut self.cx.has_margin, has_margin) != has_margin || concerns_all {
             for role in self.roles.values_mut() {
-                if let Role::Follower(follower) = role {
+                if let Role::Follower(follower) = role
+                    && (concerns_all || self.cx.keeps_decisions(follower.session.partition))
+                {
                     follower.open_session(&mut self.cx);
                 }
             }

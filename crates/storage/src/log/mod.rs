@@ -59,6 +59,8 @@ pub struct Log {
     pub(crate) remote: Option<std::ops::Range<Offset>>,
     /// Its start when it was tiered, if this run has known it before that.
     pub(crate) untiered_start: Option<Offset>,
+    /// The same as recovery would find it. It is kept only until the tier meets the log.
+    pub(crate) logged_untiered_start: Option<Offset>,
     /// The high watermark that recovery would find.
     pub(crate) logged_commit: Offset,
     /// The number of the first checkpoint that has the segments of its last flush.
@@ -355,6 +357,7 @@ impl Log {
             | Change::Transactions(..)
             | Change::Checksums(_)
             | Change::TierStart(_)
+            | Change::UntieredStart(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -434,6 +437,10 @@ impl Log {
             }
             Change::TierStart(start) => {
                 self.state.tier_start = self.start().min(*start);
+                Vec::new()
+            }
+            Change::UntieredStart(start) => {
+                self.logged_untiered_start = *start;
                 Vec::new()
             }
             Change::Uptime(_) => Vec::new(),

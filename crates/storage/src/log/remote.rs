@@ -13,9 +13,10 @@ impl Log {
         self.remote.clone()
     }
 
-    /// Whether its start has counted as the partition's own, since the topic was not tiered.
-    pub fn starts_as_untiered(&self) -> bool {
-        self.remote.is_none() || Some(self.start()) == self.untiered_start
+    /// Whether it had deleted records when it was tiered, and the metadata has yet to hear of that.
+    pub fn is_newly_tiered(&self) -> bool {
+        self.remote().is_some_and(|it| it.is_empty() && it.end < self.start())
+            && Some(self.start()) == self.untiered_start.or(self.logged_untiered_start)
     }
 
     /// The log start offset that clients know. Records before [`Self::start`] are only in the object store.

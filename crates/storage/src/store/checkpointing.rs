@@ -190,6 +190,9 @@ impl Store {
                 .map(|(&id, log)| (id, log.tail.flushed_fingerprints(log.committed())))
                 .filter(|it| !it.1.is_empty())
                 .collect(),
+            untiered_starts: (self.logs.iter())
+                .filter_map(|(&id, log)| Some((id, log.logged_untiered_start?)))
+                .collect(),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo, erases);
         if erases {

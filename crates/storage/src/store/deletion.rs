@@ -1,7 +1,7 @@
 //! What the store is told about time and deletion. It finds out what has expired, and says so, but it deletes
 //! only on its caller's word, so that all the replicas of a partition delete the same.
 
-use shoal_base::{Date, Now, Offset, PartitionId, Skip, Timekeeper};
+use shoal_base::{Date, Now, Offset, PartitionId, Skip, Timekeeper, Version};
 
 use super::Store;
 use crate::change::Change;
@@ -48,6 +48,10 @@ impl Store {
             log.untiered_start = Some(log.start());
         }
         log.remote = remote;
+        let start = log.is_newly_tiered().then(|| log.start());
+        if start != log.logged_untiered_start && (start.is_none() || self.wal.version() >= Version::THIRD) {
+            self.record(id, Change::UntieredStart(start));
+        }
         self.sweep.touched |= has_changed;
         has_changed
     }

@@ -483,6 +483,7 @@ impl Store {
             | Change::Transactions(..)
             | Change::Checksums(_)
             | Change::TierStart(_)
+            | Change::UntieredStart(_)
             | Change::Uptime(_) => {
                 return Vec::new();
             }

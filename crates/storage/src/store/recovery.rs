@@ -105,6 +105,7 @@ impl Store {
             transactions,
             tier_starts,
             fingerprints,
+            untiered_starts,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -154,6 +155,9 @@ impl Store {
         }
         for (id, transactions) in transactions {
             store.logs.entry(id).and_modify(|log| log.set_transactions(transactions));
+        }
+        for (id, start) in untiered_starts {
+            store.logs.entry(id).and_modify(|log| log.logged_untiered_start = Some(start));
         }
         for (id, flushed) in fingerprints {
             store.logs.entry(id).and_modify(|log| log.tail.restore_fingerprints(flushed));

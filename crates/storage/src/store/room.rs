@@ -77,6 +77,11 @@ impl Store {
         !self.wal.is_stuck() && !self.background.is_stuck() && has >= needs + 2 * bytes as u64
     }
 
+    pub fn has_half_its_margin(&self) -> bool {
+        // A batch takes room twice.
+        self.can_store(self.limits.margin as usize / 4)
+    }
+
     /// From where on this log's batches were taken in on an old measure of the disk, and have found no room there.
     pub fn unstored_from(&self, id: PartitionId) -> Option<Offset> {
         self.wal.unstored_from(id)

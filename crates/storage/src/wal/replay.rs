@@ -127,17 +127,22 @@ impl<'a> Replay<'a> {
             .extend(later.iter().map(|&it| (it.name(), if it == shared.file { shared.position } else { 0 })));
 
         let (mut files, mut highest, mut last_error) = (Vec::new(), 0, None);
+        let mut may_hide_frame = false;
         for (name, from) in rests {
             let mut reader = Reader::new(self.disk.open_existing(&name)?)?;
             let (mut numbered, mut unreadable) = (Vec::new(), Vec::new());
+            // Frames lie one behind the other, so a further one in this file begins no later than here.
+            let mut next_by = from;
             for at in (from..reader.size).step_by(BLOCK) {
                 match reader.header_at(at) {
                     Ok(Some(header)) if header.number >= number => {
                         highest = highest.max(header.number);
+                        next_by = next_by.max(at + header.frame_size());
                         numbered.push(at);
                     }
                     Ok(_) => {}
                     Err(error) => {
+                        may_hide_frame |= at <= next_by;
                         unreadable.push(at);
                         last_error = Some(error);
                     }
@@ -170,9 +175,9 @@ impl<'a> Replay<'a> {
             Some(_) if self.is_cut => Some("a file of the journal has been cut short".to_owned()),
             _ => None,
         };
-        // Behind a WAL that ends as it should, blocks hold nothing. Behind another, they may hold records.
-        let ends_badly = shortfall.is_some() || files.iter().any(|file| !file.numbered.is_empty());
-        match last_error.filter(|_| ends_badly) {
+        // Behind a loss, any block may hold records. A frame that is not whole is the last, if no other can have followed it.
+        let is_torn = files.iter().any(|file| !file.numbered.is_empty());
+        match last_error.filter(|_| shortfall.is_some() || is_torn && may_hide_frame) {
             Some(error) => Err(error),
             None => Ok(Remains { lacks_frame: lacks_frame && shortfall.is_some(), shortfall, files }),
         }

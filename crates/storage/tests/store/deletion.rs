@@ -192,3 +192,22 @@ fn a_tail_that_is_flushed_late_is_divided_by_the_segments_age() {
     rig.wait(13);
     assert_eq!(rig.log().start(), 1);
 }
+
+/// Metadata that has gone back shows an empty tier too, and the store may then hold what the log has let go.
+#[test]
+fn a_log_is_newly_tiered_across_restarts_until_its_tier_has_met_it() {
+    for (has_met, batches) in [(false, 1), (false, 100), (true, 1), (true, 100)] {
+        let mut rig = Rig::new(keep_all());
+        rig.store.set_version(shoal_base::Version::THIRD);
+        rig.fill(5);
+        rig.commit_all();
+        rig.store.raise_start(P, 3);
+        for remote in [None, Some(0..0), Some(if has_met { 0..5 } else { 0..0 })] {
+            rig.store.set_remote(P, remote);
+        }
+        rig.fill(batches);
+        let mut rig = rig.after_power_cut(0);
+        rig.store.set_remote(P, Some(0..0));
+        assert_eq!(rig.log().is_newly_tiered(), !has_met);
+    }
+}

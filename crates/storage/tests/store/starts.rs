@@ -260,6 +260,46 @@ fn a_block_of_the_wal_that_cannot_be_read_stops_a_start_only_if_it_may_hold_a_fr
     }
 }
 
+/// `journal/bugs/start-is-refused-for-good.md`
+#[test]
+fn beside_a_torn_frame_an_unreadable_block_stops_a_start_only_where_the_next_would_begin() {
+    let (rig, batches) = written(3);
+    rig.disk.open("journal-0").unwrap().resize(8 * BLOCK as u64).unwrap();
+    damage_frame(&rig.disk, 2);
+    for block in 0..8 {
+        let after = with_bad_sector(&rig, "journal-0", block * BLOCK as u64..block * BLOCK as u64 + 512);
+        assert_eq!(after.is_ok(), block > 3, "block {block}");
+        if let Ok(mut after) = after {
+            assert_eq!((after.read_all(P), is_disowned(&after.disk)), (batches[..2].to_vec(), false));
+            assert!(after.disk.open_existing("journal-torn.lost").is_ok());
+        }
+    }
+}
+
+#[test]
+fn an_unreadable_frame_behind_one_that_has_lost_its_last_block_is_not_overwritten() {
+    let (mut rig, _) = written(1);
+    for offset in 1..31 {
+        rig.store.append(rig.now, P, NewBatch::wrap(&[7; 100], 1, 0, None).place(offset, Default::default()));
+    }
+    rig.settle();
+    rig.append(None);
+    rig.disk.open_existing("journal-0").unwrap().write_at(2 * BLOCK as u64, &[0; BLOCK]).unwrap();
+    assert!(with_bad_sector(&rig, "journal-0", 3 * BLOCK as u64..4 * BLOCK as u64).is_err());
+    assert!(offsets_kept(&Rig::on(rig.disk.copy()).disk).contains(&31));
+}
+
+/// `journal/bugs/start-is-refused-for-good.md`
+#[test]
+#[should_panic(expected = "a start needs no room")]
+fn a_start_on_a_full_disk_keeps_what_lies_behind_damage() {
+    let (rig, _) = written(5);
+    damage_frame(&rig.disk, 1);
+    rig.disk.fill_despite_reserve(0);
+    assert!(Store::recover_with(&rig.disk, Limits::tiny()).is_ok(), "a start needs no room");
+    assert!(offsets_kept(&rig.disk).is_superset(&[2, 3, 4].into()));
+}
+
 #[test]
 fn unreadable_blocks_behind_a_damaged_frame_are_not_overwritten() {
     let (rig, _) = written(4);

@@ -7,6 +7,7 @@ use shoal_metadata::ReplicaState;
 use shoal_sim::{Drive, HANG, JobKind, Producer, Setup, Sim, TopicPartition, ms, secs};
 
 use crate::cast::*;
+use crate::restores::back_up;
 
 const EIO: i32 = 5;
 const EUCLEAN: i32 = 117;
@@ -248,6 +249,21 @@ fn a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_recor
             assert_eq!(sim.records_on_disk(B, &partition), 101 - i32::from(has_rotted));
         });
     }
+}
+
+/// `journal/bugs/unseen-damage-is-a-second-disk.md`. It takes parity within each copy.
+#[test]
+#[should_panic(expected = "one bad bit costs no record")]
+fn a_wipe_costs_nothing_although_one_bit_of_the_other_copy_has_flipped() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        sim.allow_alarms();
+        flip(sim, A, 1000);
+        sim.wipe(B, &[Drive::Logs]);
+        sim.start(B);
+        sim.sleep(FOUND).await;
+        assert_eq!(sim.records_on_disk(B, &partition), 101, "one bad bit costs no record");
+    });
 }
 
 async fn await_move(sim: &Sim, partition: &TopicPartition) {
@@ -540,21 +556,41 @@ fn a_record_that_was_given_up_stays_so_when_a_move_is_cancelled() {
     });
 }
 
+async fn give_up_before_b_is_mounted(sim: &Sim, partition: &TopicPartition) {
+    sim.crash(B);
+    let backup = sim.copy_disks(B);
+    sim.wipe(B, &[Drive::Logs]);
+    flip(sim, A, 1000);
+    sim.start(B);
+    await_alarm(sim).await;
+    give_up(sim, partition, A).await;
+    await_repairing(sim, partition, &[A, B]).await;
+    sim.configure_topic("t", &[("unclean.record.skip.enable", "false".to_owned())]).await;
+    sim.restore(&backup, &[Drive::Logs]);
+    sim.start(B);
+}
+
 #[test]
 fn a_record_that_was_given_up_stays_so_when_a_disk_is_mounted_late() {
     apart(async |sim| {
         let (partition, _) = on_disk(sim, &[A, B]).await;
-        sim.crash(B);
-        let backup = sim.copy_disks(B);
-        sim.wipe(B, &[Drive::Logs]);
-        flip(sim, A, 1000);
-        sim.start(B);
-        await_alarm(sim).await;
-        give_up(sim, &partition, A).await;
-        await_repairing(sim, &partition, &[A, B]).await;
-        sim.configure_topic("t", &[("unclean.record.skip.enable", "false".to_owned())]).await;
-        sim.restore(&backup, &[Drive::Logs]);
-        sim.start(B);
+        give_up_before_b_is_mounted(sim, &partition).await;
+        assert_both_serve_the_same(sim, &partition).await;
+    });
+}
+
+/// `journal/bugs/deletion-that-no-replica-reports-is-forgotten.md`
+#[test]
+#[should_panic(expected = "the copies differ")]
+fn a_record_that_was_given_up_stays_so_when_the_metadata_goes_back() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        let backups = back_up(sim);
+        give_up_before_b_is_mounted(sim, &partition).await;
+        sim.sleep(FOR_GOOD).await;
+        blackout(sim);
+        sim.restore_all_metadata(&backups);
+        sim.heal();
         assert_both_serve_the_same(sim, &partition).await;
     });
 }

@@ -622,7 +622,6 @@ fn the_next_leader_of_a_newly_tiered_topic_needs_no_store() {
 }
 
 #[test]
-#[should_panic(expected = "the start waits for the store")]
 fn a_restarted_leader_of_a_newly_tiered_topic_needs_no_store() {
     expect_start_of_newly_tiered_topic_at(A);
 }

@@ -150,17 +150,28 @@ fn on_full_disks_retention_waits_until_the_transaction_is_aborted_but_not_for_it
     }
 }
 
+#[test]
+fn a_coordinator_aborts_a_transaction_in_the_margin_of_full_disks() {
+    // The margin of a real broker.
+    let setup = Setup { storage: Default::default(), ..Setup::of(3) };
+    time_out_on_full_disks(setup.storage.margin() - 1, setup);
+}
+
 /// `journal/bugs/full-cluster-cannot-end-a-transaction.md`
 #[test]
 #[should_panic(expected = "it goes although the coordinator is full")]
 fn retention_passes_a_transaction_that_has_timed_out_although_every_disk_is_full() {
-    shoal_sim::script(Setup::of(3), async |sim| {
+    time_out_on_full_disks(0, Setup::of(3));
+}
+
+fn time_out_on_full_disks(bytes_left: u64, setup: Setup) {
+    script(setup, async move |sim| {
         let brokers = sim.brokers();
         let partitions = [sim.create_partition_with("t", &brokers, &[("retention.ms", "500")]).await];
         sim.dedicate_to_transactions(&partitions[0], Cleanup::Delete);
         let mut producer = producer(sim, Flow::Implicit, secs(40)).await;
         write(&mut producer, &partitions).await;
-        brokers.iter().for_each(|&it| sim.fill_disk(it, Drive::Logs, 0));
+        brokers.iter().for_each(|&it| sim.fill_disk(it, Drive::Logs, bytes_left));
         let is_full = |&it: &BrokerId| sim.image().broker_state(it) == Some(BrokerState::Full);
         sim.expect(secs(30), "all are full", || brokers.iter().all(is_full)).await;
         let start = || sim.log_of(brokers[0], &partitions[0]).unwrap().start;
