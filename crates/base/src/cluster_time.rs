@@ -29,6 +29,8 @@ pub struct Date {
     pub possible_ms: RangeInclusive<i64>,
     /// The broker has only just asked the others, so for a moment this is its own clock and nothing more.
     pub pending: bool,
+    /// No date has been agreed in this run, and the estimate is merely the latest that any clock has shown.
+    pub by_fastest_clock: bool,
 }
 
 impl Date {
@@ -44,6 +46,7 @@ impl Date {
             agreed: false,
             possible_ms: now.unix_ms..=now.unix_ms,
             pending: false,
+            by_fastest_clock: false,
         }
     }
 }
@@ -147,6 +150,14 @@ impl Timekeeper {
             return now.unix_ms;
         }
         date_ms.saturating_add(self.date.as_ref().map_or(0, |date| date.lag_ms))
+    }
+
+    /// What certificates and tokens are judged by. Only a majority overrules our own clock.
+    pub fn date_for_logins(&self, now: Now) -> i64 {
+        match &self.date {
+            Some(date) if date.by_fastest_clock => now.unix_ms,
+            _ => self.timestamp(now),
+        }
     }
 
     /// The dates that it may be. A client's timestamp is refused only if it fits none of them.

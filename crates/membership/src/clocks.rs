@@ -180,7 +180,7 @@ impl Clocks {
             let slowest = self.answers.values().map(|&(_, _, took)| took).max().unwrap_or_default();
             self.lag_ms = slowest.as_millis() as i64;
             let date =
-                Date { as_of: now, unix_ms, lag_ms: self.lag_ms, agreed: true, possible_ms, pending: false };
+                Date { unix_ms, lag_ms: self.lag_ms, agreed: true, possible_ms, ..Date::by_own_clock(now) };
             return Comparison { date, state: judge(ahead_ms, recorded) };
         }
 
@@ -204,15 +204,25 @@ impl Clocks {
         let told = self.before_setback(now.at).map(|(date, _)| date);
         let known = span(readings.iter().copied().chain([now.unix_ms, first]).chain(carried).chain(told));
         let pending = self.panel.len() > 1 && self.pending_until.is_some_and(|until| now.at < until);
-        let (unix_ms, possible_ms) = match (self.panel.len(), carried) {
-            (1, _) => (now.unix_ms, known),
-            _ if pending => (now.unix_ms, known),
-            (_, Some(carried)) => (carried, known),
+        let fastest = *known.end();
+        let (estimate, possible_ms) = match (self.panel.len(), carried) {
+            (1, _) => (Some(now.unix_ms), known),
+            _ if pending => (Some(now.unix_ms), known),
+            (_, Some(_)) => (carried, known),
             // Of two clocks that disagree, one may be right. Of more, most are wrong, as when a blackout has reset them all.
-            (2, None) if readings.len() == 2 => (*known.end(), known),
-            (_, None) => (*known.end(), i64::MIN..=i64::MAX),
+            (2, None) if readings.len() == 2 => (None, known),
+            (_, None) => (None, i64::MIN..=i64::MAX),
         };
-        Date { as_of: now, unix_ms, lag_ms: self.lag_ms, agreed: false, possible_ms, pending }
+        let (unix_ms, by_fastest_clock) = (estimate.unwrap_or(fastest), estimate.is_none());
+        Date {
+            as_of: now,
+            unix_ms,
+            lag_ms: self.lag_ms,
+            agreed: false,
+            possible_ms,
+            pending,
+            by_fastest_clock,
+        }
     }
 
     /// We carry an answer forward by our own two clocks, so it is worth nothing once those have parted.
@@ -396,6 +406,22 @@ mod tests {
         assert!(!is_true_date_possible(&mut newcomer, WEEK_MS + 1000, error_ms));
         assert!(is_true_date_possible(&mut witness, WEEK_MS + 1000, error_ms));
         assert!(witness.tell_of_setback(at(WEEK_MS + 1000), echo).is_none());
+    }
+
+    #[test]
+    fn only_a_majority_overrules_a_brokers_own_clock_for_logins() {
+        let (right, fast) = (Some(0), Some(WEEK_MS));
+        for panel in [
+            &[right, fast][..],
+            &[right, fast, None],
+            &[right, fast, None, None, None],
+            &[fast, right, right],
+            &[Some(-WEEK_MS), right, right],
+        ] {
+            let (date, mut keeper) = (compare(panel).date, Timekeeper::default());
+            keeper.set_date(date.clone());
+            assert_eq!(keeper.date_for_logins(date.as_of), TRUE_MS, "{panel:?}");
+        }
     }
 
     #[test]

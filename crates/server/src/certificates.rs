@@ -41,7 +41,7 @@ struct AgreedDate(Mutex<Timekeeper>);
 
 impl TimeProvider for AgreedDate {
     fn current_time(&self) -> Option<UnixTime> {
-        let unix_ms = self.0.lock().expect("a panic ends the process").timestamp(clock::now());
+        let unix_ms = self.0.lock().expect("a panic ends the process").date_for_logins(clock::now());
         Some(UnixTime::since_unix_epoch(Duration::from_millis(unix_ms.max(0) as u64)))
     }
 }

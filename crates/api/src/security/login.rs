@@ -423,7 +423,7 @@ impl Handler for SaslAuthenticateRequest {
             },
             Stage::Bearer => {
                 let provider = logins.policy.tokens.as_ref().expect("the mechanism was offered");
-                let unix_ms = replicas.timekeeper().time(now).unix_ms;
+                let unix_ms = replicas.timekeeper().date_for_logins(now);
                 match provider.read(&self.auth_bytes, unix_ms) {
                     // The key may be new, and is now being fetched.
                     Err(why @ shoal_auth::Error::UnknownKey) => {
