@@ -37,8 +37,9 @@ pub struct Tls {
     surplus: BytesMut,
     /// Encrypted, but more than the socket had room for.
     unwritten_bytes: usize,
-    /// The other side has said goodbye, which the reader is told after all that came before.
+    /// The other side has said goodbye or the session has failed, which the reader is told after all that came before.
     ended: bool,
+    failure: Option<io::Error>,
 }
 
 impl Tls {
@@ -50,6 +51,7 @@ impl Tls {
             surplus: BytesMut::new(),
             unwritten_bytes: 0,
             ended: false,
+            failure: None,
         }
     }
 
@@ -77,7 +79,7 @@ impl Tls {
             return Ok(count);
         }
         if self.ended {
-            return Err(ErrorKind::UnexpectedEof.into());
+            return Err(self.failure.take().unwrap_or_else(|| ErrorKind::UnexpectedEof.into()));
         }
         let decrypted = CIPHERTEXT.with_borrow_mut(|ciphertext| {
             if !self.undecrypted.is_empty() {
@@ -118,9 +120,13 @@ impl Tls {
         let until = (ciphertext.len() > LEAST_READ_BYTES).then(|| clock::moment() + TIME_TO_DECRYPT);
         let mut filled = 0;
         while !ciphertext.is_empty() && !self.ended {
-            self.session.read_tls(&mut ciphertext)?;
-            let state = self.session.process_new_packets();
-            self.ended = state.map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?.peer_has_closed();
+            let state = self.session.read_tls(&mut ciphertext).and_then(|_| {
+                self.session.process_new_packets().map_err(|why| io::Error::new(ErrorKind::InvalidData, why))
+            });
+            match state {
+                Ok(state) => self.ended = state.peer_has_closed(),
+                Err(why) => (self.ended, self.failure) = (true, Some(why)),
+            }
             let mut reader = self.session.reader();
             while let Ok(plain @ [_, ..]) = reader.fill_buf() {
                 let (fits, surplus) = plain.split_at(plain.len().min(into.len() - filled));
@@ -135,7 +141,7 @@ impl Tls {
                 break;
             }
         }
-        Ok(filled)
+        self.failure.take_if(|_| filled == 0 && self.surplus.is_empty()).map_or(Ok(filled), Err)
     }
 }
 
@@ -200,6 +206,24 @@ mod tests {
             client.read(&mut wire, &mut []).unwrap();
         }
         (client, broker)
+    }
+
+    #[test]
+    fn a_failure_is_told_after_all_that_came_before_it() {
+        for room in [7, MAX_READ_BYTES] {
+            let ((mut client, mut broker), mut wire) = (sessions(), VecDeque::new());
+            (0..10).for_each(|_| assert_eq!(client.write(&mut wire, &[IoSlice::new(&[1; 1000])]), 1000));
+            wire.extend([0xff; 30]);
+            let (mut scratch, mut count) = (vec![0; room], 0);
+            let failure = loop {
+                match broker.read(&mut wire, &mut scratch) {
+                    Ok(more) => count += more,
+                    Err(why) => break why.kind(),
+                }
+                assert!(broker.is_readable() || !wire.is_empty());
+            };
+            assert_eq!((count, failure), (10_000, ErrorKind::InvalidData));
+        }
     }
 
     #[test]
