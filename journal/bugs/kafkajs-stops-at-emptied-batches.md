@@ -8,7 +8,7 @@
 
 **The cause.** A fetch passes over only so many batches without records, and then sends the last. KafkaJS does not move on for such a batch, and kafka-go is not sent it.
 
-**The fix** (`api/src/data/fetch/bookmarks.rs`). The broker remembers how far the fetch got. If the connection asks for the same offset again, with the same isolation and under the same leader epoch, it goes on from there. To read on to a record within one fetch would have been work without a bound.
+**The fix** (`api/src/data/fetch/bookmarks.rs`). The broker remembers how far the fetch got. If a client asks for the same offset again, with the same isolation and under the same leader epoch, it goes on from there. To read on to a record within one fetch would have been work without a bound.
 
 **The tests.** The case of this name, and `a_client_that_asks_again_gets_past_more_emptied_batches_than_one_fetch_passes`.
 

@@ -298,6 +298,16 @@ fn an_emptied_batch_at_the_end_does_not_cut_a_long_poll_short() {
 /// As KafkaJS does after an answer without records.
 #[test]
 fn a_client_that_asks_again_gets_past_more_emptied_batches_than_one_fetch_passes() {
+    ask_again_among_emptied_batches(false);
+}
+
+/// As kafka-go does.
+#[test]
+fn a_client_that_connects_anew_each_time_gets_past_emptied_batches_too() {
+    ask_again_among_emptied_batches(true);
+}
+
+fn ask_again_among_emptied_batches(connects_anew: bool) {
     let mut cluster = compacted(|cluster| {
         for producer in 0..20 {
             let mut builder = BatchBuilder::default();
@@ -310,7 +320,10 @@ fn a_client_that_asks_again_gets_past_more_emptied_batches_than_one_fetch_passes
     });
     let (client, mut request) = (cluster.connect(0), fetch(&[(0, 0)]));
     request.topics[0].partitions[0].partition_max_bytes = 100;
-    let answers = [(); 20].map(|()| fetched(&cluster.call(client, 11, &request)).remove(0).2);
+    let answers = [(); 20].map(|()| {
+        let client = if connects_anew { cluster.connect(0) } else { client };
+        fetched(&cluster.call(client, 11, &request)).remove(0).2
+    });
     assert!(answers[0] < vec![19], "one fetch passes them all");
     assert_eq!(answers[19], [19]);
 }

@@ -328,13 +328,12 @@ impl Cursor {
         part: &mut Part,
         terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
-        let (connection, offset, &mut Terms { isolation, is_mirror, .. }) =
-            (self.place.0, self.offset, &mut *terms);
+        let (offset, &mut Terms { isolation, is_mirror, .. }) = (self.offset, &mut *terms);
         let asked = |replicas: &Replicas| {
             replicas.leader_of(id).filter(|_| !is_mirror).map(|(_, epoch)| Asked { offset, isolation, epoch })
         };
-        if part.batches.is_empty() && cx.bookmarks.has_any(connection) {
-            let last = asked(cx.replicas).and_then(|asked| cx.bookmarks.get(connection, id, asked));
+        if part.batches.is_empty() && cx.bookmarks.has_any(id) {
+            let last = asked(cx.replicas).and_then(|asked| cx.bookmarks.get(id, asked));
             part.batches.extend(last.filter(|last| last.end_offset() <= end));
         }
         let progress = self.read(id, end, cx.replicas, part, terms)?;
@@ -342,7 +341,7 @@ impl Cursor {
             && let Some(last) = part.batches.last().filter(|last| last.end_offset() < end)
             && let Some(asked) = asked(cx.replicas)
         {
-            cx.bookmarks.set(connection, id, asked, last);
+            cx.bookmarks.set(id, asked, last);
         }
         Ok(progress)
     }

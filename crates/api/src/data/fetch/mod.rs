@@ -229,7 +229,6 @@ impl Fetches {
         self.forget(connection);
         self.large_responses.forget(connection);
         self.endless_since.remove(&connection);
-        self.bookmarks.forget(connection);
         self.gone.push(connection);
     }
 
