@@ -28,13 +28,14 @@ const ENTRY_BYTES: u64 = 1 << 10;
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4).min(4));
     let mut builder = runtime::Builder::new_multi_thread();
-    builder.worker_threads(threads).thread_name("bucket").enable_all();
+    builder.worker_threads(threads).thread_name("bucket").thread_keep_alive(Duration::MAX).enable_all();
     builder.build().expect("the system allows another thread")
 });
 
-/// Otherwise the first call does, and panics if the system refuses them by then.
+/// Otherwise the first call does, and panics if the system refuses them by then. The same goes for the first of those
+/// that look names up, which is why none of them ends.
 pub fn start_threads() {
-    LazyLock::force(&RUNTIME);
+    RUNTIME.spawn_blocking(|| ());
 }
 
 #[derive(Clone)]

@@ -63,7 +63,7 @@ pub fn start(
     policy: Policy,
     request_sample: impl Fn(Delivery) + Send + 'static,
 ) -> io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = start_runtime()?;
     config.listener.set_nonblocking(true)?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(config.listener) })?;
     let serve = async move || {
@@ -89,6 +89,20 @@ pub fn start(
     };
     thread::Builder::new().name("http".into()).spawn(move || LocalSet::new().block_on(&runtime, serve()))?;
     Ok(())
+}
+
+/// Tokio looks names up on threads that it starts as needed, and panics if it has none and the system refuses one.
+/// So the first is started now, and none ends.
+fn start_runtime() -> io::Result<tokio::runtime::Runtime> {
+    const MOST_LOOKUPS_AT_ONCE: usize = 8;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder
+        .thread_name("http-names")
+        .max_blocking_threads(MOST_LOOKUPS_AT_ONCE)
+        .thread_keep_alive(Duration::MAX);
+    let runtime = builder.enable_all().build()?;
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
 }
 
 async fn greet(site: &Site, socket: TcpStream, from: IpAddr) {
