@@ -47,6 +47,8 @@ struct Pipe {
     is_broken: bool,
     /// Its client acknowledges no answer.
     is_deaf: bool,
+    /// It holds memory with a request that it does not finish or replies that it does not read, and may be closed for that.
+    is_hoarder: bool,
     held_bytes: usize,
     unwritten_bytes: usize,
     unpaid: Duration,
@@ -164,7 +166,9 @@ impl Driver<Pipe> for Turn {
 
     fn disconnect(&mut self, id: ConnectionId, pipe: Pipe, why: io::Error) {
         assert!(
-            (pipe.has_hung_up || matches!(why.kind(), io::ErrorKind::Other | io::ErrorKind::OutOfMemory))
+            (pipe.has_hung_up
+                || why.kind() == io::ErrorKind::Other
+                || pipe.is_hoarder && why.kind() == io::ErrorKind::OutOfMemory)
                 && pipe.frames.is_empty(),
             "{why}, with requests unread"
         );

@@ -119,6 +119,12 @@ impl Senders {
         self.steps.push(step);
     }
 
+    fn add_hoarder(&mut self, tenant: Tenant, write: &Bytes, sent: usize, step: usize) {
+        let id = ConnectionId(self.steps.len() as u64);
+        self.add(tenant, write, sent, step);
+        self.scheduler.update(self.now, id, |pipe| pipe.is_hoarder = true);
+    }
+
     fn run(&mut self, seconds: u32) {
         for _ in 0..8 * seconds {
             self.now = self.now + ms(125);
@@ -157,7 +163,7 @@ fn nor_is_any_of_a_crowd_that_sends_huge_writes_slowly() {
 fn clients_that_stop_amid_huge_requests_do_not_hold_up_their_users_others_for_good() {
     for sent in [3 << 20, 99 << 20] {
         let (mut senders, huge) = (Senders::new(), write_of(100 << 20));
-        (0..100).for_each(|_| senders.add(user("ann"), &huge, sent, 0));
+        (0..100).for_each(|_| senders.add_hoarder(user("ann"), &huge, sent, 0));
         senders.run(1);
         senders.add(user("ann"), &write_of(1 << 20), 0, 1 << 20);
         senders.run(11);
@@ -168,7 +174,7 @@ fn clients_that_stop_amid_huge_requests_do_not_hold_up_their_users_others_for_go
 #[test]
 fn users_who_trickle_huge_requests_hold_up_neither_another_nor_their_own_usual_ones() {
     let (mut senders, huge) = (Senders::new(), write_of(100 << 20));
-    (0..100).for_each(|number| senders.add(user(number % 5), &huge, 90 << 20, 10_000));
+    (0..100).for_each(|number| senders.add_hoarder(user(number % 5), &huge, 90 << 20, 10_000));
     senders.run(5);
     senders.add(user("honest"), &write_of(14 << 20), 0, 14 << 20);
     senders.run(1);
@@ -182,7 +188,7 @@ fn users_who_trickle_huge_requests_hold_up_neither_another_nor_their_own_usual_o
 fn unread_replies_go_before_writes_that_are_held_back() {
     let mut scheduler = crowd();
     for id in 900..1000 {
-        let pipe = Pipe { unwritten_bytes: 3 << 20, ..Pipe::default() };
+        let pipe = Pipe { unwritten_bytes: 3 << 20, is_hoarder: true, ..Pipe::default() };
         scheduler.open(Moment::START, ConnectionId(id), user(id), pipe);
     }
     assert_eq!(served(scheduler, Duration::ZERO).len(), 900);
