@@ -14,3 +14,5 @@ These failed there, and passed unchanged at a load of 25. No cause was traced.
 - `heavy::a_copy_that_was_sent_whole_segments_is_not_lost_with_the_power`: no transfer was counted.
 - `upgrades::so_does_one_with_a_consumer_group`: the group did not become stable and commit in time.
 - `hostile::strangers_at_thousands_of_addresses_do_not_hold_up_a_login`: a login took too long.
+
+The first failed again at a load of 160. A broker lags only by comparison with the others, for which its peers then waited 39 to 50 ms, against 218 to 264. So it was twice found to lag, and found cured within 7 s.
