@@ -1184,6 +1184,7 @@ An independent check read the diff from there to `c9f946a4`. It ran no test. The
 | Three models of voters † | Only renamed, so that the long run skips them. They have never finished. |
 | The golden bytes of `groups::Entry` and `storage::Checkpoint` † | Written anew for added fields. The test that the last release's layouts only grow is unchanged. |
 | Five planted bugs † | Refitted. `overdue-transaction-is-never-timed` is now another bug, a start that is dated a day late. This check did not see any of them caught. |
+| `an_end_that_lay_at_a_proxy_…` ([why](bugs/returning-coordinator-fails-commits-of-kafkajs.md)) | Its client, and that of its failing twin, now has the client id of Sarama. The former story stays as an expected failure, since its fix was undone. | Not yet checked |
 | Two tests of the API that expected a hang-up on Sarama ([the bug](bugs/hang-up-ends-the-admin-of-an-older-sarama.md)) | They demand an answer that cannot be decoded, and an open connection. | Not yet checked independently |
 | `but_it_first_names_the_coordinator_…` ([the bug](bugs/cut-off-broker-keeps-kafka-go-out.md)) | It demanded that only KafkaJS be answered, and never with a successor. Now all must be, before the same hang-up. | Not yet checked independently |
 | `every-copy-syncs-first` ([why](bugs/follower-with-slow-syncs-leaves-at-once.md)) | It delays each sync by 300 ms, and no longer each `pwrite` of the journal's thread. | Not yet checked |

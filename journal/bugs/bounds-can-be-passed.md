@@ -19,8 +19,8 @@
 | Lower a broker's limit by what it may inherit | Leaders move. A client fills some partitions, waits until they have moved, and fills others. |
 | Leave the largest owner's groups on disk | It would close the hole, and records now name the owner. But a group that is not in memory must never be taken for one that does not exist, and must still expire, be listed and be deleted. That is a second kind of group, with a wrong answer as the price of any mistake. |
 
-**Groups took more than they were counted for.** An offset was counted as 96 bytes and took 260, since half of a tree's places are empty. Offsets are now boxed, and counted as 168. A group's first node of members is counted too,
-and so are [assignments](assignments-pass-the-limit-of-groups.md). One broker was filled until it refused:
+**Groups took more than they were counted for.** An offset was counted as 96 bytes and took 260, since half of a tree's places are empty. Offsets are now boxed, and take 168. Members are boxed too,
+and [assignments](assignments-pass-the-limit-of-groups.md) are counted. Counting all at its true size [locked groups out after an upgrade](upgrade-locks-groups-out.md), and was undone. With that count, one broker was filled until it refused:
 
 | | Before: taken, and growth | After |
 |---|--:|--:|

@@ -19,11 +19,13 @@ pub const MOST_MEMBERS: usize = 5000;
 pub const MOST_SUBSCRIPTIONS: usize = 250_000;
 /// New topics can take a group past that limit. From this one on, further members' patterns are left out.
 pub const MOST_PAIRS_ASSIGNED: usize = 2 * MOST_SUBSCRIPTIONS;
-/// What a partition takes in a group of the consumer protocol: it is in a target, held, and marked as taken.
-pub const PARTITION_BYTES: usize = 80;
+/// What an offset counts for, and a partition in a group of the consumer protocol. They take 168 and 80 bytes of memory.
+/// To raise a weight is to lower every limit, and an upgraded broker that is past one lets no member join.
+pub const OFFSET_BYTES: usize = 96;
+pub const PARTITION_BYTES: usize = 48;
 /// A member is one record.
 pub const MEMBER_BYTES: usize = 4 << 20;
-/// The memory of one group, of all the groups in one partition of the topic, and of all that one broker
+/// The weight of one group, of all the groups in one partition of the topic, and of all that one broker
 /// coordinates. Past any of them, the groups concerned may not grow. Each leaves room in the next, so that
 /// rights on one group are not enough to crowd out another.
 pub const GROUP_BYTES: usize = 64 << 20;

@@ -8,6 +8,7 @@ use shoal_base::{Account, Offset, PartitionId, or_default};
 
 use crate::context::Context;
 use crate::fence::Fence;
+use crate::limits::OFFSET_BYTES;
 use crate::record::Key;
 use crate::since::Since;
 use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender};
@@ -190,7 +191,7 @@ impl Offsets {
 }
 
 pub fn weight(position: &Position) -> usize {
-    168 + position.note.len()
+    OFFSET_BYTES + position.note.len()
 }
 
 #[cfg(test)]

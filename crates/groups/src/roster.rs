@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
-/// Of a `BTreeMap`, which allocates them all for its first entry.
-const PLACES_IN_A_NODE: usize = 11;
+/// [`Listed::bytes`] allows this much for a member's id and instance.
+const USUAL_NAMES: usize = 512;
 
 pub trait Listed {
     /// It must not change while the member is in a roster.
@@ -14,7 +14,8 @@ pub trait Listed {
 }
 
 pub struct Roster<M> {
-    members: BTreeMap<String, M>,
+    /// Boxed, since a tree allocates eleven places for its first entry.
+    members: BTreeMap<String, Box<M>>,
     /// Instance and id. While a log is read, two members may have one instance.
     instances: BTreeSet<(String, String)>,
 }
@@ -26,7 +27,7 @@ impl<M> Default for Roster<M> {
 }
 
 impl<M> Deref for Roster<M> {
-    type Target = BTreeMap<String, M>;
+    type Target = BTreeMap<String, Box<M>>;
 
     fn deref(&self) -> &Self::Target {
         &self.members
@@ -37,7 +38,7 @@ impl<M: Listed> Roster<M> {
     pub fn insert(&mut self, id: String, member: M) -> Option<M> {
         let former = self.remove(&id);
         self.instances.extend(member.instance().map(|instance| (instance.clone(), id.clone())));
-        self.members.insert(id, member);
+        self.members.insert(id, Box::new(member));
         former
     }
 
@@ -50,19 +51,31 @@ impl<M: Listed> Roster<M> {
         if self.members.is_empty() {
             *self = Self::default();
         }
-        Some(member)
+        Some(*member)
+    }
+
+    pub fn get(&self, id: &str) -> Option<&M> {
+        self.members.get(id).map(Box::as_ref)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&String, &M)> {
+        self.members.iter().map(|(id, member)| (id, member.as_ref()))
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &M> {
+        self.members.values().map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, id: &str) -> Option<&mut M> {
-        self.members.get_mut(id)
+        self.members.get_mut(id).map(Box::as_mut)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (&String, &mut M)> {
-        self.members.iter_mut()
+        self.members.iter_mut().map(|(id, member)| (id, member.as_mut()))
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut M> {
-        self.members.values_mut()
+        self.members.values_mut().map(Box::as_mut)
     }
 
     pub fn holder_of(&self, instance: &Option<String>) -> Option<String> {
@@ -71,9 +84,10 @@ impl<M: Listed> Roster<M> {
     }
 
     pub fn bytes(&self) -> usize {
-        let members = self.members.iter().map(|(id, member)| id.len() + member.bytes());
-        let instances = self.instances.iter().map(|(instance, id)| 2 * instance.len() + id.len());
-        let first_node = self.members.values().take(1).map(|_| PLACES_IN_A_NODE * size_of::<(String, M)>());
-        members.chain(instances).chain(first_node).sum()
+        let bytes = |(id, member): (&String, &M)| {
+            let names = id.len() + member.instance().map_or(0, |instance| 2 * instance.len() + id.len());
+            member.bytes() + names.saturating_sub(USUAL_NAMES)
+        };
+        self.iter().map(bytes).sum()
     }
 }

@@ -145,7 +145,11 @@ impl Handler for EndTxnRequest {
         let flow =
             if call.to.header.version >= END_IS_IMPLICIT_SINCE { Flow::Implicit } else { Flow::Explicit };
         let (coordinator, image) = (&api.transactions.coordinator, call.replicas.image());
+        // KafkaJS would fail a sound commit. Nor does it begin a transaction after an end without an answer.
+        let repeats =
+            !api.connections.may_be_kafkajs(&call.to) || api.connections.is_of_sarama(call.to.connection);
         if flow == Flow::Explicit
+            && repeats
             && coordinator.may_be_left_over(image, &self.transactional_id, api.groups.sender)
         {
             return api

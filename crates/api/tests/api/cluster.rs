@@ -68,9 +68,17 @@ pub fn partition(index: u32) -> PartitionId {
 }
 
 pub fn frame_of<R: shoal_kafka_codec::Request>(request: &R, version: i16) -> Bytes {
+    frame_from("", request, version)
+}
+
+pub fn frame_from<R: shoal_kafka_codec::Request>(
+    client_id: &'static str,
+    request: &R,
+    version: i16,
+) -> Bytes {
     let mut frame = BytesMut::new();
     let header = RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
-    header.encode(&mut frame, R::header_version(version)).unwrap();
+    header.with_client_id(Some(client_id.into())).encode(&mut frame, R::header_version(version)).unwrap();
     request.encode(&mut frame, version).unwrap();
     frame.freeze()
 }

@@ -230,3 +230,19 @@ fn an_offset_is_deleted_beside_many_equal_subscriptions_but_endless_different_on
         assert_eq!(cluster.ask(0, 0, &request).error_code, code);
     }
 }
+
+#[test]
+fn a_group_has_as_much_room_as_it_had_in_0_3_0() {
+    let mut cluster = cluster(720);
+    let mut request = commit(&Vec::from_iter((0..4000).map(|index| (index, 0))));
+    let note = Some("n".repeat(4096).into());
+    request.topics[0].partitions.iter_mut().for_each(|it| it.committed_metadata.clone_from(&note));
+    for (uuid, name) in (10..).zip(["a", "b", "c", "d"]) {
+        cluster.create(name, Uuid::from_u128(uuid), 4000);
+        request.topics[0].name = TopicName(name.into());
+        assert_eq!(cluster.ask(0, 9, &request).topics[0].partitions[0].error_code, OK);
+    }
+    let told = cluster.ask(0, 1, &join_request("m"));
+    assert_eq!(told.error_code, OK);
+    assert_eq!(told.assignment.unwrap().topic_partitions[0].partitions.len(), 720);
+}

@@ -250,10 +250,16 @@ fn the_same_offsets_that_kafkajs_gave_up_twice_do_not_count() {
 }
 
 /// Whether an end counts that comes over an old connection, once the coordinator is back and has the next transaction open.
-fn end_counts_after_a_move_away_and_back(was_used: bool, has_spoken_since: bool) -> bool {
+fn end_counts_after_a_move_away_and_back(
+    client_id: &'static str,
+    was_used: bool,
+    has_spoken_since: bool,
+) -> bool {
     let cluster = &mut cluster();
     let (mut producer, own) = (Producer::new(cluster, Explicit), cluster.connect(1));
-    cluster.call(own, 0, &ApiVersionsRequest::default());
+    let greeting = crate::cluster::frame_from(client_id, &ApiVersionsRequest::default(), 0);
+    cluster.submit(own, shoal_api::Request::parse(greeting).unwrap());
+    cluster.receive::<ApiVersionsRequest>(own, 0).unwrap();
     producer.write(cluster, 1).unwrap();
     cluster.hand_over(cluster.home(), Some(1));
     if was_used {
@@ -276,7 +282,20 @@ fn end_counts_after_a_move_away_and_back(was_used: bool, has_spoken_since: bool)
 
 #[test]
 fn an_end_that_lay_at_a_proxy_while_its_coordinator_moved_away_and_back_ends_no_later_transaction() {
-    assert_eq!([false, true].map(|spoke| end_counts_after_a_move_away_and_back(true, spoke)), [false, true]);
+    assert_eq!(
+        [false, true].map(|spoke| end_counts_after_a_move_away_and_back("sarama", true, spoke)),
+        [false, true]
+    );
+}
+
+/// `journal/bugs/late-end-of-kafkajs-outlasts-its-coordinator.md`
+#[test]
+#[should_panic(expected = "a late end has committed the next transaction")]
+fn nor_does_one_whose_client_may_be_kafkajs() {
+    assert!(
+        !end_counts_after_a_move_away_and_back("", true, false),
+        "a late end has committed the next transaction"
+    );
 }
 
 /// `journal/bugs/late-end-of-kafkajs-outlasts-its-coordinator.md`
@@ -284,7 +303,7 @@ fn an_end_that_lay_at_a_proxy_while_its_coordinator_moved_away_and_back_ends_no_
 #[should_panic(expected = "a late end has committed the next transaction")]
 fn nor_does_one_that_is_its_producers_first_request_there() {
     assert!(
-        !end_counts_after_a_move_away_and_back(false, false),
+        !end_counts_after_a_move_away_and_back("sarama", false, false),
         "a late end has committed the next transaction"
     );
 }
