@@ -1,10 +1,12 @@
 # sometimes-in-time
 
-**Status:** open, not reproduced. **Kind:** E.
+**Status:** partly fixed. **Kind:** E.
 
 **What is left:** A broker that stalls again and again for up to 2 s, with breaks of more than 150 ms, is judged only against its peers, since a stall of 2 s must move no leader. Drain it.
 
 **Met:** in one fault.
+
+**Test:** `sometimes-in-time`.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -26,3 +28,4 @@ the count. `stalls::a_leader_whose_wal_is_late_for_nearly_three_seconds_again_an
 health check, and so up to half a second short.
 
 **Why the rest is a limit.** Take a broker that stalls for 2 s in every 2.3 s. The promise that no stall of 2 s moves a leader is tested with exactly that, and this bug would have the same broker replaced. No rule can do both.
+In the case, a leader's journal stalls for 1.9 s in every 2.2 s. It still led after a minute, and writes stood for 27 of the last 30 s.

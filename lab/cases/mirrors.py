@@ -33,13 +33,17 @@ log.retention.hours=720
 """
 
 
-def start_kafka(cluster):
-    (properties := cluster.folder / "kafka.properties").write_text(f"{PROPERTIES}log.dirs={cluster.folder}/kafka")
+def launch_kafka(cluster, name, settings, environment=None):
+    (properties := cluster.folder / f"{name}.properties").write_text(f"{settings}log.dirs={cluster.folder}/{name}")
     java = ["java", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1", "-cp", f"{HERE.parents[1]}/target/java-tools/*"]
     form = ["kafka.tools.StorageTool", "format", "-t", "casescasescasescasesca", "-c", properties]
     subprocess.run([*java, *form], check=True, capture_output=True)
-    with open(cluster.folder / "kafka.log", "w") as log:
-        subprocess.Popen([*java, "kafka.Kafka", properties], stdout=log, stderr=log)
+    with open(cluster.folder / f"{name}.log", "w") as log:
+        subprocess.Popen([*java, "kafka.Kafka", properties], stdout=log, stderr=log, env=environment)
+
+
+def start_kafka(cluster):
+    launch_kafka(cluster, "kafka", PROPERTIES)
     (admin := AdminClient(KAFKA)).list_topics(timeout=120)
     return admin
 

@@ -472,11 +472,11 @@ def mirror_joins_two_histories_of_a_compacted_topic(cluster):
     )
 
 
-def unless_sources_epoch_ends_at_10(cluster, is_tiered, meanwhile):
+def unless_sources_epoch_ends_at_10(cluster, is_tiered, meanwhile, standby=second_cluster):
     cluster.grow(3), cluster.create("t"), tiers.fill(cluster, 0, 10)
     (store := cluster.folder / "store").mkdir()
     os.environ["SHOAL_OBJECT_STORE"] = str(store)
-    do(second := second_cluster(cluster), f"mirror --once --from {addresses(cluster)}"), tiers.fill(cluster, 10, 40)
+    do(second := standby(cluster), f"mirror --once --from {addresses(cluster)}"), tiers.fill(cluster, 10, 40)
     reader = Consumer({**servers(cluster), "group.id": "-"})
     reader.assign([TopicPartition("t", 0, 49)])
     epoch = reader.poll(20).leader_epoch()
@@ -497,22 +497,22 @@ def trimmed_standby_tells_a_wrong_end_of_the_sources_epoch(cluster):
     return unless_sources_epoch_ends_at_10(cluster, FAULT, lambda _: None)
 
 
+def lose_disks(second, are_lost=FAULT):
+    brokers = [10, 11, 12]
+    [(second.harm(it), second.start(it)) for it in brokers], time.sleep(3), move(second, "t", brokers)
+    if are_lost:
+        for former in 7, 8, 9:  # A copy that has just been given up would be forced instead.
+            second.stop(former), second.reboot(former), second.wipe(former), second.start(former)
+            assert second.healthy()
+        second.end(*brokers), second.reboot(*brokers)
+        [second.wipe(it) for it in brokers], [second.start(it) for it in brokers]
+        assert until(60, lambda: second.cli("force-leader --yes") and second.leader("t") > 0), "there is no leader"
+    tiers.fill(second, 2000, 1)
+
+
 @case
 def forced_tier_tells_a_wrong_end_of_the_sources_epoch(cluster):
     """T6, P14. The same, after the partition has lost every disk and a leader was forced. In the control it keeps them."""
-
-    def lose_disks(second):
-        brokers = [10, 11, 12]
-        [(second.harm(it), second.start(it)) for it in brokers], time.sleep(3), move(second, "t", brokers)
-        if FAULT:
-            for former in 7, 8, 9:  # A copy that has just been given up would be forced instead.
-                second.stop(former), second.reboot(former), second.wipe(former), second.start(former)
-                assert second.healthy()
-            second.end(*brokers), second.reboot(*brokers)
-            [second.wipe(it) for it in brokers], [second.start(it) for it in brokers]
-            assert until(60, lambda: second.cli("force-leader --yes") and second.leader("t") > 0), "there is no leader"
-        tiers.fill(second, 2000, 1)
-
     return unless_sources_epoch_ends_at_10(cluster, True, lose_disks)
 
 

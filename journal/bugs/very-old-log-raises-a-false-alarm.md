@@ -1,0 +1,15 @@
+# very-old-log-raises-a-false-alarm
+
+**Status:** open, no time. **Kind:** B.
+
+**What is left:** A replica raises a false loss alarm if it has missed both a take-over and over 1,000 leaders whose records are all deleted.
+
+**Met:** in rare faults.
+
+**Test:** `very-old-log-raises-a-false-alarm`.
+
+**Found by:** an independent check of 0.3.0, among [other false alarms](other-false-alarms.md).
+
+**How it showed.** A follower returned after 1,100 leaders and a take-over that had lost nothing. It set aside 100 records that DeleteRecords had removed, and raised a loss alarm. After 100 leaders it raised none, nor after 1,100 without the take-over.
+
+**Cause:** A leader [remembers 1,000 reigns](../histories.md) whose records are deleted. For an older log only the metadata can say that nothing was lost, and after a take-over it cannot.
