@@ -178,7 +178,7 @@ impl MetadataCache {
 #[derive(Default)]
 struct Pieces {
     listener: Option<&'static str>,
-    /// Those of partitions that we lead in vain.
+    /// Those of partitions that are led in vain.
     hides_leaders: bool,
     /// As when the pieces were made.
     beyond_a_cut: Vec<BrokerId>,
@@ -251,7 +251,7 @@ impl Pieces {
                     partition,
                     &self.live,
                     &self.unheard,
-                    self.hides_leaders && replicas.leads_in_vain(partition),
+                    self.hides_leaders && replicas.is_led_in_vain(partition),
                 )
             });
         })

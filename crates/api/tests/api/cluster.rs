@@ -198,7 +198,8 @@ impl Cluster {
         true
     }
 
-    fn step(&mut self, me: usize) -> bool {
+    /// One poll of one broker. Returns whether anything came of it.
+    pub fn step(&mut self, me: usize) -> bool {
         let (now, Broker { api, replicas, .. }) = (self.now, &mut self.brokers[me]);
         let (mut answers, mut work) = (Vec::new(), Vec::new());
         replicas.handle_date(Date { agreed: true, ..Date::by_own_clock(now) });
@@ -308,6 +309,11 @@ impl Cluster {
 
     pub fn frame(&mut self, client: Client) -> Option<Frame> {
         self.replies.get_mut(&client.id).unwrap().pop_front()
+    }
+
+    /// Whether an answer has come that holds more than the one byte which no client can decode.
+    pub fn is_told(&mut self, client: Client) -> Option<bool> {
+        self.frame(client).map(|frame| frame.len() > 10)
     }
 
     pub fn receive<R: shoal_kafka_codec::Request>(

@@ -99,9 +99,9 @@ fn a_broker_that_is_cut_off_sends_clients_away() {
 }
 
 #[test]
-fn but_it_first_tells_kafkajs_of_a_coordinator_that_is_another_broker() {
+fn but_it_first_names_the_coordinator_on_record_or_its_own_successor() {
     use shoal_kafka_codec::messages::FindCoordinatorRequest;
-    for (version, coordinator, told) in [(2, 1, Some(1)), (2, 0, None), (3, 1, None)] {
+    for (version, coordinator, told) in [(2, 1, Some(1)), (2, 0, Some(1)), (0, 1, Some(1))] {
         let mut cluster = crate::groups::cluster(1);
         cluster.commit([crate::groups::succession(&cluster, coordinator)]);
         let client = cluster.connect(0);

@@ -87,8 +87,9 @@ fn a_stock_client_is_told_if_the_brokers_lists_may_not_add_up() {
 }
 
 #[test]
-fn a_client_that_may_overlook_the_error_of_a_list_is_hung_up_on() {
-    for (version, software, is_told) in [(0, "", false), (3, "sarama", false), (3, "apache-kafka-java", true)]
+fn a_client_that_may_overlook_the_error_of_a_list_gets_no_list() {
+    for (version, software, is_told) in
+        [(0, "", None), (3, "sarama", Some(false)), (3, "apache-kafka-java", Some(true))]
     {
         let cluster = &mut cluster();
         let client = cluster.connect(0);
@@ -100,8 +101,8 @@ fn a_client_that_may_overlook_the_error_of_a_list_is_hung_up_on() {
         cluster.hand_over(cluster.home_of_group(), Some(1));
         cluster.send(client, 2, &ListGroupsRequest::default());
         assert_eq!(
-            (cluster.frame(client).is_some(), cluster.closed.contains(&client.id)),
-            (is_told, !is_told)
+            (cluster.is_told(client), cluster.closed.contains(&client.id)),
+            (is_told, is_told.is_none())
         );
     }
 }
