@@ -13,3 +13,5 @@
 **How it showed.** A follower returned after 1,100 leaders and a take-over that had lost nothing. It set aside 100 records that DeleteRecords had removed, and raised a loss alarm. After 100 leaders it raised none, nor after 1,100 without the take-over.
 
 **Cause:** A leader [remembers 1,000 reigns](../histories.md) whose records are deleted. For an older log only the metadata can say that nothing was lost, and after a take-over it cannot.
+
+The case at first held in one run of two, probably because the leader's restart had brought the reigns back. It now deletes once more after that restart, and failed in five runs of five.

@@ -74,7 +74,8 @@ def very_old_log_raises_a_false_alarm(cluster):
     for replicas in [5, 4, 6], [4, 5, 6]:
         time.sleep(10), hand_over(cluster, replicas)
         assert put(cluster, "t", batch(b"k", b"v"))
-    cluster.cli("losses acknowledge")
+    # A restart may bring the old reigns back from the WAL, and only a deletion forgets them.
+    cluster.delete_records("t", 101 + reigns), time.sleep(3), cluster.cli("losses acknowledge")
     assert until(10, lambda: "loss alarm" not in cluster.cli("status").stdout), "the take-over's own alarm stays"
     cluster.start(6)
     if until(20, lambda: "loss alarm" in cluster.cli("status").stdout):
