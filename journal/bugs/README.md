@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (623)
+## Fixed (629)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -107,9 +107,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [undated-beside-old](undated-beside-old.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
   [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
-  [alarm-before-the-next-read](alarm-before-the-next-read.md), [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
-  [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md), [cancel-keeps-a-copy](cancel-keeps-a-copy.md),
-  [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
+  [alarm-before-the-next-read](alarm-before-the-next-read.md),
+  [another-brokers-fast-clock-refuses-certificates](another-brokers-fast-clock-refuses-certificates.md),
+  [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
+  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md),
+  [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
   [closed-source-commits-a-transactions-offsets](closed-source-commits-a-transactions-offsets.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
@@ -184,8 +186,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [static-member-stays](static-member-stays.md), [status-hides-a-name-that-a-drained-broker-holds](status-hides-a-name-that-a-drained-broker-holds.md),
   [status-misjudges-damage](status-misjudges-damage.md), [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
-  [two-survivors-take-over](two-survivors-take-over.md), [unawaited-write-dropped](unawaited-write-dropped.md),
-  [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
+  [two-minutes-are-promised-for-an-old-broker](two-minutes-are-promised-for-an-old-broker.md), [two-survivors-take-over](two-survivors-take-over.md),
+  [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
   [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md), [unset-unknown-name](unset-unknown-name.md),
   [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md),
   [verify-passes-a-group-that-went-back-to-the-source](verify-passes-a-group-that-went-back-to-the-source.md),
@@ -204,6 +206,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
   [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md), [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md),
   [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md), [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
+  [dashboard-ends-a-broker-at-its-limit-on-tasks](dashboard-ends-a-broker-at-its-limit-on-tasks.md),
   [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
   [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
   [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md),
@@ -219,6 +222,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [hung-reads-stall-a-comparison](hung-reads-stall-a-comparison.md), [hung-voter-keeps-a-useless-leader](hung-voter-keeps-a-useless-leader.md),
   [idempotent-kafkajs-stands-still](idempotent-kafkajs-stands-still.md), [idle-leader-stays](idle-leader-stays.md),
   [idle-partition-behind-a-cut-link-fails-every-fetch](idle-partition-behind-a-cut-link-fails-every-fetch.md), [interface-made-anew](interface-made-anew.md),
+  [kafka-go-stops-at-emptied-batches](kafka-go-stops-at-emptied-batches.md),
   [kafkajs-cannot-read-a-whole-partition-without-a-controller](kafkajs-cannot-read-a-whole-partition-without-a-controller.md),
   [kafkajs-is-shut-out-without-a-controller](kafkajs-is-shut-out-without-a-controller.md),
   [kafkajs-stops-at-emptied-batches](kafkajs-stops-at-emptied-batches.md), [kafkajs-stops-reading-after-a-cut](kafkajs-stops-reading-after-a-cut.md),
@@ -234,6 +238,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [moved-cluster-never-uploads-to-a-store-with-hiccups](moved-cluster-never-uploads-to-a-store-with-hiccups.md), [moving-leader-stays](moving-leader-stays.md),
   [name-stays-held-after-its-broker-is-back](name-stays-held-after-its-broker-is-back.md),
   [new-config-value-stops-the-controller](new-config-value-stops-the-controller.md),
+  [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md),
   [new-producer-waits-for-a-partition-with-nothing-open](new-producer-waits-for-a-partition-with-nothing-open.md),
   [new-topics-stall-a-group-with-patterns](new-topics-stall-a-group-with-patterns.md), [new-voter-is-not-answered](new-voter-is-not-answered.md),
   [no-start-without-room](no-start-without-room.md), [nobody-fences](nobody-fences.md), [nobody-freezes](nobody-freezes.md),
@@ -265,7 +270,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md),
   [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
   [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
-  [unvouched-leader-stays](unvouched-leader-stays.md), [way-back-pins-kafkajs-to-a-dead-leader](way-back-pins-kafkajs-to-a-dead-leader.md),
+  [unvouched-leader-stays](unvouched-leader-stays.md), [upgrade-locks-groups-out](upgrade-locks-groups-out.md),
+  [way-back-pins-kafkajs-to-a-dead-leader](way-back-pins-kafkajs-to-a-dead-leader.md),
   [why-refuses-for-a-partition-without-a-commit](why-refuses-for-a-partition-without-a-commit.md),
   [young-store-without-checkpoints-cannot-start](young-store-without-checkpoints-cannot-start.md).
 - **Security holes:** [acl-remove-takes-both](acl-remove-takes-both.md), [admin-answers-uncharged](admin-answers-uncharged.md),
@@ -300,12 +306,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [closed-window-resets](closed-window-resets.md), [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md),
   [compaction-never-fits](compaction-never-fits.md), [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
   [crash-beside-silent-voter](crash-beside-silent-voter.md), [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md),
-  [damage-not-read-again](damage-not-read-again.md), [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md),
-  [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
-  [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
-  [deleted-value-never-compacted](deleted-value-never-compacted.md), [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md),
-  [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md), [demoted-leader-comes-back](demoted-leader-comes-back.md),
-  [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
+  [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
+  [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
+  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
+  [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
+  [demoted-leader-comes-back](demoted-leader-comes-back.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md), [drained-broker-rejoins](drained-broker-rejoins.md),
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
   [emptied-log-stays-cramped](emptied-log-stays-cramped.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
@@ -351,8 +356,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [retired-address-admitted](retired-address-admitted.md),
-  [retry-of-an-erased-batch-is-refused](retry-of-an-erased-batch-is-refused.md), [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md),
-  [revoked-fetch](revoked-fetch.md), [right-timestamps-are-refused](right-timestamps-are-refused.md), [rivals-both-make-way](rivals-both-make-way.md),
+  [retry-of-an-erased-batch-is-refused](retry-of-an-erased-batch-is-refused.md),
+  [returning-coordinator-fails-commits-of-kafkajs](returning-coordinator-fails-commits-of-kafkajs.md),
+  [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md), [revoked-fetch](revoked-fetch.md),
+  [right-timestamps-are-refused](right-timestamps-are-refused.md), [rivals-both-make-way](rivals-both-make-way.md),
   [runbook-waits-for-ever](runbook-waits-for-ever.md), [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
   [seed-name-is-gone](seed-name-is-gone.md), [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md),
   [slow-and-lossy-leader](slow-and-lossy-leader.md), [slow-broker-fails-readiness](slow-broker-fails-readiness.md),
@@ -368,7 +375,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (45)
+## Partly fixed (49)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -378,31 +385,33 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md),
   [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
-  [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
+  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
   [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md), [given-up-transaction-state](given-up-transaction-state.md),
   [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md),
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
   [second-given-up-offsets-count](second-given-up-offsets-count.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
-- **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md), [full-cluster-stays-full](full-cluster-stays-full.md),
+- **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md),
+  [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [full-cluster-stays-full](full-cluster-stays-full.md),
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
-  [lost-record-strands-new-copies](lost-record-strands-new-copies.md),
-  [new-leader-of-a-newly-tiered-topic-needs-the-store](new-leader-of-a-newly-tiered-topic-needs-the-store.md), [producer-ids-run-out](producer-ids-run-out.md),
-  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
+  [lost-record-strands-new-copies](lost-record-strands-new-copies.md), [producer-ids-run-out](producer-ids-run-out.md),
+  [rebalance-stands-five-minutes](rebalance-stands-five-minutes.md), [start-is-refused-for-good](start-is-refused-for-good.md),
+  [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md), [old-password-after-a-crash](old-password-after-a-crash.md),
   [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
 - **Other broken promises:** [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md), [flood-refuses-writes](flood-refuses-writes.md),
   [other-clients-wait](other-clients-wait.md), [proposed-without-controller](proposed-without-controller.md),
-  [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [starved-failover-is-late](starved-failover-is-late.md),
-  [unlisted-client-waits](unlisted-client-waits.md).
+  [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md),
+  [sometimes-in-time](sometimes-in-time.md), [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (2)
+## Tried without success (3)
 
 - **Lost data:** [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
-- **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md).
+- **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md),
+  [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md).
 
 ## No fix is possible (5)
 
@@ -410,41 +419,41 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (20)
+## There was no time for these (32)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
-  [seal-can-be-forged](seal-can-be-forged.md), [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md).
-- **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md).
+  [monitor-makes-a-moved-group-skip-work](monitor-makes-a-moved-group-skip-work.md),
+  [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md), [seal-can-be-forged](seal-can-be-forged.md),
+  [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md), [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
+  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md),
+  [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md).
+- **Wrong answers:** [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
+  [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
+  [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
+  [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md),
+  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
+  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [very-old-log-raises-a-false-alarm](very-old-log-raises-a-false-alarm.md).
 - **Crashes and hangs:** [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
-  [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+- **Security holes:** [waiting-audit-lines-end-with-their-broker](waiting-audit-lines-end-with-their-broker.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
+  [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
   [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md).
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md).
 
-## No test shows these yet (21)
+## No test shows these yet (9)
 
-- **Lost data:** [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md), [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
-  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md).
-- **Wrong answers:** [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
-  [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
-  [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md),
-  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md), [other-false-alarms](other-false-alarms.md).
+- **Wrong answers:** [other-false-alarms](other-false-alarms.md).
 - **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
-  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [start-is-refused-for-good](start-is-refused-for-good.md),
-  [starved-writes-expire](starved-writes-expire.md).
-- **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md),
-  [waiting-audit-lines-end-with-their-broker](waiting-audit-lines-end-with-their-broker.md).
+  [late-replica-of-a-newly-tiered-topic-needs-the-store](late-replica-of-a-newly-tiered-topic-needs-the-store.md),
+  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [starved-writes-expire](starved-writes-expire.md).
+- **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
-  [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
-  [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md),
-  [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md), [rare-seeds-stall](rare-seeds-stall.md),
-  [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md), [sometimes-in-time](sometimes-in-time.md).
+  [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [rare-seeds-stall](rare-seeds-stall.md).
 
 ## Limits that no broker can lift (7)
 
