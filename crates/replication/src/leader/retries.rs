@@ -106,7 +106,7 @@ impl Leader {
             let Poll::Ready(stored) = read(cx, self.id, &original) else { return Ok(None) };
             let likeness = stored.map(|stored| compare(cx, batch, &stored)).transpose()?.flatten();
             if likeness.is_none_or(|it| it < Likeness::OtherHeaders) {
-                cx.may_take(batch.len())?;
+                cx.may_take(self.id, batch.len())?;
                 overtaken.settle(producer, original.base_offset);
                 return Ok(Some(SequenceCheck::Unknowable));
             }
