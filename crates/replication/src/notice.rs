@@ -68,8 +68,6 @@ pub enum Shown {
     Redone,
     /// Its producer takes back the sequence of a send that has failed, even if its batch was stored.
     WindsBack,
-    /// Such a producer has been out of order for seconds, and no sequence before this one is missing.
-    LostCount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -24,8 +24,6 @@ pub const GAP_MESSAGE: &str = "An earlier batch is missing. Send that again firs
 const LASTING: Duration = Duration::from_secs(10);
 /// Longer than clients wait between retries.
 const FORGIVEN: Duration = Duration::from_secs(3);
-/// By then KafkaJS has repeated a send that failed, which may set its count right.
-const COUNT_IS_LOST: Duration = Duration::from_secs(3);
 /// Further gaps stay young until one of these has ended.
 const MOST_TIMED: usize = 1024;
 
@@ -40,8 +38,6 @@ pub(crate) struct Gaps {
 }
 
 struct Gap {
-    opened: Moment,
-    /// Since it was last forgiven.
     first_refused: Moment,
     last_refused: Moment,
     /// The earliest batch that was refused.
@@ -56,7 +52,7 @@ impl Gaps {
             self.next_sweep = now + FORGIVEN;
         }
         if self.open.len() < MOST_TIMED || self.open.contains_key(&key) {
-            let new = || Gap { opened: now, first_refused: now, last_refused: now, earliest: batch };
+            let new = || Gap { first_refused: now, last_refused: now, earliest: batch };
             let gap = self.open.entry(key).or_insert_with(new);
             if batch.epoch != gap.earliest.epoch || batch.first < gap.earliest.first {
                 *gap = new();
@@ -92,15 +88,6 @@ impl Gaps {
         }
         (earliest.epoch, earliest.first) == (batch.epoch, batch.first)
             && self.cannot_fill(replicas, id, batch)
-    }
-
-    /// Whether the producer has got no batch in for a while, although nothing before this one is missing.
-    pub fn has_lost_count(&self, now: Moment, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
-        self.open.get(&(id, batch.producer)).is_some_and(|Gap { opened, earliest, .. }| {
-            earliest.epoch == batch.epoch
-                && now - *opened >= COUNT_IS_LOST
-                && replicas.log(id).is_some_and(|log| log.has_reached(batch))
-        })
     }
 
     /// Whether the log does not know the producer, and there is a reason why it might never.

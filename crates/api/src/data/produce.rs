@@ -80,7 +80,6 @@ struct Entry {
     has_outgrown: bool,
     /// See [`Shown::WindsBack`].
     winds_back: bool,
-    is_of_kafkajs: bool,
 }
 
 enum Stage {
@@ -147,7 +146,6 @@ impl Produce {
                     bytes: records.len() as u32,
                     has_outgrown: false,
                     winds_back: false,
-                    is_of_kafkajs: false,
                 });
             }
             body.skip_tags()?;
@@ -166,11 +164,7 @@ impl Produce {
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
             self.refuse_as_misdirected();
         }
-        let is_of_kafkajs =
-            !api.connections.has_named_software(connection) && !api.connections.is_of_sarama(connection);
-        self.entries
-            .iter_mut()
-            .for_each(|it| (it.winds_back, it.is_of_kafkajs) = (self.may_be_split, is_of_kafkajs));
+        self.entries.iter_mut().for_each(|it| it.winds_back = self.may_be_split);
     }
 
     fn refuse_as_misdirected(&mut self) {
@@ -451,14 +445,9 @@ impl Entry {
             Some(log) => writers.shown(id, sequence, to.connection, log),
             None => Shown::None,
         };
-        let has_lost_count = self.is_of_kafkajs
-            && connections
-                .gaps(to.connection)
-                .is_some_and(|it| it.has_lost_count(now.at, replicas, id, sequence));
         let given_up =
             connections.given_up(to.connection).filter(|it| it.is_replaced_by(id, sequence, first_record));
         let shown = match shown {
-            Shown::None if has_lost_count => Shown::LostCount,
             Shown::None if given_up.is_some() => Shown::Replacement,
             Shown::None if self.winds_back => Shown::WindsBack,
             shown => shown,
@@ -523,7 +512,7 @@ impl Api {
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
         let Produce { entries, quota, transactional_id, .. } = &mut *waiting.request;
-        let Entry { topic, index, id, sequence, stage, bytes, is_of_kafkajs, .. } = &mut entries[position];
+        let Entry { topic, index, id, sequence, stage, bytes, .. } = &mut entries[position];
         let Stage::Appended { broker_time, records, first_record } = *stage else {
             unreachable!("an append has one outcome")
         };
@@ -578,17 +567,6 @@ impl Api {
             Err(refusal) => Stage::Failed(match gaps {
                 Some((gaps, (id, batch))) if refusal == Refusal::OutOfOrderSequence => {
                     gaps.refuse(now.at, replicas, id, batch)
-                }
-                // Once its sequence has skipped, the log takes a producer that winds back for one that was evicted.
-                Some((gaps, (id, batch)))
-                    if refusal == Refusal::EvictedProducer
-                        && *is_of_kafkajs
-                        && replicas.log(id).is_some_and(|log| {
-                            log.has_used(batch) && log.originals(batch).next().is_none()
-                        }) =>
-                {
-                    gaps.refuse(now.at, replicas, id, batch);
-                    refusal.into()
                 }
                 _ => refusal.into(),
             }),

@@ -98,21 +98,6 @@ fn more_records_under_the_sequence_of_a_failed_send_are_stored_once() {
     }
 }
 
-#[test]
-fn a_producer_that_has_lost_count_goes_on_after_a_while_but_never_past_a_gap() {
-    let mut cluster = Cluster::new(1);
-    let client = cluster.connect(0);
-    let mut twice = |(first, last)| {
-        [0, 3000].map(|pause| {
-            cluster.wait(pause);
-            write(&mut cluster, client, &[0], Sequence { producer: 5, epoch: 0, first, last }).unwrap()[0].1
-        })
-    };
-    // In turn: inside an earlier batch, before the last, a retry, behind that retry, and behind a real gap.
-    let sent = [(0, 2), (3, 9), (2, 5), (1, 1), (3, 9), (10, 10), (20, 20)];
-    assert_eq!(sent.map(&mut twice), [[0, 0], [3, 3], [-1, 10], [-1, 14], [3, 3], [-1, 15], [-1, -1]]);
-}
-
 /// A known bug: `journal/bugs/concurrent-kafkajs-stores-twice.md`.
 #[test]
 #[should_panic(expected = "it is stored twice")]

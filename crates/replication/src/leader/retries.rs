@@ -19,8 +19,7 @@
 //! | Used by the last batch | None | Other keys or values | New |
 //! | Used by an earlier one | None | Other keys or values | `OutOfOrder` |
 //!
-//! Two rules are for a producer whose concurrent sends have confused its count. A [`Shown::LostCount`] is new wherever it
-//! would be `OutOfOrder`. And what would be new is `Unknowable`, once, if it repeats an [overtaken](super::overtaken) batch.
+//! What would be new is `Unknowable`, once, if it repeats an [overtaken](super::overtaken) batch.
 //!
 //! Nearly every retry is its original byte for byte, which the checksum shows. Some clients date a retry anew, so if the
 //! checksums differ, the original is read and the records are compared. A write that is no retry pays for none of this.
@@ -105,7 +104,8 @@ impl Leader {
         for original in Vec::from_iter(overtaken.of(now, producer).filter(|it| is_new && fits(it))) {
             let Poll::Ready(stored) = read(cx, self.id, &original) else { return Ok(None) };
             let likeness = stored.map(|stored| compare(cx, batch, &stored)).transpose()?.flatten();
-            if likeness.is_none_or(|it| it < Likeness::OtherHeaders) {
+            // One that has been deleted or compacted is too old to be awaited.
+            if likeness.is_some_and(|it| it < Likeness::OtherHeaders) {
                 cx.may_take(self.id, batch.len())?;
                 overtaken.settle(producer, original.base_offset);
                 return Ok(Some(SequenceCheck::Unknowable));
@@ -130,14 +130,13 @@ impl Leader {
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
         let is_used = header.is_transactional() && log.has_used(sequence);
-        let is_wound_back =
-            shown == Shown::LostCount || shown == Shown::WindsBack && log.begins_as_last(sequence);
+        let is_wound_back = shown == Shown::WindsBack && log.begins_as_last(sequence);
         let settled = match (check, shown) {
             (_, Shown::Redone) if is_used && began.is_none() => Some(Next),
             (Duplicate { .. }, _) if began.is_some() || !header.is_transactional() => None,
             (Duplicate { .. }, _) => Some(Reused),
             _ if is_used => Some(Reused),
-            (OutOfOrder, Shown::First) | (Unknowable, Shown::Redone | Shown::LostCount) => Some(Next),
+            (OutOfOrder, Shown::First) | (Unknowable, Shown::Redone) => Some(Next),
             (OutOfOrder, _) if is_wound_back => Some(Next),
             (Unknowable, Shown::NewEpoch) if sequence.first == 0 => Some(Next),
             _ => Some(check),
@@ -151,7 +150,7 @@ impl Leader {
         Ok(Some(match self.judge(cx, batch, &originals)? {
             Verdict::Loading => return Ok(None),
             Verdict::Retry(original) => original.into(),
-            Verdict::Unknowable if !matches!(shown, Shown::Replacement | Shown::LostCount) => Unknowable,
+            Verdict::Unknowable if shown != Shown::Replacement => Unknowable,
             Verdict::OtherRecords if header.is_transactional() => Reused,
             _ if is_last || is_wound_back => Next,
             _ => OutOfOrder,

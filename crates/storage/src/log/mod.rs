@@ -251,11 +251,6 @@ impl Log {
         self.state.producers.check(sequence)
     }
 
-    /// Whether its producer has written every earlier sequence of its epoch, so that there is no gap to fill.
-    pub fn has_reached(&self, sequence: Sequence) -> bool {
-        self.state.producers.has_reached(sequence)
-    }
-
     /// The last batch that each recent leader took from its producer in its epoch, newest first.
     pub fn last_at_each_leader(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
         self.state.producers.last_at_each_leader(sequence)

@@ -404,11 +404,6 @@ impl Producers {
         newest.is_some_and(|newest| (newest.epoch, newest.first) == (sequence.epoch, sequence.first))
     }
 
-    pub fn has_reached(&self, sequence: Sequence) -> bool {
-        self.has_used(sequence)
-            || self.awaited_in_epoch(sequence).any(|it| it.next_sequence() == sequence.first)
-    }
-
     /// The batches that had this sequence, newest first.
     pub fn originals(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
         let asked = (sequence.first, sequence.last.wrapping_add(1) & i32::MAX);

@@ -1,0 +1,15 @@
+# deleted-batches-fail-new-sends-of-kafkajs
+
+**Status:** fixed. **Kind:** E.
+
+**Found by:** an independent check of the fixes.
+
+**How it showed.** After one lost answer, an idempotent KafkaJS had one sound send refused for each earlier leader whose batches had been deleted. No release had this.
+
+**The cause.** 460438ff took any new batch for the repeat of an [overtaken one](concurrent-kafkajs-stores-twice.md) that could not be read.
+
+**The fix.** Only a batch that is seen to repeat one is refused.
+
+**The tests.** The case `deleted-batches-fail-new-sends-of-kafkajs`, which failed before.
+
+**The cost.** An overtaken batch that is deleted before its retry is stored again, as in 0.3.0.
