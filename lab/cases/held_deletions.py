@@ -69,3 +69,17 @@ def standby_of_a_standby_hides_its_flaw(cluster):
         done = third.cli(command)
         if bool(done.returncode) != (is_back := b"gone" in last_values(third, "t")):
             return f"the deleted key is {'back' if is_back else 'gone'}: {said(done)}"
+
+
+@case
+def deletion_waits_for_a_topic_without_a_copy(cluster):
+    """M6, N82. The output goes to a new topic whose name is taken at the standby, until that one is deleted."""
+    cluster.grow(1), cluster.create("t"), put(cluster, "t", range(100))
+    mirror(addresses(cluster), second := second_cluster(cluster))
+    assert until(30, lambda: len(second.read("t")) == 100)
+    second.create("out"), cluster.create("out"), put(cluster, "out", range(60)), cluster.delete_records("t", 60)
+    if until(10, lambda: len(second.read("t")) < 100):
+        return "the standby has deleted orders, and has no invoice"
+    do(second, "topic delete out --yes")
+    if not until(30, lambda: len(second.read("t")) == 40) or len(second.read("out")) < 60:
+        return f"the standby has {len(second.read('t'))} orders, and {len(second.read('out'))} invoices"

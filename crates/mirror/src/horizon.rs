@@ -26,6 +26,11 @@ impl Horizon {
         Self { since: Instant::now(), stable: ends, reached: Vec::new() }
     }
 
+    /// Ends that could be asked for only later.
+    pub fn extend(&mut self, ends: impl IntoIterator<Item = (Key, Offset)>) {
+        self.stable.extend(ends);
+    }
+
     /// Any partition that is not there yet.
     pub fn awaited(&self) -> Option<&Key> {
         self.stable.iter().chain(&self.reached).map(|(key, _)| key).next()

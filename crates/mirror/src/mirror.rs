@@ -12,6 +12,7 @@ use shoal_base::Offset;
 use shoal_metadata::CommitCopy;
 use shoal_metadata::words::{count, number};
 use tokio::time::{Instant, sleep};
+use uuid::Uuid;
 
 use crate::catalog::{Catalog, Outline};
 use crate::cluster::Cluster;
@@ -52,13 +53,22 @@ pub struct Mirror {
     source_id: Option<String>,
     /// Of the source, at the last look.
     outline: Outline,
+    /// As the last look found them.
+    orphans: BTreeSet<Uuid>,
 }
 
 impl Mirror {
     pub fn new(source: Arc<Cluster>, target: Arc<Cluster>, options: Options) -> Self {
         let mut planner = Planner::new(target.clone(), options);
         planner.copied_rules = source.copied_rules.clone();
-        Self { source, planner, target, source_id: None, outline: Outline::default() }
+        Self {
+            source,
+            planner,
+            target,
+            source_id: None,
+            outline: Outline::default(),
+            orphans: BTreeSet::new(),
+        }
     }
 
     pub(crate) async fn look(&mut self) -> Result<(Catalog, Plan)> {
@@ -72,7 +82,7 @@ impl Mirror {
             "--from now names another cluster than it did, of which nothing is copied"
         );
         let plan = self.planner.plan(&catalog).await?;
-        self.outline = catalog.outline();
+        (self.outline, self.orphans) = (catalog.outline(), plan.orphans.clone());
         Ok((catalog, plan))
     }
 
@@ -153,6 +163,7 @@ impl Mirror {
         mut report: impl FnMut(Progress),
     ) -> Result<(Vec<Offset>, WholeFlow)> {
         let (flow, mut first_end) = (WholeFlow::start(self.source.clone(), self.target.clone()), None);
+        flow.orphans.replace(self.orphans.clone());
         loop {
             let (began, seen) = (Instant::now(), self.source.deletions(keys).await?);
             let is_needed =
@@ -244,6 +255,7 @@ impl Mirror {
                             keeps_both: plan.remembers,
                         });
                         flow.follow(&keys, &selection, &plan.outline);
+                        flow.orphans.replace(plan.orphans.clone());
                         warn(&mut told, warnings_of(plan));
                     }
                     Err(error) => {

@@ -45,7 +45,7 @@ pub struct Trailing<'a> {
     whole: &'a WholeFlow,
     /// The source's at the last look, and when that ended.
     seen: (Groups, Instant),
-    /// When every partition was last seen to be followed.
+    /// When every partition that is needed was last seen to be followed.
     all_copied: Instant,
     waiting: Option<Waiting>,
     safe: Groups,
@@ -66,6 +66,30 @@ struct Waiting {
     deletions: Deletions,
     groups: Groups,
     horizon: Horizon,
+    /// The topics of that moment whose ends the horizon still lacks.
+    missing: Outline,
+}
+
+impl Waiting {
+    /// Adds the ends of the topics that are being copied by now. One that is gone is awaited until a plan agrees.
+    async fn complete(&mut self, source: &Cluster, followed: &Followed, now: &Outline, unsound: &[Key]) {
+        let (missing, planned) = (&mut self.missing.0, &followed.outline.0);
+        missing.retain(|topic, _| now.0.contains_key(topic) || planned.contains_key(topic));
+        let unplanned = missing.iter().filter(|&(topic, partitions)| planned.get(topic) < Some(partitions));
+        let mut left = BTreeSet::from_iter(unplanned.map(|(&topic, _)| topic));
+        left.extend(unsound.iter().map(|key| key.topic.source_id));
+        let is_ready = |topic| missing.contains_key(&topic) && !left.contains(&topic);
+        let ready = Vec::from_iter(followed.keys.iter().filter(|key| is_ready(key.topic.source_id)).cloned());
+        let ends = Vec::from_iter(ready.iter().zip(source.ends_now(&ready, false).await));
+        left.extend(ends.iter().filter(|(_, end)| end.is_err()).map(|(key, _)| key.topic.source_id));
+        let told = ends.into_iter().filter(|(key, _)| !left.contains(&key.topic.source_id));
+        self.horizon.extend(told.filter_map(|(key, end)| Some((key.clone(), end.ok()?))));
+        missing.retain(|topic, _| left.contains(topic));
+    }
+
+    fn is_complete(&self) -> bool {
+        self.missing.0.is_empty()
+    }
 }
 
 impl<'a> Trailing<'a> {
@@ -137,13 +161,9 @@ impl<'a> Trailing<'a> {
         let none = Groups::new();
         let spared = if followed.keeps_both { &none } else { &present };
         let newest = commits::wanted(&listed, spared, &without_ends(&sound));
-        // Output may lie in a partition that is not being copied.
-        let is_all_copied = followed.outline.has_all_of(&outline) && unsound.is_empty();
-        if is_all_copied {
-            self.all_copied = Instant::now();
-        }
+        let are_sound = unsound.iter().all(|key| !outline.0.contains_key(&key.topic.source_id));
         // While the safe commits stand still, the target's own operator may delete past them.
-        if self.waiting.is_some() || !is_all_copied {
+        if self.waiting.is_some() || !unsound.is_empty() {
             for (key, start) in keys.iter().zip(target.starts_now(keys).await) {
                 if let Some((standing, start)) = before.get_mut(key).zip(start.ok()) {
                     standing.start = standing.start.max(start);
@@ -151,7 +171,7 @@ impl<'a> Trailing<'a> {
             }
         }
         if self.waiting.is_none()
-            && is_all_copied
+            && are_sound
             && (is_keeping
                 || has_doubts
                 || !commits::lacking(&newest, &self.safe, &without_ends(keys)).is_empty())
@@ -159,10 +179,18 @@ impl<'a> Trailing<'a> {
             // A standby may lack the output of its newest commits.
             let mut groups = listed.clone();
             source.fallback(keys, &mirrored).await?.take_back(&mut groups, &listed);
-            let groups = commits::wanted(&groups, spared, &without_ends(keys));
+            let groups = commits::wanted(&groups, spared, &without_ends(&sound));
             let looked = before.values().all(|it| it.joined_in.is_some()).then_some(looked);
-            let horizon = source.all_ends_now(keys).await.map(Horizon::at);
-            self.waiting = horizon.map(|horizon| Waiting { looked, deletions, groups, horizon });
+            // Output may lie in a partition that is not being copied yet, but in none that is made later.
+            let (horizon, mut missing) = (Horizon::at(Vec::new()), followed.outline.clone());
+            missing.0.extend(&outline.0);
+            self.waiting = Some(Waiting { looked, deletions, groups, horizon, missing });
+        }
+        if let Some(waiting) = self.waiting.as_mut().filter(|it| !it.is_complete()) {
+            waiting.complete(source, followed, &outline, &unsound).await;
+        }
+        if are_sound && self.waiting.as_ref().is_none_or(Waiting::is_complete) {
+            self.all_copied = Instant::now();
         }
         self.review(keys).await;
         let mut warnings = self.write(followed, &before, &listed, &newest, &present).await?;
@@ -175,7 +203,7 @@ impl<'a> Trailing<'a> {
         let copied = &topics - &BTreeSet::from_iter(behind.map(|key| key.topic.copy_id));
         target.tell_commits_copied(&Vec::from_iter(copied), &began, 2 * period + SLACK).await;
 
-        if self.waiting.is_some() {
+        if self.waiting.as_ref().is_some_and(Waiting::is_complete) {
             sleep(SOON).await;
             self.review(keys).await;
             match &self.waiting {
@@ -200,7 +228,7 @@ impl<'a> Trailing<'a> {
     async fn review(&mut self, mirrored: &[Key]) {
         let Some(Waiting { horizon, .. }) = &mut self.waiting else { return };
         horizon.review(self.source, self.target, |key| mirrored.binary_search(key).is_ok()).await;
-        if let Some(reached) = self.waiting.take_if(|it| it.horizon.awaited().is_none()) {
+        if let Some(reached) = self.waiting.take_if(|it| it.is_complete() && it.horizon.awaited().is_none()) {
             (self.safe, self.deletions, self.unsettled) = (reached.groups, reached.deletions, reached.looked);
         }
     }

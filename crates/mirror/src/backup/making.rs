@@ -94,7 +94,8 @@ impl<R: FnMut(News)> Making<'_, R> {
         let deletions = source.deletions(&keys).await?;
         self.flow.repeat(&deletions);
         let mirrored = &source.standby_topics().await? & &catalog.outline().0.into_keys().collect();
-        let mut flaws = source.flaws_of(&mirrored).await?;
+        // No cut holds up a mirror, so its transactions may be here in part whether or not it has noted a tear.
+        let mut flaws = source.flaws_of(&mirrored).await?.of_records;
         let cutting = Instant::now();
         let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
         let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
@@ -104,7 +105,7 @@ impl<R: FnMut(News)> Making<'_, R> {
             source.flaws_of(&mirrored),
             self.copy(&keys, &ends)
         )?;
-        flaws.extend(later_flaws);
+        flaws.extend(later_flaws.of_records);
         self.gather_doubts(&later);
         let overtaking = self.flow.overtaking_deletions();
         let is_overtaken = overtaking.go_beyond(&deletions);

@@ -26,7 +26,7 @@ use uuid::Uuid;
 
 use crate::ends::{Key, Outcome};
 
-pub(crate) use self::notes::{DOUBTS, ENDS, Notes};
+pub(crate) use self::notes::{DOUBTS, ENDS, Notes, TEARS};
 
 pub struct Cluster {
     pub(crate) client: Client,

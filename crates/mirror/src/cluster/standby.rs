@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use uuid::Uuid;
 
-use super::{Cluster, DOUBTS};
+use super::{Cluster, DOUBTS, TEARS};
 use crate::commits::{Ends, Groups, end_in, ends_of, find};
 use crate::ends::Key;
 
@@ -17,20 +17,34 @@ pub(crate) struct Fallback {
     starts: Ends,
 }
 
+/// What a forced promotion would report: the first of each kind, by topic.
+#[derive(Default)]
+pub(crate) struct Flaws {
+    pub of_records: BTreeMap<Uuid, String>,
+    /// Transactions may be there in part.
+    pub tears: BTreeMap<Uuid, String>,
+}
+
 impl Cluster {
     /// The ids of the topics that are still mirrored into it.
     pub(crate) async fn standby_topics(&self) -> Result<BTreeSet<Uuid>> {
         Ok(self.mirrors_if_any().await?.iter().filter(|it| !it.mirror.is_promoted).map(|it| it.id).collect())
     }
 
-    /// What a forced promotion would report, for each of these topics that has anything.
-    pub(crate) async fn flaws_of(&self, mirrored: &BTreeSet<Uuid>) -> Result<BTreeMap<Uuid, String>> {
+    pub(crate) async fn flaws_of(&self, mirrored: &BTreeSet<Uuid>) -> Result<Flaws> {
+        let mut flaws = Flaws::default();
         if mirrored.is_empty() {
-            return Ok(BTreeMap::new());
+            return Ok(flaws);
         }
         let notes = self.notes().await?;
-        let first = |topic| notes.flaws(topic).chain(notes.under(Some(topic), DOUBTS).map(|it| it.1)).next();
-        Ok(mirrored.iter().filter_map(|&topic| Some((topic, first(topic)?.to_owned()))).collect())
+        for &topic in mirrored {
+            flaws.of_records.extend(notes.flaws(topic).next().map(|words| (topic, words.into())));
+            for (name, words) in notes.under(Some(topic), DOUBTS) {
+                let kind = if name.starts_with(TEARS) { &mut flaws.tears } else { &mut flaws.of_records };
+                kind.entry(topic).or_insert_with(|| words.into());
+            }
+        }
+        Ok(flaws)
     }
 
     /// The topics were `mirrored` before any groups were read that it is used on.

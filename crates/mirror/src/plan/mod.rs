@@ -64,6 +64,8 @@ pub(crate) struct Plan {
     pub is_resumed: bool,
     /// Of the source.
     pub outline: Outline,
+    /// The ids of the copies whose topics are gone from the source.
+    pub orphans: BTreeSet<Uuid>,
     /// Its steps are refused once these have changed.
     pub promotions: Promotions,
     /// The target has cluster version 11.
@@ -252,6 +254,7 @@ impl Planner {
             .values()
             .filter(|it| is_of_source(it) && selection.has(&it.name) && !it.mirror.is_promoted)
         {
+            plan.orphans.insert(orphan.id);
             plan.note(
                 format!("topic {}", orphan.name),
                 "gone from the source, and kept here until it is deleted",

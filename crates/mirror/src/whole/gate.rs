@@ -56,13 +56,14 @@ impl Gate {
         }
         let mirrored = self.source.standby_topics().await?;
         self.held().originals.extend(topics.keys().filter(|topic| !mirrored.contains(topic)));
-        let mut found = BTreeMap::new();
-        for (topic, words) in self.source.flaws_of(&mirrored).await? {
-            found.extend(
-                topics.get(&topic).map(|&it| (it, format!("the source is a standby, where {words}"))),
-            );
+        let flaws = self.source.flaws_of(&mirrored).await?;
+        for (doubt, found) in [(Doubt::Inherited, flaws.of_records), (Doubt::InheritedTear, flaws.tears)] {
+            let found = found.iter().filter_map(|(topic, words)| {
+                Some((*topics.get(topic)?, format!("the source is a standby, where {words}")))
+            });
+            self.passing.note(&self.target, doubt, found.collect()).await?;
         }
-        self.passing.note(&self.target, Doubt::Inherited, found).await.map(|()| mirrored)
+        Ok(mirrored)
     }
 
     pub fn held(&self) -> MutexGuard<'_, Held> {

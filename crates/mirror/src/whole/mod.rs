@@ -37,7 +37,7 @@ use self::queue::Queue;
 use self::ties::{Tie, place_of};
 use self::unchecked::Unchecked;
 use crate::catalog::{Outline, Selection};
-use crate::cluster::{Cluster, DOUBTS};
+use crate::cluster::{Cluster, DOUBTS, TEARS};
 use crate::ends::Key;
 use crate::flow::{Deletions, Flow, PATIENCE, Progress};
 use crate::horizon::Horizon;
@@ -64,6 +64,8 @@ pub struct WholeFlow {
     source: Arc<Cluster>,
     gate: Arc<Gate>,
     pub flow: Flow,
+    /// The copies whose topics are gone from the source. What was made of their records still comes.
+    pub orphans: RefCell<BTreeSet<Uuid>>,
     /// In order.
     keys: RefCell<Vec<Key>>,
     /// If the keys follow the source: the topics that are meant, and those of them that were known then.
@@ -95,10 +97,10 @@ struct Trouble {
 impl WholeFlow {
     /// Markers are written only while [`Self::run`] or [`Self::catch_up`] is awaited.
     pub fn start(source: Arc<Cluster>, target: Arc<Cluster>) -> Self {
-        let (keys, known, noted, trouble, lacks_notes) = Default::default();
+        let (orphans, keys, known, noted, trouble, lacks_notes) = Default::default();
         let gate = Arc::new(Gate::new(source.clone(), target));
         let flow = Flow::start(source.clone(), gate.clone());
-        Self { flow, source, gate, keys, known, noted, trouble, lacks_notes }
+        Self { flow, orphans, source, gate, keys, known, noted, trouble, lacks_notes }
     }
 
     /// These partitions and no others, for ever. They were chosen among those of the `outline`.
@@ -175,16 +177,23 @@ impl WholeFlow {
     /// Gives whether these have any doubt that would pass, and the topics that are mirrored into the source.
     pub async fn look_for_doubts(&self, keys: &[Key]) -> Result<(bool, BTreeSet<Uuid>)> {
         let mirrored = self.gate.inherit_flaws(keys).await?;
-        let words = |doubt| self.gate.passing.words(&self.gate.target, doubt, keys);
-        Ok((!words(Doubt::Hole).await?.is_empty() || !words(Doubt::Inherited).await?.is_empty(), mirrored))
+        let (Gate { passing, target, .. }, topics) = (&*self.gate, copies_of(keys));
+        let with_orphans = &topics | &self.orphans.borrow();
+        let holes = passing.words(target, &[Doubt::Hole], &with_orphans).await?;
+        let inherited = passing.words(target, &Doubt::INHERITED, &topics).await?;
+        Ok((!holes.is_empty() || !inherited.is_empty(), mirrored))
     }
 
     /// The copy has all that its source had after a [look](Self::look_for_doubts) that began at `looked`. And it has
     /// repeated the deletions that had overtaken it by `overtaken`.
     pub async fn settle_doubts(&self, keys: &[Key], looked: Instant, overtaken: Instant) -> Result<()> {
-        let Gate { passing, target, .. } = &*self.gate;
-        passing.settle(target, Doubt::Inherited, keys, looked).await?;
-        passing.settle(target, Doubt::Hole, keys, overtaken).await
+        let (Gate { passing, target, .. }, topics) = (&*self.gate, copies_of(keys));
+        // An orphan keeps these, since it gets nothing that would mend it.
+        for doubt in Doubt::INHERITED {
+            passing.settle(target, doubt, &topics, looked).await?;
+        }
+        let with_orphans = &topics | &self.orphans.borrow();
+        passing.settle(target, Doubt::Hole, &with_orphans, overtaken).await
     }
 
     /// Compares these with their source, and those that [may have missed a tombstone](Flow::take_doubts). Gives their flaws,
@@ -193,8 +202,8 @@ impl WholeFlow {
         doubted
             .extend(self.flow.take_doubts().into_iter().chain(self.noted.borrow_mut().unchecked.drain(..)));
         doubted.retain(|key| self.has(key));
-        let all = self.keys.borrow().clone();
-        let inherited = self.gate.passing.words(&self.gate.target, Doubt::Inherited, &all).await?;
+        let all = copies_of(&self.keys.borrow());
+        let inherited = self.gate.passing.words(&self.gate.target, &Doubt::INHERITED, &all).await?;
         if doubted.is_empty() {
             return Ok(inherited.into_iter().collect());
         }
@@ -423,7 +432,7 @@ impl WholeFlow {
     /// Takes over those of an earlier mirror of the same topics.
     async fn adopt_notes(&self) -> Result<()> {
         let (notes, mirrors) = (self.gate.target.notes().await?, self.gate.target.mirrors().await?);
-        let ours = BTreeSet::from_iter(self.keys.borrow().iter().map(|key| key.topic.copy_id));
+        let ours = copies_of(&self.keys.borrow());
         let mirrored =
             BTreeSet::from_iter(mirrors.values().filter(|it| !it.mirror.is_promoted).map(|it| it.id));
         let (anothers, mut noted) = (&mirrored - &ours, self.noted.borrow_mut());
@@ -485,6 +494,10 @@ impl Noted {
     }
 }
 
+fn copies_of(keys: &[Key]) -> BTreeSet<Uuid> {
+    keys.iter().map(|key| key.topic.copy_id).collect()
+}
+
 fn torn(topic: Uuid, text: Option<&str>) -> CopyNote {
-    CopyNote { topic: Some(topic), name: format!("{DOUBTS}torn"), text: text.map(Into::into) }
+    CopyNote { topic: Some(topic), name: format!("{DOUBTS}{TEARS}"), text: text.map(Into::into) }
 }

@@ -9,8 +9,7 @@ use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use crate::cluster::{Cluster, DOUBTS};
-use crate::ends::Key;
+use crate::cluster::{Cluster, DOUBTS, TEARS};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Doubt {
@@ -18,6 +17,8 @@ pub enum Doubt {
     Hole,
     /// The source is a standby, and has a flaw or a doubt of its own.
     Inherited,
+    /// Likewise, but the doubt is only whether its transactions are whole.
+    InheritedTear,
 }
 
 /// By topic. Each has its words, and when it last had cause, unless an earlier mirror has left it.
@@ -41,10 +42,16 @@ impl Passing {
         Ok(())
     }
 
-    /// Removes those of these partitions' topics that have had no cause `since`.
-    pub async fn settle(&self, target: &Cluster, doubt: Doubt, keys: &[Key], since: Instant) -> Result<()> {
+    /// Removes those of these topics that have had no cause `since`.
+    pub async fn settle(
+        &self,
+        target: &Cluster,
+        doubt: Doubt,
+        topics: &BTreeSet<Uuid>,
+        since: Instant,
+    ) -> Result<()> {
         let mut noted = self.noted(target).await?;
-        let mut topics = BTreeSet::from_iter(keys.iter().map(|key| key.topic.copy_id));
+        let mut topics = topics.clone();
         topics.retain(|&topic| noted.get(&(doubt, topic)).is_some_and(|it| it.1 < Some(since)));
         // If the answer is lost, a new cause must note them again.
         noted.extend(topics.iter().map(|&topic| ((doubt, topic), Default::default())));
@@ -53,9 +60,16 @@ impl Passing {
         Ok(())
     }
 
-    pub async fn words(&self, target: &Cluster, doubt: Doubt, keys: &[Key]) -> Result<BTreeSet<String>> {
+    pub async fn words(
+        &self,
+        target: &Cluster,
+        doubts: &[Doubt],
+        topics: &BTreeSet<Uuid>,
+    ) -> Result<BTreeSet<String>> {
         let noted = self.noted(target).await?;
-        Ok(keys.iter().filter_map(|key| Some(noted.get(&(doubt, key.topic.copy_id))?.0.clone())).collect())
+        let meant =
+            noted.iter().filter(|((doubt, topic), _)| doubts.contains(doubt) && topics.contains(topic));
+        Ok(meant.map(|(_, (words, _))| words.clone()).collect())
     }
 
     async fn noted(&self, target: &Cluster) -> Result<MappedMutexGuard<'_, Noted>> {
@@ -63,7 +77,7 @@ impl Passing {
         if noted.is_none() {
             let (notes, mut left) = (target.notes().await?, Noted::new());
             for topic in target.standby_topics().await? {
-                for doubt in [Doubt::Hole, Doubt::Inherited] {
+                for doubt in [Doubt::Hole, Doubt::Inherited, Doubt::InheritedTear] {
                     if let Some((_, words)) =
                         notes.under(Some(topic), &doubt.note_on(topic, None).name).next()
                     {
@@ -78,10 +92,13 @@ impl Passing {
 }
 
 impl Doubt {
+    pub const INHERITED: [Self; 2] = [Self::Inherited, Self::InheritedTear];
+
     fn note_on(self, topic: Uuid, text: Option<String>) -> CopyNote {
         let name = match self {
             Self::Hole => "hole",
             Self::Inherited => "inherited",
+            Self::InheritedTear => &format!("{TEARS}/inherited"),
         };
         CopyNote { topic: Some(topic), name: format!("{DOUBTS}{name}"), text }
     }
