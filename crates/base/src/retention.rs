@@ -27,6 +27,8 @@ pub struct Retention {
     pub tombstone_life: Duration,
     pub segment_bytes: u64,
     pub segment_age: Duration,
+    /// The date of a forced promotion that left groups with records to read. Those age from then, and have no weight.
+    pub renewed_unix_ms: Option<i64>,
 }
 
 impl Retention {
@@ -68,6 +70,7 @@ impl Default for Retention {
             tombstone_life: DAY,
             segment_bytes: 1 << 30,
             segment_age: 7 * DAY,
+            renewed_unix_ms: None,
         }
     }
 }

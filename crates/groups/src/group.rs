@@ -172,9 +172,10 @@ impl Group {
                 self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
             }
             Question::SafeOffsets(caller, wanted, viewer) => {
+                let reader = wanted.is_some().then_some(sender);
                 let mut answer = self.decide(cx, ticket, sender, Question::Offsets(caller, wanted))?;
                 if let Some(Answer::Offsets(committed, _)) = &mut answer {
-                    self.offsets.make_safe(cx, committed, &viewer);
+                    self.offsets.make_safe(cx, committed, &viewer, reader);
                 }
                 return Ok(answer);
             }

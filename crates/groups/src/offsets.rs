@@ -19,8 +19,9 @@ pub struct Entry {
     pub owner: Account,
     /// Where a forced promotion takes the group back to, while what it has written at the source may not have been copied yet.
     safe: Option<Offset>,
-    /// A consumer was last given the position, and not the safe offset.
+    /// A reader, which may be the group's consumer, was given a position beyond the safe offset.
     has_moved: bool,
+    given: copies::Given,
     fence: Fence,
 }
 
@@ -35,7 +36,7 @@ shoal_base::stored_form! {
         #[serde(deserialize_with = "or_default")]
         has_moved: bool,
     }
-    without fence
+    without given, fence
 }
 
 #[derive(Default)]
@@ -107,7 +108,7 @@ impl Offsets {
                 Some(old) => old.fence.after_commit(sender, is_member),
                 None => cx.fence_of_absent.after_first_commit(sender, is_member),
             };
-            self.save(cx, id, position, fence);
+            self.save(cx, Some(sender), id, position, fence);
         }
         Ok(())
     }
@@ -116,11 +117,18 @@ impl Offsets {
     /// come after the transaction's answer, and so after a plain commit that follows it.
     pub fn commit_pending(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
         let fence = self.entries.get(&id).map_or(fence, |old| old.fence.along_with(fence).by_transaction());
-        self.save(cx, id, position, fence);
+        self.save(cx, None, id, position, fence);
     }
 
-    fn save(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
-        let moved = self.entries.get(&id).filter(|old| old.is_of_moved_group());
+    fn save(
+        &mut self,
+        cx: &mut Context,
+        sender: Option<Sender>,
+        id: PartitionId,
+        position: Position,
+        fence: Fence,
+    ) {
+        let moved = self.entries.get(&id).filter(|old| !old.is_redone_by(sender, position.offset));
         let safe = moved.and_then(|old| old.safe_in(cx, id)).filter(|&safe| safe < position.offset);
         self.save_with(cx, id, position, safe, fence);
     }
@@ -133,14 +141,15 @@ impl Offsets {
         safe: Option<Offset>,
         fence: Fence,
     ) {
-        let has_moved = safe.is_some()
-            && self.entries.get(&id).is_some_and(|old| old.has_moved && old.position == position);
+        let given =
+            self.entries.get(&id).zip(safe).map(|(old, safe)| old.given_beyond(safe)).unwrap_or_default();
         let entry = Entry {
             position,
             committed: cx.clock.at(cx.world.time),
             owner: cx.owner,
             safe,
-            has_moved,
+            has_moved: given.newest.is_some(),
+            given,
             fence,
         };
         cx.save(Key::Offset(id), &entry);

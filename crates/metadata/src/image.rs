@@ -509,6 +509,10 @@ impl Image {
                 if let Some(id) = closed.and_then(|uuid| Some(self.topic_with_uuid(uuid)?.id)) {
                     self.edit_topic(id, |topic| topic.is_closed = note.text.is_some());
                 }
+                let is_of_expiry =
+                    note.name == CopyNote::UNREAD || note.name.starts_with(CopyNote::COMPACTABLE);
+                let expiring = note.topic.filter(|_| is_of_expiry);
+                delta.topics.extend(expiring.and_then(|uuid| Some(self.topic_with_uuid(uuid)?.id)));
                 match note.text {
                     Some(text) => _ = self.copy_notes.insert((note.topic, note.name), text),
                     None => _ = self.copy_notes.remove(&(note.topic, note.name)),

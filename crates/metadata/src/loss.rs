@@ -6,7 +6,7 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Offset, PartitionId, Retention, Version};
 
-use crate::{Event, Image, Record, Topic};
+use crate::{CopyNote, Event, Image, Record, Topic};
 
 const LOSSES_KEPT: usize = 100;
 /// Ends each alarm about lost decisions. The words are the mark, so that every cluster version can store it: never change them.
@@ -95,12 +95,21 @@ impl Record {
 impl Image {
     /// What the topic may forget now, wherever its records are.
     pub fn retention_of(&self, topic: &Topic) -> Retention {
-        let retention = Retention { grace: self.settings().retention_grace, ..topic.config.retention };
+        let renewal = topic.mirror.as_ref().and_then(|_| self.copy_note(topic.uuid, CopyNote::UNREAD));
+        let renewed_unix_ms = renewal.and_then(|date| date.parse().ok());
+        let retention =
+            Retention { grace: self.settings().retention_grace, renewed_unix_ms, ..topic.config.retention };
         // Nobody can configure the brokers' own topics.
         match self.holds_expiry() && !Topic::is_internal(&topic.name) {
             true => retention.suspended(),
             false => retention,
         }
+    }
+
+    /// In a mirrored partition no later record may replace another, since what was made of that one may be missing here.
+    pub fn compactable_before(&self, topic: &Topic, index: u32) -> Option<Offset> {
+        (topic.is_mirrored() && self.version >= CopyNote::SINCE)
+            .then(|| self.noted_end(CopyNote::COMPACTABLE, topic.uuid, index).unwrap_or(0))
     }
 
     /// Whether the broker's binary would let records expire though the settings are in doubt, if it had a read index.

@@ -84,6 +84,8 @@ impl CopyNote {
     pub const SINCE: Version = Version::THIRD;
     /// Of a mirrored topic: a forced promotion has begun, and it takes only the markers which that makes up.
     pub const SEALED: &str = "sealed";
+    /// Of a topic in which a forced promotion leaves a group with records to read. The promotion makes its date the text.
+    pub const UNREAD: &str = "unread";
     /// Of any topic: see [`Topic::is_closed`](crate::Topic::is_closed).
     pub const CLOSED: &str = "closed";
     /// How the names begin of those that come and go with each round of transactions.
@@ -93,6 +95,8 @@ impl CopyNote {
     pub const ENDS: &str = "ends/";
     /// Likewise, of those beyond which another history had records.
     pub const REUSED: &str = "reused/";
+    /// Likewise, of those up to which a mirrored topic [may be compacted](crate::Image::compactable_before).
+    pub const COMPACTABLE: &str = "compactable/";
     /// They stand in the order of their partitions, with spaces between them.
     pub const ENDS_A_NOTE: u32 = 1000;
 

@@ -109,6 +109,8 @@ impl Mirror {
         let keys = plan.mirrored();
         let (deletions, mut safe) = (source.deletions(&keys).await?, groups.clone());
         source.fallback(&keys, &mirrored).await?.take_back(&mut safe, &groups);
+        let compacted = plan.compacted();
+        let compactable = Vec::from_iter(compacted.iter().cloned().zip(source.ends(&compacted).await?));
         let are_safe = groups.is_empty() || self.await_open_transactions(&keys).await?;
         let (_, flow) = self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
         if deletions.go_beyond(&flow.flow.repeated_deletions()) {
@@ -129,6 +131,9 @@ impl Mirror {
         let mut left =
             Vec::from_iter(target.commit(&wanted, true).await?.iter().map(|it| has_members_here(it)));
         target.commit(&source.deleted_commits(&groups, &present, &keys).await, true).await?;
+        if are_safe && !compactable.is_empty() && !self.has_grown().await? {
+            target.allow_compaction(&compactable).await?;
+        }
         left.extend(flow.audit(&mut doubted).await?);
         ensure!(left.is_empty(), "the copy is not whole: {}", left.join("; "));
         Ok(())
@@ -238,6 +243,7 @@ impl Mirror {
                         let keys = plan.mirrored();
                         followed.replace(Followed {
                             keys: keys.clone(),
+                            compacted: plan.compacted(),
                             outline: Outline(
                                 plan.copies.values().map(|(it, _)| (it.id, it.partitions)).collect(),
                             ),

@@ -303,6 +303,7 @@ pub async fn promote_by_force(
             Vec::from_iter(keys.iter().filter(|it| !mirrors[&it.topic.text].mirror.is_promoted).cloned());
         target.seal(&mirrored, &keys).await?;
         target.complete_transactions(&keys).await?;
+        target.note_unread(&keys).await?;
     }
     target.promote(mirrors.values().map(|copy| (copy, 0)), &keys).await?;
     // A mirror may have been at work until then.
@@ -330,6 +331,20 @@ impl Cluster {
             self.raise_starts(&Vec::from_iter(keys.iter().map(|key| (key.clone(), wanted[key])))).await
         };
         self.insist(&Vec::from_iter(wanted.keys().cloned()), raise).await.map(drop)
+    }
+
+    /// What has been held for a group may be long overdue, and would go as soon as its topic is promoted.
+    async fn note_unread(&self, keys: &[Key]) -> Result<()> {
+        let (groups, ends) = (self.safe_groups().await?, self.ends(keys).await?);
+        let ends = ends_of(keys, ends.into_iter());
+        let commits = groups.values().flat_map(|group| group.all());
+        let behind = commits.filter(|(topic, index, it)| Some(it.offset) < end_in(&ends, topic, *index));
+        let names = BTreeSet::from_iter(behind.map(|(topic, ..)| topic));
+        let unread = keys.iter().filter(|key| names.contains(&key.topic.text)).map(|key| key.topic.copy_id);
+        self.note(
+            BTreeSet::from_iter(unread).into_iter().map(|it| CopyNote::mark(it, CopyNote::UNREAD, true)),
+        )
+        .await
     }
 
     /// The groups as they are, and what takes each back to its safe commit, within the log and within what was `copied`.

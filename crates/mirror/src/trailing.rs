@@ -1,12 +1,14 @@
 //! Keeps a standby's commits up to date. Each is copied at once, so that its group can move, and a [safe](CommitCopy) one
 //! trails it, so that a forced promotion skips no work.
 //!
-//! Deletions and commits are read, and then the source's ends. Both are safe once the copy has reached that [horizon](crate::horizon).
+//! Deletions, commits and the ends of compacted copies are read, and then the source's ends. All are safe once the copy has
+//! reached that [horizon](crate::horizon).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
+use shoal_base::Offset;
 use shoal_metadata::CommitCopy;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
@@ -25,6 +27,8 @@ const SOON: Duration = Duration::from_millis(200);
 const LASTING: Duration = Duration::from_secs(30);
 /// Consumers that move wait for a look that is late by as much again, and by this.
 const SLACK: Duration = Duration::from_secs(5);
+/// Each is a change of the target's metadata.
+const BETWEEN_COMPACTIONS: Duration = Duration::from_secs(5);
 const KEEPING: &str = "no record expires here until every partition has been copied, so the disks may fill";
 
 /// What the last plan has found.
@@ -32,6 +36,7 @@ const KEEPING: &str = "no record expires here until every partition has been cop
 pub struct Followed {
     /// The mirrored partitions, in order.
     pub keys: Vec<Key>,
+    pub compacted: Vec<Key>,
     /// The source's topics that have a copy, though it be promoted.
     pub outline: Outline,
     /// Whether the target's cluster version lets it keep two commits.
@@ -51,6 +56,10 @@ pub struct Trailing<'a> {
     safe: Groups,
     /// Those that are safe.
     deletions: Deletions,
+    /// Ends up to which compaction is safe, until the target has been told.
+    compactable: Option<Vec<(Key, Offset)>>,
+    /// What it was last told, and when.
+    allowed: (Vec<(Key, Offset)>, Instant),
     /// Some that may not have been repeated yet, and when they were seen.
     awaited: (Deletions, Instant),
     /// When the look at the safe ones began, until the doubts from before it have been settled.
@@ -64,6 +73,7 @@ struct Waiting {
     /// `None` if the deletions of some partition were not known yet.
     looked: Option<Instant>,
     deletions: Deletions,
+    compactable: Option<Vec<(Key, Offset)>>,
     groups: Groups,
     horizon: Horizon,
 }
@@ -86,6 +96,8 @@ impl<'a> Trailing<'a> {
             waiting,
             safe,
             deletions,
+            compactable: None,
+            allowed: (Vec::new(), Instant::now()),
             awaited: (Deletions::default(), Instant::now()),
             unsettled,
             told,
@@ -120,6 +132,7 @@ impl<'a> Trailing<'a> {
         }
         let (looked, mut before, deletions) = (Instant::now(), flow.standings(), flow.seen_deletions());
         let is_keeping = deletions.go_beyond(&flow.repeated_deletions());
+        let compactable = self.compacted_ends_if_due(followed).await;
         let (has_doubts, mirrored) = self.whole.look_for_doubts(keys).await?;
         // The source's are read last, so that they are the newer.
         let (present, listed) = (target.groups().await?, source.groups().await?);
@@ -154,6 +167,7 @@ impl<'a> Trailing<'a> {
             && is_all_copied
             && (is_keeping
                 || has_doubts
+                || compactable.is_some()
                 || !commits::lacking(&newest, &self.safe, &without_ends(keys)).is_empty())
         {
             // A standby may lack the output of its newest commits.
@@ -162,7 +176,7 @@ impl<'a> Trailing<'a> {
             let groups = commits::wanted(&groups, spared, &without_ends(keys));
             let looked = before.values().all(|it| it.joined_in.is_some()).then_some(looked);
             let horizon = source.all_ends_now(keys).await.map(Horizon::at);
-            self.waiting = horizon.map(|horizon| Waiting { looked, deletions, groups, horizon });
+            self.waiting = horizon.map(|horizon| Waiting { looked, deletions, compactable, groups, horizon });
         }
         self.review(keys).await;
         let mut warnings = self.write(followed, &before, &listed, &newest, &present).await?;
@@ -197,11 +211,18 @@ impl<'a> Trailing<'a> {
         Ok(warnings)
     }
 
+    async fn compacted_ends_if_due(&self, followed: &Followed) -> Option<Vec<(Key, Offset)>> {
+        let is_due = self.waiting.is_none() && self.allowed.1.elapsed() > BETWEEN_COMPACTIONS;
+        (is_due && followed.keeps_both && !followed.compacted.is_empty()).then_some(())?;
+        self.target.all_ends_now(&followed.compacted).await.filter(|ends| *ends != self.allowed.0)
+    }
+
     async fn review(&mut self, mirrored: &[Key]) {
         let Some(Waiting { horizon, .. }) = &mut self.waiting else { return };
         horizon.review(self.source, self.target, |key| mirrored.binary_search(key).is_ok()).await;
         if let Some(reached) = self.waiting.take_if(|it| it.horizon.awaited().is_none()) {
             (self.safe, self.deletions, self.unsettled) = (reached.groups, reached.deletions, reached.looked);
+            self.compactable = reached.compactable;
         }
     }
 
@@ -236,6 +257,10 @@ impl<'a> Trailing<'a> {
         let occupied = self.target.commit(&news, true).await?;
         self.whole.flow.repeat(&self.deletions);
         self.told = wanted;
+        if let Some(ends) = self.compactable.take() {
+            self.target.allow_compaction(&ends).await?;
+            self.allowed = (ends, Instant::now());
+        }
         Ok(occupied.iter().map(|group| has_members_here(group)).collect())
     }
 }

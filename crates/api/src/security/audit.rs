@@ -77,10 +77,11 @@ impl Denials {
     }
 }
 
-/// A mirror notes these many times a second.
+/// A mirror notes these all the time.
 pub(crate) fn is_part_of_a_write(admin: &Admin) -> bool {
-    let is_tie = |note: &CopyNote| note.name.starts_with(CopyNote::TIES);
-    matches!(admin, Admin::Mirror(change) if matches!(&**change, MirrorChange::Note(notes) if notes.iter().all(is_tie)))
+    let recurs =
+        |note: &CopyNote| [CopyNote::TIES, CopyNote::COMPACTABLE].iter().any(|it| note.name.starts_with(it));
+    matches!(admin, Admin::Mirror(change) if matches!(&**change, MirrorChange::Note(notes) if notes.iter().all(recurs)))
 }
 
 /// What follows "asks to".

@@ -251,6 +251,46 @@ fn another_coordinator_knows_that_a_group_has_moved_ahead_of_its_safe_commit() {
     assert_eq!(newest(cluster), 4);
 }
 
+fn safe_commit_looks_copied(cluster: &mut Cluster) -> bool {
+    let as_tool = offset_fetch().with_unknown_tagged_field(MIRROR_TAG, vec![1].into());
+    cluster.ask(0, 7, &as_tool).topics[0].partitions[0].committed_leader_epoch == 0
+}
+
+#[test]
+fn neither_a_monitor_nor_a_newer_copy_hides_that_a_group_has_moved() {
+    let cluster = &mut groups::cluster(1).upgraded();
+    cluster.commit([mirrored(false)]);
+    copy_commit(cluster, 7, CommitCopy::Newest { safe: Some(4), start: 0 });
+    let (before, consumer) = (tell(cluster, Moment::START), cluster.connect(0));
+    cluster.send(consumer, 7, &offset_fetch());
+    let after = tell(cluster, before);
+    tell(cluster, after);
+    cluster.wait(2000);
+    assert_eq!(committed(cluster), 4);
+    assert!(!safe_commit_looks_copied(cluster));
+    for (safe, looks_copied) in [(5, false), (7, true)] {
+        copy_commit(cluster, 9, CommitCopy::Newest { safe: Some(safe), start: 0 });
+        assert_eq!(safe_commit_looks_copied(cluster), looks_copied);
+    }
+}
+
+#[test]
+fn only_a_consumer_that_was_given_the_safe_commit_ends_it() {
+    for (has_fetched, back) in [(true, 8), (false, 4)] {
+        let cluster = &mut groups::cluster(1).upgraded();
+        cluster.commit([mirrored(false)]);
+        copy_commit(cluster, 7, CommitCopy::Newest { safe: Some(4), start: 0 });
+        let (monitor, consumer) = (cluster.connect(0), cluster.connect(0));
+        cluster.call(if has_fetched { consumer } else { monitor }, 7, &offset_fetch());
+        assert_eq!(
+            cluster.call(consumer, 9, &groups::commit(&[(0, 8)])).topics[0].partitions[0].error_code,
+            0
+        );
+        copy_commit(cluster, 8, CommitCopy::TakeBack { from: 8, start: 0 });
+        assert_eq!(newest(cluster), back);
+    }
+}
+
 #[test]
 fn a_consumer_waits_for_the_commits_from_before_its_arrival_but_not_for_a_silent_mirror() {
     let cluster = &mut groups::cluster(1).upgraded();

@@ -53,6 +53,10 @@ pub fn change(
             let (id, _, mirror) = find(draft.image(), topic)?;
             if !mirror.is_promoted {
                 let first_epoch = epoch_above(draft, source_epoch)?;
+                if draft.image().copy_note(topic, CopyNote::UNREAD).is_some() {
+                    let text = Some(draft.unix_ms().to_string());
+                    note(draft, CopyNote { topic: Some(topic), name: CopyNote::UNREAD.into(), text });
+                }
                 begin_epoch(draft, id, Mirror { first_epoch, is_promoted: true, ..mirror });
                 let name = &draft.image().topic(id).expect("it was just found").name;
                 draft.note(format!("topic {name} is promoted, and takes writes"));

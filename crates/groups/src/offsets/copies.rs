@@ -1,5 +1,7 @@
 //! The commits that mirrors and restores bring. See [`CommitCopy`].
 
+use std::num::NonZeroI64;
+
 use shoal_base::{Offset, PartitionId, TopicId, Version};
 use shoal_metadata::{CommitCopy, Mirror, Topic};
 
@@ -8,7 +10,34 @@ use crate::context::Context;
 use crate::record::Key;
 use crate::{Committed, Position, Refusal, Sender, Viewer};
 
+/// What readers have been told of a copied commit that is not safe yet. Any of them may be a monitor.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Given {
+    /// The furthest offset beyond the safe one.
+    pub newest: Option<NonZeroI64>,
+    /// The last connection that got the safe one.
+    safe_to: Option<u64>,
+}
+
 impl Entry {
+    /// A new coordinator knows only that there was one.
+    fn newest_given(&self) -> Option<Offset> {
+        self.has_moved.then(|| self.given.newest.map_or(self.position.offset, NonZeroI64::get))
+    }
+
+    /// What still matters once this offset is safe.
+    pub(super) fn given_beyond(&self, safe: Offset) -> Given {
+        Given { newest: self.newest_given().filter(|&it| safe < it).and_then(NonZeroI64::new), ..self.given }
+    }
+
+    /// Whether the group's first own commit is seen to have begun at the safe offset. Any other may have skipped work.
+    /// A transaction has no sender, since it does not come over its consumer's connection.
+    pub(super) fn is_redone_by(&self, sender: Option<Sender>, offset: Offset) -> bool {
+        self.is_copied()
+            && self.given.safe_to.is_some_and(|reader| sender.is_none_or(|it| it.connection == reader))
+            && self.newest_given().is_none_or(|newest| offset < newest)
+    }
+
     fn is_copied(&self) -> bool {
         self.position.leader_epoch == Mirror::COPIED_COMMIT
     }
@@ -51,24 +80,34 @@ impl Offsets {
         self.entries.iter().filter(|(_, it)| it.safe.is_some() && it.is_copied()).map(|(id, _)| id.topic)
     }
 
-    /// To a tool, the safe commit of a group that has moved does not look copied.
-    pub fn make_safe(&mut self, cx: &mut Context, committed: &mut Committed, viewer: &Viewer) {
+    /// To a tool, the safe commit of a group that has moved does not look copied. One who lists all commits is no `reader`.
+    pub fn make_safe(
+        &mut self,
+        cx: &mut Context,
+        committed: &mut Committed,
+        viewer: &Viewer,
+        reader: Option<Sender>,
+    ) {
         for (&id, position) in committed {
             let Some(entry) = self.entries.get_mut(&id) else { continue };
             let Some(safe) = entry.safe_in(cx, id) else { continue };
-            let had_moved = entry.has_moved;
             match viewer {
                 Viewer::Tool if entry.is_of_moved_group() => {
                     *position = Position { leader_epoch: -1, ..entry.taken_back_to(safe) }
                 }
                 Viewer::Tool => *position = entry.taken_back_to(safe),
-                Viewer::Consumer(live) if live.contains(&id.topic) || !entry.is_copied() => {
-                    entry.has_moved = true
+                Viewer::Consumer(live)
+                    if !entry.is_copied() || reader.is_none() && live.contains(&id.topic) => {}
+                Viewer::Consumer(live) if live.contains(&id.topic) => {
+                    entry.given.newest = entry.given.newest.max(NonZeroI64::new(position.offset));
+                    if !std::mem::replace(&mut entry.has_moved, true) {
+                        cx.save(Key::Offset(id), entry);
+                    }
                 }
-                Viewer::Consumer(_) => (*position, entry.has_moved) = (entry.taken_back_to(safe), false),
-            }
-            if entry.has_moved != had_moved && entry.is_copied() {
-                cx.save(Key::Offset(id), entry);
+                Viewer::Consumer(_) => {
+                    *position = entry.taken_back_to(safe);
+                    entry.given.safe_to = reader.map(|it| it.connection).or(entry.given.safe_to);
+                }
             }
         }
     }

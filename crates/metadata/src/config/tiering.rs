@@ -50,6 +50,7 @@ impl TopicConfig {
             max_bytes: total.max_bytes.filter(|_| total.delete).into_iter().chain(local_bytes).min(),
             segment_age: segment_age.map_or(total.segment_age, |it| it.min(total.segment_age)),
             segment_bytes: segment_bytes.map_or(total.segment_bytes, |it| it.min(total.segment_bytes)),
+            renewed_unix_ms: None,
             ..total
         }
     }

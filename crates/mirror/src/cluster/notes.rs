@@ -6,6 +6,8 @@
 //! alone                of a topic: it was restored without those
 //! ends/N               of a topic: where its Nth thousand of partitions ended at the promotion
 //! reused/N             of a topic: likewise, if the source had records beyond them, or may have
+//! compactable/N        of a topic: likewise, how far they may be compacted until then
+//! unread               of a topic: a forced promotion has left a group with records to read
 //! flaw/N               of a topic: how its partition N was found to differ from the source's
 //! doubt/…              of a topic: why a forced promotion might leave it flawed
 //! sealed               of a topic: a forced promotion has begun
@@ -51,6 +53,10 @@ impl Notes {
         self.texts.contains_key(&(topic, name.to_owned()))
     }
 
+    fn lack(&self, note: &CopyNote) -> bool {
+        self.are_kept && self.texts.get(&(note.topic, note.name.clone())) != note.text.as_ref()
+    }
+
     pub fn flaws(&self, topic: Uuid) -> impl Iterator<Item = &str> {
         self.under(Some(topic), "flaw/").map(|(_, text)| text)
     }
@@ -63,6 +69,18 @@ impl Notes {
         let name = CopyNote::name_of_ends(prefix, key.index as u32);
         CopyNote::end_in(self.texts.get(&(Some(key.topic.copy_id), name))?, key.index as u32)
     }
+}
+
+fn notes_of_ends<'a>(prefix: &str, ends: impl Iterator<Item = (&'a Key, &'a Offset)>) -> Vec<CopyNote> {
+    let ends = Vec::from_iter(ends);
+    let together = ends.chunk_by(|(a, _), (b, _)| {
+        a.topic == b.topic && !(b.index as u32).is_multiple_of(CopyNote::ENDS_A_NOTE)
+    });
+    Vec::from_iter(together.map(|ends| CopyNote {
+        topic: Some(ends[0].0.topic.copy_id),
+        name: CopyNote::name_of_ends(prefix, ends[0].0.index as u32),
+        text: Some(Vec::from_iter(ends.iter().map(|(_, end)| end.to_string())).join(" ")),
+    }))
 }
 
 impl Cluster {
@@ -108,12 +126,7 @@ impl Cluster {
             name: format!("flaw/{}", key.index),
             text: flaws.get(key).cloned(),
         });
-        self.note(
-            found.filter(|it| {
-                notes.are_kept && notes.texts.get(&(it.topic, it.name.clone())) != it.text.as_ref()
-            }),
-        )
-        .await
+        self.note(found.filter(|it| notes.lack(it))).await
     }
 
     /// Where the source's records end in all partitions of some topics, unless that is noted already. A promoted topic's logs
@@ -121,16 +134,14 @@ impl Cluster {
     pub(crate) async fn note_ends(&self, prefix: &str, keys: &[Key], ends: &[Offset]) -> Result<()> {
         let notes = self.notes().await?;
         let is_new = |(key, _): &(&Key, _)| notes.are_kept && notes.end(prefix, key).is_none();
-        let ends = Vec::from_iter(keys.iter().zip(ends).filter(is_new));
-        let together = ends.chunk_by(|(a, _), (b, _)| {
-            a.topic == b.topic && !(b.index as u32).is_multiple_of(CopyNote::ENDS_A_NOTE)
-        });
-        self.note(together.map(|ends| CopyNote {
-            topic: Some(ends[0].0.topic.copy_id),
-            name: CopyNote::name_of_ends(prefix, ends[0].0.index as u32),
-            text: Some(Vec::from_iter(ends.iter().map(|(_, end)| end.to_string())).join(" ")),
-        }))
-        .await
+        self.note(notes_of_ends(prefix, keys.iter().zip(ends).filter(is_new)).into_iter()).await
+    }
+
+    /// For all partitions of some topics. The copy has everything that the source held once it had reached these ends.
+    pub(crate) async fn allow_compaction(&self, ends: &[(Key, Offset)]) -> Result<()> {
+        let notes = self.notes().await?;
+        let wanted = notes_of_ends(CopyNote::COMPACTABLE, ends.iter().map(|(key, end)| (key, end)));
+        self.note(wanted.into_iter().filter(|it| notes.lack(it))).await
     }
 
     pub(crate) async fn ends_at_promotion(&self, keys: &[Key]) -> Result<Vec<Offset>> {

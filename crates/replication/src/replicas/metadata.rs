@@ -121,6 +121,7 @@ impl Replicas {
             cx.expiries.call_off(id);
             cx.store.open(id, retention);
         }
+        cx.store.limit_compaction(id, image.compactable_before(topic, id.index));
         if cx.log(id).label().is_none() {
             cx.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
         }

@@ -24,6 +24,8 @@ const MOST_GENERATIONS: usize = 16;
 const SPARED_BY_A_NEW_LEADER: Duration = Duration::from_secs(600);
 /// A segment waits no longer than this, beyond `min.compaction.lag.ms`, for a pass to become worth the copying.
 const LONGEST_DIRTY: Duration = Duration::from_hours(24);
+/// After a forced promotion, groups have a tombstone's life to read their input again, or this if that is less.
+const LONGEST_RESPITE: Duration = Duration::from_hours(1);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Cleaning {
@@ -297,9 +299,14 @@ impl Log {
         let is_ripe = |segment: &&Segment| {
             !segment.open
                 && segment.end <= self.last_stable()
-                && (Some(segment.base) < owed_until || time_until_ripe(segment, retention, time).is_zero())
+                && (Some(segment.base) < owed_until || self.may_replace(segment, retention, time))
         };
         &self.segments()[..self.segments().iter().take_while(is_ripe).count()]
+    }
+
+    fn may_replace(&self, segment: &Segment, retention: &Retention, time: ClusterTime) -> bool {
+        self.compactable_before.is_none_or(|limit| segment.end <= limit)
+            && time_until_ripe(segment, retention, time).is_zero()
     }
 
     /// Only after [`Need::Pass`]. `None` if no segment ends by `until`.
@@ -307,7 +314,7 @@ impl Log {
         let retention = self.retention.unwrap_or_default();
         let ripe = self.ripe_segments(&retention, time);
         let inputs = &ripe[..ripe.partition_point(|segment| segment.end <= until)];
-        let is_any_young = inputs.iter().any(|input| !time_until_ripe(input, &retention, time).is_zero());
+        let is_any_young = inputs.iter().any(|input| !self.may_replace(input, &retention, time));
         (!inputs.is_empty() && self.generation().knows(&skips)).then(|| Plan {
             note_before: self.owed_until().filter(|_| is_any_young || !retention.compact),
             inputs: inputs.to_vec(),
@@ -467,8 +474,11 @@ impl Log {
 }
 
 fn time_until_ripe(segment: &Segment, retention: &Retention, time: ClusterTime) -> Duration {
+    let respite = retention.tombstone_life.min(LONGEST_RESPITE);
+    let respite =
+        retention.renewed_unix_ms.map_or(Duration::ZERO, |it| respite.saturating_sub(time.since_date(it)));
     match retention.compaction_lag {
-        Duration::ZERO => Duration::ZERO,
-        lag => Vintage::of(segment).time_until(lag, retention, time),
+        Duration::ZERO => respite,
+        lag => Vintage::of(segment).time_until(lag, retention, time).max(respite),
     }
 }

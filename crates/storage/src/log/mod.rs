@@ -71,6 +71,7 @@ pub struct Log {
     pub(crate) led_since: Option<ClusterTime>,
     /// The leader would like the log compacted up to here.
     pub(crate) asked_clean: Offset,
+    pub(crate) compactable_before: Option<Offset>,
     /// What it holds before here was copied from a log that was compacted that far, which only readers rely on.
     copied_clean: Offset,
     /// Where the open transactions begin for which a leader's retention does not wait.

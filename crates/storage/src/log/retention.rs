@@ -75,6 +75,11 @@ impl Vintage {
         by_timestamp
             .max(shortest_stay.saturating_sub(time.since(self.arrived)))
             .min(longest_stay.saturating_sub(time.since(self.arrived)))
+            .max(
+                retention
+                    .renewed_unix_ms
+                    .map_or(Duration::ZERO, |it| age.saturating_sub(time.since_date(it))),
+            )
     }
 
     /// It is judged once, so that no later leap of the clocks adds to it.
@@ -123,6 +128,27 @@ impl Log {
             return (start, None);
         }
         let mut bytes = retention.max_bytes.map_or(0, |_| self.least_committed_bytes());
+        let is_renewed = |it: &Vintage| Some(it.arrived.unix_ms) < retention.renewed_unix_ms;
+        let mut weightless_until = 0;
+        for (end, size, _) in
+            self.expiring_parts().take_while(|it| retention.max_bytes.is_some() && is_renewed(&it.2))
+        {
+            (weightless_until, bytes) = (end, bytes.saturating_sub(size));
+        }
+        for (end, size, vintage) in self.expiring_parts().take_while(|it| it.0 <= limit) {
+            let size = if end <= weightless_until { 0 } else { size };
+            let time_left = retention.max_age.map(|age| vintage.time_until(age, retention, time));
+            let is_surplus = retention.max_bytes.is_some_and(|most| bytes.saturating_sub(size) >= most);
+            if !is_surplus && time_left != Some(Duration::ZERO) {
+                return (start, time_left);
+            }
+            (start, bytes) = (end, bytes.saturating_sub(size));
+        }
+        (start, None)
+    }
+
+    /// The end and the size of each.
+    fn expiring_parts(&self) -> impl Iterator<Item = (Offset, u64, Vintage)> {
         let segments = self
             .segments()
             .iter()
@@ -132,15 +158,7 @@ impl Log {
             let (has_undated, arrived) = (is_undated(header), self.state.arrivals.of(end));
             (end, header.size() as u64, Vintage { timestamp, has_undated, arrived })
         });
-        for (end, size, vintage) in segments.chain(batches).take_while(|it| it.0 <= limit) {
-            let time_left = retention.max_age.map(|age| vintage.time_until(age, retention, time));
-            let is_surplus = retention.max_bytes.is_some_and(|most| bytes.saturating_sub(size) >= most);
-            if !is_surplus && time_left != Some(Duration::ZERO) {
-                return (start, time_left);
-            }
-            (start, bytes) = (end, bytes.saturating_sub(size));
-        }
-        (start, None)
+        segments.chain(batches)
     }
 
     /// What counts towards `retention.bytes`. Our own framing must not push records out, and nor must batches that were

@@ -87,6 +87,14 @@ impl Store {
         self.sweep.touched = true;
     }
 
+    /// No record from this offset on is to replace another, unless it has on another replica. A crash forgets this.
+    pub fn limit_compaction(&mut self, id: PartitionId, before: Option<Offset>) {
+        if let Some(log) = self.logs.get_mut(&id).filter(|log| log.compactable_before != before) {
+            log.compactable_before = before;
+            self.sweep.touched = true;
+        }
+    }
+
     /// Has the log compacted this far soon, however little that gains. A crash forgets this.
     pub fn ask_to_compact(&mut self, id: PartitionId, before: Offset) {
         if let Some(log) = self.logs.get_mut(&id).filter(|log| log.asked_clean < before) {

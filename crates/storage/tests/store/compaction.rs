@@ -580,3 +580,39 @@ fn a_huge_record_goes_when_it_is_deleted() {
         "the huge record stays"
     );
 }
+
+#[test]
+fn no_record_beyond_the_limit_replaces_another() {
+    let mut rig = Rig::new(compacted());
+    let mut written = Vec::new();
+    rig.store.limit_compaction(P, Some(0));
+    for value in 0..3 {
+        written.extend(put(&mut rig, &[(0, Some(value))], Codec::None, None));
+        rig.commit_all();
+        rig.wait(20);
+    }
+    for (limit, first) in [(Some(1), 0), (Some(2), 1), (None, 2)] {
+        rig.store.limit_compaction(P, limit);
+        rig.wait(20);
+        assert_eq!(records(&rig.read_all(P)), written[first..]);
+    }
+}
+
+#[test]
+fn overdue_records_outlast_a_forced_promotion_but_not_for_good() {
+    let by_age = Retention { delete: true, max_age: Some(Duration::from_secs(30)), ..keep_all() };
+    let by_size = Retention { delete: true, max_bytes: Some(3000), ..keep_all() };
+    for retention in [by_age, by_size, compacted()] {
+        let mut rig = Rig::new(keep_all());
+        let write = |rig: &mut Rig, count, seconds| {
+            (0..count).for_each(|value| _ = put(rig, &[(0, Some(value))], Codec::None, None));
+            rig.commit_all();
+            rig.wait(seconds);
+            records(&rig.read_all(P)).first().map(|it| it.0)
+        };
+        write(&mut rig, 200, 100);
+        rig.lead(P, Retention { renewed_unix_ms: Some(rig.now.unix_ms), ..retention });
+        assert_eq!(write(&mut rig, 5, 20), Some(0), "{retention:?}");
+        assert_ne!(write(&mut rig, 200, 20), Some(0), "{retention:?}");
+    }
+}
