@@ -336,7 +336,7 @@ impl Cluster {
     /// What has been held for a group may be long overdue, and would go as soon as its topic is promoted.
     async fn note_unread(&self, keys: &[Key]) -> Result<()> {
         let (groups, ends) = (self.safe_groups().await?, self.ends(keys).await?);
-        let ends = ends_of(keys, ends.into_iter());
+        let ends = ends_of(keys, ends);
         let commits = groups.values().flat_map(|group| group.all());
         let behind = commits.filter(|(topic, index, it)| Some(it.offset) < end_in(&ends, topic, *index));
         let names = BTreeSet::from_iter(behind.map(|(topic, ..)| topic));

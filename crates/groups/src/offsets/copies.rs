@@ -43,15 +43,14 @@ impl Entry {
     }
 
     /// Whether a consumer here has gone on from beyond the safe offset.
-    pub(super) fn is_of_moved_group(&self) -> bool {
+    fn is_of_moved_group(&self) -> bool {
         self.has_moved || !self.is_copied()
     }
 
-    /// That of a group which has moved counts only until the promotion. Others may outlast one by release 0.3.0, which knows none.
+    /// That of a group's own commit counts only until the promotion. Others may outlast one by release 0.3.0, which knows none.
     pub(super) fn safe_in(&self, cx: &Context, id: PartitionId) -> Option<Offset> {
-        self.safe.filter(|_| {
-            !self.is_of_moved_group() || cx.world.image.topic(id.topic).is_some_and(Topic::is_mirrored)
-        })
+        self.safe
+            .filter(|_| self.is_copied() || cx.world.image.topic(id.topic).is_some_and(Topic::is_mirrored))
     }
 
     /// The note was made for the later offset.
