@@ -1196,3 +1196,13 @@ An independent check read the diff from there to `c9f946a4`. It ran no test. The
 - The doctor plants a vanished commit again, beside a late one.
 - **The seeds' wait for a group is 4 s longer for each time that its coordinator loads it during that wait, and 12 s at most.** Seed 1114 failed at the old limit of 90 s, which is exactly two sessions. Its slow coordinator loaded the group again 44 s into the sessions of dead members, and so gave them 45 s more, as designed. It did so once more at 89 s. With no load the limit is unchanged.
 - **`a_lone_leader_acknowledges_nothing` excuses a write** if a follower restarted in the 5 s before it, and is listed in sync in the 5 s after. It failed a second after a blackout, once CI ran it. Since Metadata leaves a restarted follower out until its leader has vouched for it, that follower confirms writes before it is listed. `one_copy_acknowledges_nothing` is unchanged.
+
+Other readers judged these and the later changes:
+
+| Test | Verdict |
+|---|---|
+| The seeds' wait for a group | **Looser,** by up to 12 s. That is justified, but nothing objects to needless loads. |
+| `a_lone_leader_acknowledges_nothing` | **Looser than it need be.** It would also excuse a truly lone acknowledgement just before a restarted follower rejoins. |
+| `an_end_that_lay_at_a_proxy_…` | **Narrower:** it covers only Sarama's client id. The old story is an expected failure. |
+| The audit of erasure | Stricter than it was. In the journal it still pools partitions with the same epoch and offset. |
+| The three API tests of 460438ff | As strict, though `is_told` checks only a length. |

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (629)
+## Fixed (636)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -58,6 +58,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
   [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
+  [monitor-makes-a-moved-group-skip-work](monitor-makes-a-moved-group-skip-work.md),
   [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
   [needless-refusal-tears-a-transaction-of-kafkajs](needless-refusal-tears-a-transaction-of-kafkajs.md),
   [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
@@ -73,6 +74,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [producer-id-after-take-over](producer-id-after-take-over.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
+  [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
   [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md), [recreated-topic](recreated-topic.md),
   [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
@@ -89,6 +91,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [single-copy-deletes-input-whose-output-it-lacks](single-copy-deletes-input-whose-output-it-lacks.md), [single-copy-unmounted](single-copy-unmounted.md),
   [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md), [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md),
   [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
+  [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),
   [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md),
   [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
   [standby-deletes-input-whose-output-it-lacks](standby-deletes-input-whose-output-it-lacks.md),
@@ -154,6 +157,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [mirror-status-overlooks-a-source-that-has-regrown](mirror-status-overlooks-a-source-that-has-regrown.md),
   [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
   [moves-keep-old-records](moves-keep-old-records.md), [moving-group-repeats-beside-a-deleted-topic](moving-group-repeats-beside-a-deleted-topic.md),
+  [named-sarama-stores-twice](named-sarama-stores-twice.md),
   [new-coordinator-calls-an-open-transaction-committed](new-coordinator-calls-an-open-transaction-committed.md),
   [new-coordinator-lets-an-aborted-write-in](new-coordinator-lets-an-aborted-write-in.md), [new-disk-false-alarm](new-disk-false-alarm.md),
   [new-term-forgets-the-connection-that-kafkajs-has-left](new-term-forgets-the-connection-that-kafkajs-has-left.md),
@@ -200,8 +204,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [batch-outlasts-link](batch-outlasts-link.md), [blocked-log](blocked-log.md),
   [busy-partition-hides-a-quiet-ones-end](busy-partition-hides-a-quiet-ones-end.md), [clean-stop-lists-no-brokers](clean-stop-lists-no-brokers.md),
   [colliding-producer-ids](colliding-producer-ids.md), [compaction-blocks-other-topics](compaction-blocks-other-topics.md),
-  [compaction-of-large-keys](compaction-of-large-keys.md), [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
-  [consume-waits-for-ever](consume-waits-for-ever.md),
+  [compaction-of-large-keys](compaction-of-large-keys.md), [consume-waits-for-ever](consume-waits-for-ever.md),
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
   [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md), [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md),
@@ -249,7 +252,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [one-refusal-stops-an-older-sarama](one-refusal-stops-an-older-sarama.md),
   [open-transaction-keeps-a-full-cluster-full](open-transaction-keeps-a-full-cluster-full.md),
   [open-transaction-stops-a-copy-of-the-last-release](open-transaction-stops-a-copy-of-the-last-release.md), [own-name-is-loopback](own-name-is-loopback.md),
-  [pair-swaps-addresses](pair-swaps-addresses.md),
+  [pair-swaps-addresses](pair-swaps-addresses.md), [passing-topics-stop-a-standbys-deletions](passing-topics-stop-a-standbys-deletions.md),
   [paused-broker-does-not-follow-voters-that-went-back](paused-broker-does-not-follow-voters-that-went-back.md),
   [pipelined-admin-refused-for-good](pipelined-admin-refused-for-good.md), [promise-displaces-follow](promise-displaces-follow.md),
   [proxy-never-asks-the-last-broker](proxy-never-asks-the-last-broker.md), [raise-keeps-a-users-transaction-topic](raise-keeps-a-users-transaction-topic.md),
@@ -308,10 +311,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [crash-beside-silent-voter](crash-beside-silent-voter.md), [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md),
   [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
   [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
-  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
+  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
+  [deleted-batches-fail-new-sends-of-kafkajs](deleted-batches-fail-new-sends-of-kafkajs.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
   [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
   [demoted-leader-comes-back](demoted-leader-comes-back.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
-  [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md), [drained-broker-rejoins](drained-broker-rejoins.md),
+  [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md),
+  [doubt-of-a-deleted-topic-fails-every-backup](doubt-of-a-deleted-topic-fails-every-backup.md), [drained-broker-rejoins](drained-broker-rejoins.md),
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
   [emptied-log-stays-cramped](emptied-log-stays-cramped.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
   [erasure-skips-objects](erasure-skips-objects.md), [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
@@ -365,7 +370,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-and-lossy-leader](slow-and-lossy-leader.md), [slow-broker-fails-readiness](slow-broker-fails-readiness.md),
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [slow-network-drops-followers](slow-network-drops-followers.md),
   [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
-  [small-mismatches-with-kafka](small-mismatches-with-kafka.md), [start-blames-the-write](start-blames-the-write.md),
+  [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
+  [standby-beside-long-transactions-gets-no-backup](standby-beside-long-transactions-gets-no-backup.md), [start-blames-the-write](start-blames-the-write.md),
   [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md), [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md),
   [tickles-starve](tickles-starve.md), [tls-alert-drops-unawaited-writes](tls-alert-drops-unawaited-writes.md),
   [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md), [two-clean-stops](two-clean-stops.md),
@@ -407,9 +413,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md),
   [sometimes-in-time](sometimes-in-time.md), [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (3)
+## Tried without success (4)
 
 - **Lost data:** [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
+- **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md),
   [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md).
 
@@ -419,19 +426,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (32)
+## There was no time for these (31)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
-  [monitor-makes-a-moved-group-skip-work](monitor-makes-a-moved-group-skip-work.md),
-  [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md), [seal-can-be-forged](seal-can-be-forged.md),
-  [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md), [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
-  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md),
-  [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md).
+  [seal-can-be-forged](seal-can-be-forged.md), [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md),
+  [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
+  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md).
 - **Wrong answers:** [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
   [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
   [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md),
   [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
+  [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md),
   [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [very-old-log-raises-a-false-alarm](very-old-log-raises-a-false-alarm.md).
 - **Crashes and hangs:** [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
@@ -443,11 +449,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
   [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md).
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
+  [stopped-brokers-fast-clocks-refuse-certificates](stopped-brokers-fast-clocks-refuse-certificates.md).
 
-## No test shows these yet (9)
+## No test shows these yet (12)
 
-- **Wrong answers:** [other-false-alarms](other-false-alarms.md).
+- **Lost data:** [monitor-hides-a-moved-transactional-group](monitor-hides-a-moved-transactional-group.md),
+  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md).
+- **Wrong answers:** [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md), [other-false-alarms](other-false-alarms.md).
 - **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
   [late-replica-of-a-newly-tiered-topic-needs-the-store](late-replica-of-a-newly-tiered-topic-needs-the-store.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [starved-writes-expire](starved-writes-expire.md).

@@ -4,7 +4,7 @@
 
 **What is left:** A backup of a standby may hold a transaction in part, and still end with 0.
 
-**Met:** in plain use.
+**Met:** in one fault.
 
 **Found by:** a reading of the code.
 

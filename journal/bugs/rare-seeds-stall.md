@@ -124,3 +124,13 @@ Each was traced there, and has a script that showed it on later code.
 | 900003832 | By its trace, the same hole before a gap. | Fixed |
 | 900005878 | The audit of erasure took the journal's copy of a batch for a deleted one, since the segment's was damaged. It now leaves out damaged offsets. | The check's |
 | 900007473 | [The retry of an erased batch was refused](retry-of-an-erased-batch-is-refused.md). | Fixed |
+
+## Three seeds from 910000000, at `c9f946a4`
+
+About 8,700 ran. None of these is traced.
+
+| Seed | What failed |
+|---|---|
+| 910006749 | A consumer of a mirrored topic was told that it is out of range. That may be a wrong answer. |
+| 910008733 | Deleted records did not leave their objects within 90 s. |
+| 910008752 | A new transactional producer got UNSUPPORTED_VERSION. |
