@@ -127,10 +127,10 @@ Each was traced there, and has a script that showed it on later code.
 
 ## Three seeds from 910000000, at `c9f946a4`
 
-About 8,700 ran. None of these is traced.
+About 8,700 ran. Nothing is changed for these.
 
 | Seed | What failed |
 |---|---|
-| 910006749 | A consumer of a mirrored topic was told that it is out of range. That may be a wrong answer. |
-| 910008733 | Deleted records did not leave their objects within 90 s. |
-| 910008752 | A new transactional producer got UNSUPPORTED_VERSION. |
+| 910006749 | A consumer of a mirrored topic was told that it is out of range. Every voter's metadata had gone back, and an alarm said that its tiered records are not served. The check does not allow for that. |
+| 910008733 | Deleted records did not leave their objects within 90 s. It is not traced. |
+| 910008752 | A new transactional producer got UNSUPPORTED_VERSION from a broker that was cut off just before the raise to version 10. |
