@@ -32,3 +32,7 @@ The same commands, again three runs each in turn with 55896bb3.
 | One-record writes a second, in thousands | 309 (277 to 324) | 250 (206 to 330) |
 
 The last row's median was the lower one for the second time, so we repeated that load alone, eight runs each in turn on a quiet host. 0.3.0 took 318 (249 to 368) thousand a second, and the fixed code 331 (224 to 357). No cost shows.
+
+## At 25194860
+
+Three runs each, in turn with 55896bb3. One-record writes were 335 (332 to 336) thousand a second, against 355 (336 to 358), which may be a cost of 5%. New leaders came after 0.26 s in both. We did not keep the figures of `steady`.

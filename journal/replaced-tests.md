@@ -1206,3 +1206,5 @@ Other readers judged these and the later changes:
 | `an_end_that_lay_at_a_proxy_…` | **Narrower:** it covers only Sarama's client id. The old story is an expected failure. |
 | The audit of erasure | Stricter than it was. In the journal it still pools partitions with the same epoch and offset. |
 | The three API tests of 460438ff | As strict, though `is_told` checks only a length. |
+
+The two cases `safe-commit-falls-behind-…` now check their set-up by listing all of the group's commits. They had named the partition, which [since a fix](bugs/monitor-makes-a-moved-group-skip-work.md) makes a forced promotion ask that the group stop. Their faults and demands are unchanged.

@@ -3,7 +3,12 @@
 import signal
 import time
 
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Producer, TopicPartition
+from confluent_kafka import (
+    Consumer,
+    ConsumerGroupTopicPartitions,
+    Producer,
+    TopicPartition,
+)
 from confluent_kafka.admin import AdminClient, NewPartitions
 from copies import second_cluster, transacting
 from copying import EAGER, as_user, member, put, said, take
@@ -52,7 +57,7 @@ def mirror_status_overlooks_a_source_that_has_regrown(cluster):
     return done.returncode == 0 and f"the mirror has stopped for good, and the status ends with 0: {said(done)}"
 
 
-def output_lags(cluster):
+def output_lags(cluster, look=committed):
     """A group has made 100 invoices of 100 orders. The standby has the orders and the commit, but no invoice."""
     cluster.grow(4), place(cluster, "t", [1, 2, 3]), commit(servers(cluster), 0), place(cluster, "u", [1, 2, 3])
     far = next(broker for broker in (4, 3) if broker != ask(1, 10, 0, string("g")).take("hi")[1])
@@ -65,7 +70,7 @@ def output_lags(cluster):
     assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
     worker = Consumer({**servers(cluster), "group.id": "g"})
     worker.commit(offsets=[TopicPartition("t", 0, 100, "state after 100")], asynchronous=False), time.sleep(4)
-    assert not second.read("out") and committed(servers(second))[0] == 100
+    assert not second.read("out") and look(servers(second))[0] == 100
     return running, second
 
 
@@ -170,8 +175,15 @@ def safe_commit_falls_behind_a_start_that_had_to_rise(cluster):
     return unless_all_is_redone_from_the_start(cluster, is_start_forced=True)
 
 
+def listed_commit(settings):
+    """Whoever names the partition might be the group itself, moving ahead of its output."""
+    admin = AdminClient(settings)
+    (found,) = admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions("g")])["g"].result(30).topic_partitions
+    return found.offset, found.metadata
+
+
 def unless_all_is_redone_from_the_start(cluster, is_start_forced):
-    running, second = output_lags(cluster)
+    running, second = output_lags(cluster, listed_commit)
     cluster.delete_records("t", 10)
     if is_start_forced:
         second.delete_records("t", 10)
