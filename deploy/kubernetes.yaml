@@ -62,7 +62,7 @@ spec:
                 matchLabels: { app: shoal }
       containers:
         - name: broker
-          image: registry.example.com/shoal:0.3.0
+          image: registry.example.com/shoal:0.4.0
           envFrom:
             - secretRef: { name: shoal }
           env:

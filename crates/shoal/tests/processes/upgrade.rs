@@ -31,6 +31,11 @@ fn so_does_one_of_release_0_3_0_with_its_transactions() {
     is_read_as_before("format-10");
 }
 
+#[test]
+fn so_does_one_of_release_0_4_0() {
+    is_read_as_before("format-11");
+}
+
 fn is_read_as_before(name: &str) {
     let mut cluster = Cluster::of(1);
     cluster.kill(&[0]);
