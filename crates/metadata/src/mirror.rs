@@ -90,6 +90,8 @@ impl CopyNote {
     pub const CLOSED: &str = "closed";
     /// How the names begin of those that come and go with each round of transactions.
     pub const TIES: &str = "ties/";
+    /// Of a mirrored topic: some of those rest on Kafka's clocks. It may come and go as often.
+    pub const GUESSED: &str = "doubt/torn/guessed";
 
     /// How the names begin of a topic's [ends](Self::name_of_ends) at its promotion.
     pub const ENDS: &str = "ends/";

@@ -79,8 +79,9 @@ impl Denials {
 
 /// A mirror notes these all the time.
 pub(crate) fn is_part_of_a_write(admin: &Admin) -> bool {
-    let recurs =
-        |note: &CopyNote| [CopyNote::TIES, CopyNote::COMPACTABLE].iter().any(|it| note.name.starts_with(it));
+    let recurs = |note: &CopyNote| {
+        [CopyNote::TIES, CopyNote::GUESSED, CopyNote::COMPACTABLE].iter().any(|it| note.name.starts_with(it))
+    };
     matches!(admin, Admin::Mirror(change) if matches!(&**change, MirrorChange::Note(notes) if notes.iter().all(recurs)))
 }
 

@@ -1,7 +1,7 @@
 //! A *cut*: ends and commits at which every transaction is whole or absent, along with the offsets that it commits.
 //!
 //! They are read while no commit is decided and none has a marker under way. So each committed transaction lies wholly
-//! before those ends, and no other has a commit marker there.
+//! before those ends, and no other has a commit marker there. A mirror's transactions go on meanwhile, and may lack some markers.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::Cluster;
 use crate::commits::Groups;
 use crate::ends::Key;
+use crate::whole::Owed;
 
 /// Markers that take longer wait for a partition, and nobody's commit should wait with them.
 const MARKERS_WITHIN: Duration = Duration::from_secs(1);
@@ -26,6 +27,7 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(2);
 pub struct Cut {
     pub groups: Groups,
     pub ends: Vec<Offset>,
+    pub owed: Owed,
     /// Otherwise commits went on meanwhile, or some coordinator could not tell.
     pub is_whole: bool,
 }
@@ -48,11 +50,14 @@ impl Cluster {
             }
             anyhow::Ok((before, self.read_cut(keys).await?))
         };
-        let (read, after) = (read.await, self.pause(&brokers, Duration::ZERO).await?);
-        let (before, (mut groups, ends)) = read?;
-        let is_whole = before.is_some() && before == after;
+        let paused = async { (read.await, self.pause(&brokers, Duration::ZERO).await) };
+        let chosen = &mirrored & &keys.iter().map(|key| key.topic.source_id).collect();
+        let ((read, after), watched) = self.watch_ties(&chosen, paused).await?;
+        let (after, (before, (mut groups, mut ends))) = (after?, read?);
+        let (owed, is_complete) = self.complete_ends(watched, &chosen, keys, &mut ends).await?;
+        let is_whole = before.is_some() && before == after && is_complete;
         fallback.take_back(&mut groups, &first);
-        Ok(Cut { groups, ends, is_whole })
+        Ok(Cut { groups, ends, owed, is_whole })
     }
 
     /// Commits come first, so that what a group has read, and what it has made of that, lies before the ends.

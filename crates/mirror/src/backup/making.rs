@@ -30,6 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(45);
 const REST: u32 = 4;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 const OVERTAKEN: &str = "records were deleted before they were copied, and it may lack what was made of them";
+const UNTIED: &str = "a mirror cannot note which markers belong together; see `shoal raise-version`";
 
 struct Making<'a, R> {
     source: &'a Arc<Cluster>,
@@ -94,18 +95,19 @@ impl<R: FnMut(News)> Making<'_, R> {
         let deletions = source.deletions(&keys).await?;
         self.flow.repeat(&deletions);
         let mirrored = &source.standby_topics().await? & &catalog.outline().0.into_keys().collect();
-        // No cut holds up a mirror, so its transactions may be here in part whether or not it has noted a tear.
-        let mut flaws = source.flaws_of(&mirrored).await?.of_records;
+        let mut flaws = source.flaws_of(&mirrored).await?;
+        let lacks_ties = !mirrored.is_empty() && !source.notes().await?.are_kept;
         let cutting = Instant::now();
         let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
-        let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
+        let Cut { groups, ends, owed, is_whole } = source.cut(&keys).await?;
         let rest = if is_whole { Duration::ZERO } else { REST * cutting.elapsed() };
         let (later, later_flaws, ()) = tokio::try_join!(
             source.catalog(selection, false),
             source.flaws_of(&mirrored),
             self.copy(&keys, &ends)
         )?;
-        flaws.extend(later_flaws.of_records);
+        flaws.of_records.extend(later_flaws.of_records);
+        flaws.tears.extend(later_flaws.tears);
         self.gather_doubts(&later);
         let overtaking = self.flow.overtaking_deletions();
         let is_overtaken = overtaking.go_beyond(&deletions);
@@ -118,8 +120,18 @@ impl<R: FnMut(News)> Making<'_, R> {
             let mut manifest = self.backup.manifest();
             let has_overrun = keys.iter().zip(ends).any(|(key, end)| manifest.log(key).bounds.end != end);
             let has_grown = !catalog.outline().has_all_of(&later.outline());
-            let inherited = flaws.values().map(|it| format!("its cluster is a standby, where {it}"));
+            for key in &keys {
+                let (log, topic) = (manifest.log_mut(key), key.topic.source_id);
+                let committed = log.open_transactions().filter(|it| owed.commits((topic, key.index), it));
+                log.committed = committed.map(|it| (it.producer.id, it.producer.epoch)).collect();
+                let is_unsure = lacks_ties && mirrored.contains(&topic) && !log.open.is_empty();
+                flaws.tears.extend(is_unsure.then(|| (topic, UNTIED.into())));
+            }
+            let inherit = |words: &String| format!("its cluster is a standby, where {words}");
+            let inherited = flaws.of_records.values().map(inherit);
             manifest.flaws = inherited.chain(is_overtaken.then(|| OVERTAKEN.into())).collect();
+            manifest.flaws.dedup();
+            manifest.doubt = flaws.tears.values().next().map(inherit);
             manifest.may_be_torn = !is_whole
                 || has_grown
                 || has_overrun

@@ -9,12 +9,12 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use shoal_base::{BatchHeader, Offset};
+use shoal_base::{BatchHeader, Offset, ProducerEpoch};
 use shoal_metadata::Lineage;
 
 use crate::catalog::{Catalog, Quota};
 use crate::commits::Groups;
-use crate::ends::{Bounds, Digest, Key, Outcome};
+use crate::ends::{Bounds, Digest, Key, Open, Outcome};
 
 /// It rises if an older binary could misread a manifest.
 const FORMAT: u32 = 1;
@@ -39,6 +39,9 @@ pub struct Manifest {
     pub may_be_torn: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub flaws: Vec<String>,
+    /// Why a mirrored transaction may be there in part. It fails no backup, since a busy standby may never be without one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
     /// By topic, and in the order of the partitions.
     pub logs: BTreeMap<String, Vec<Log>>,
 }
@@ -55,11 +58,21 @@ pub struct Log {
     /// Of the same, the offset of its first batch and its epoch. Release 0.3.0 did not note those.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub began: BTreeMap<i64, (Offset, i16)>,
+    /// Those of the same, with their epochs, that a mirror had committed in another partition. A restore adds their markers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub committed: Vec<(i64, i16)>,
 }
 
 impl Log {
     pub fn has_records(&self) -> bool {
         self.bounds.start < self.bounds.end
+    }
+
+    pub fn open_transactions(&self) -> impl Iterator<Item = Open> {
+        self.open.iter().map(|(&id, &end)| {
+            let (first, epoch) = self.began.get(&id).copied().unwrap_or_default();
+            Open { producer: ProducerEpoch { id, epoch }, offsets: first..end }
+        })
     }
 
     pub fn note_transaction(&mut self, batch: BatchHeader<'_>) {
@@ -94,7 +107,8 @@ impl Manifest {
     /// Why it is not whole, if it is not.
     pub fn warning(&self) -> Option<String> {
         match self.flaws.is_empty() {
-            true => self.may_be_torn.then(|| TORN.into()),
+            true if self.may_be_torn => Some(TORN.into()),
+            true => Some(format!("this backup may hold a transaction in part: {}", self.doubt.as_ref()?)),
             false => Some(format!("this backup is not whole: {}", self.flaws.join("; "))),
         }
     }

@@ -36,6 +36,8 @@ pub struct Summary {
     pub groups: usize,
     /// A transaction may be there in part, or it has another flaw.
     pub may_be_torn: bool,
+    /// It counts as whole, but its standby could not vouch for every transaction.
+    pub is_doubted: bool,
     pub partitions: Vec<Reach>,
 }
 
@@ -71,6 +73,7 @@ impl Summary {
                 .sum(),
             groups: manifest.groups.len(),
             may_be_torn: manifest.may_be_torn,
+            is_doubted: manifest.doubt.is_some(),
             partitions: partitions.collect(),
         }
     }

@@ -4,13 +4,14 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 
-use shoal_base::{Offset, ProducerEpoch, crc32c};
+use shoal_base::{LeaderEpoch, Offset, ProducerEpoch, crc32c};
 
 use super::manifest::{Extent, Manifest};
 use super::store::{RECORDS, Store};
 use crate::ends::{
-    Batches, Cursor, Digest, Fetched, Key, Limits, Located, Open, Outcome, Piece, Sink, Source, Tail,
+    Batches, Bounds, Cursor, Digest, Fetched, Key, Limits, Located, Open, Outcome, Piece, Sink, Source, Tail,
 };
+use crate::flow::stand_in;
 
 /// Each write is one object, whatever the number of its partitions.
 pub struct Records {
@@ -22,6 +23,12 @@ pub struct Records {
 impl Records {
     pub fn new(store: Store, manifest: Manifest) -> Self {
         Self { store, manifest: manifest.into(), objects: AtomicU64::new(0) }
+    }
+
+    /// Its logs end with the markers that they [lacked](super::manifest::Log::committed).
+    pub fn completed(store: Store, mut manifest: Manifest) -> Self {
+        manifest.logs.values_mut().flatten().for_each(|log| log.bounds.end += log.committed.len() as Offset);
+        Self::new(store, manifest)
     }
 
     pub fn manifest(&self) -> MutexGuard<'_, Manifest> {
@@ -91,13 +98,7 @@ impl Sink for Records {
 
     /// A transaction goes with its records here.
     async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
-        let mut manifest = self.manifest();
-        let log = manifest.log_if_listed(key)?;
-        let open = log.open.iter().map(|(&id, &end)| {
-            let (first, epoch) = log.began.get(&id).copied().unwrap_or_default();
-            Open { producer: ProducerEpoch { id, epoch }, offsets: first..end }
-        });
-        Ok(open.collect())
+        Ok(self.manifest().log_if_listed(key)?.open_transactions().collect())
     }
 
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
@@ -129,15 +130,18 @@ impl Source for Records {
             let mut manifest = self.manifest();
             let log = manifest.log_if_listed(&cursor.key)?;
             let extent = log.extents.get(log.extents.partition_point(|it| it.end <= cursor.offset));
+            let committed = if extent.is_none() { log.committed.clone() } else { Vec::new() };
             let extent = extent.filter(|_| bytes < limits.bytes as u64).inspect(|it| bytes += it.bytes);
-            Ok((cursor.offset, log.bounds, extent.cloned()))
+            Ok((cursor.offset, log.bounds, extent.cloned(), committed))
         }));
-        let read = |chosen: Outcome<(_, _, Option<Extent>)>| async move {
-            let (offset, bounds, extent) = chosen?;
-            let Some(extent) = extent else {
-                return Ok(Fetched { bounds, ..Fetched::default() });
+        let read = |chosen: Outcome<(_, Bounds, Option<Extent>, Vec<_>)>| async move {
+            let (offset, bounds, extent, committed) = chosen?;
+            let markers = (bounds.end - committed.len() as Offset..).zip(committed);
+            let commit = |(at, (id, epoch))| stand_in(ProducerEpoch { id, epoch }, true, at, LeaderEpoch(0));
+            let mut batches = match extent {
+                Some(extent) => self.get(&extent).await?,
+                None => markers.map(commit).collect(),
             };
-            let mut batches = self.get(&extent).await?;
             batches.take_while(|batch| batch.end_offset() <= offset);
             Ok(Fetched { batches, bounds, ..Fetched::default() })
         };

@@ -125,8 +125,10 @@ impl Store {
             occupied.is_empty(),
             "the groups {occupied:?} have members; stop those, and run the restore again"
         );
-        let flow = Flow::start(Arc::new(Records::new(self.clone(), manifest.clone())), target.clone());
-        flow.copy(keys.iter().cloned().zip(ends.into_iter().map(Some)));
+        let records = Arc::new(Records::completed(self.clone(), manifest.clone()));
+        let goals = Vec::from_iter(keys.iter().map(|key| Some(records.manifest().log(key).bounds.end)));
+        let flow = Flow::start(records, target.clone());
+        flow.copy(keys.iter().cloned().zip(goals));
         flow.repeat(&Deletions::of(&keys, keys.iter().map(|key| manifest.log(key).bounds.start)));
         flow.finish(|progress| report(News::Progress(progress))).await?;
 

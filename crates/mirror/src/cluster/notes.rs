@@ -29,7 +29,7 @@ use super::Cluster;
 use crate::ends::Key;
 
 pub(crate) const DOUBTS: &str = "doubt/";
-/// How the names of those doubts go on that are about transactions in part.
+/// How the names of those doubts go on that are about transactions in part, and may never pass.
 pub(crate) const TEARS: &str = "torn";
 pub(crate) const ENDS: &str = CopyNote::ENDS;
 const BYTES_A_REQUEST: usize = 256 << 10;

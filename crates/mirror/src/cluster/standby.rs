@@ -20,6 +20,7 @@ pub(crate) struct Fallback {
 /// What a forced promotion would report: the first of each kind, by topic.
 #[derive(Default)]
 pub(crate) struct Flaws {
+    /// A backlog is among these.
     pub of_records: BTreeMap<Uuid, String>,
     /// Transactions may be there in part.
     pub tears: BTreeMap<Uuid, String>,

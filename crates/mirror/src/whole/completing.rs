@@ -7,7 +7,7 @@ use shoal_base::{LeaderEpoch, Offset};
 use shoal_metadata::{CopyNote, MirrorChange};
 use shoal_status::MirroredTopic;
 
-use super::ties::{Place, Tie, place_of};
+use super::ties::{Owed, Tie, place_of};
 use crate::cluster::{Cluster, ENDS};
 use crate::ends::{Batches, Key, Name, Outcome, Piece, Sink};
 use crate::flow::stand_in;
@@ -45,25 +45,16 @@ impl Cluster {
         let copied: HashMap<_, _> =
             copied.map(|(key, end)| (place_of(key), notes.end_at_promotion(key).unwrap_or(end))).collect();
 
-        let mut owed = HashMap::<Place, Vec<_>>::new();
-        for tie in &ties {
-            for part in tie.owed(|place| copied.get(&place).copied()) {
-                owed.entry(part.place).or_default().push((tie.producer, part.end));
-            }
-        }
-        let (owed, keys) =
-            (&owed, Vec::from_iter(keys.iter().filter(|it| owed.contains_key(&place_of(it))).cloned()));
-        let commit = async |key: Key| self.commit_open(&key, &owed[&place_of(&key)]).await;
+        let owed = Owed::of(&ties, |place| copied.get(&place).copied());
+        let keys = Vec::from_iter(keys.iter().filter(|it| owed.has_any_in(place_of(it))).cloned());
+        let commit = async |key: Key| self.commit_open(&key, &owed).await;
         self.insist(&keys, |keys| crate::at_once(keys, commit)).await.map(drop)
     }
 
-    /// Each producer comes with an offset before which its transaction has begun.
-    async fn commit_open(&self, key: &Key, owed: &[(i64, Offset)]) -> Outcome<()> {
+    async fn commit_open(&self, key: &Key, owed: &Owed) -> Outcome<()> {
         let from = self.ends_now(std::slice::from_ref(key), false).await.remove(0)?;
         let mut open = self.open_transactions(key).await?;
-        open.retain(|it| {
-            owed.iter().any(|&(producer, end)| it.producer.id == producer && it.offsets.start < end)
-        });
+        open.retain(|it| owed.commits(place_of(key), it));
         let markers = open.iter().zip(from..).map(|(it, at)| stand_in(it.producer, true, at, LeaderEpoch(0)));
         let piece = Piece { key: key.clone(), from, batches: Batches::from_iter(markers), is_thinned: false };
         if open.is_empty() { Ok(()) } else { self.write(&[piece]).await.remove(0) }

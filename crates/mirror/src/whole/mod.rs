@@ -6,17 +6,19 @@
 //! markers are [noted](ties) first, and a forced promotion [completes](completing) them.
 //!
 //! A backlog that is too long for this is written as it comes, after the target has noted that. So is a commit of which
-//! the source cannot tell whether it has all its markers, if the target keeps notes.
+//! the source cannot tell whether it has all its markers, if the target keeps notes. These are [tears].
 
 mod completing;
 mod gate;
 mod order;
 mod passing;
 mod queue;
+mod tears;
 #[cfg(test)]
 mod tests;
 mod ties;
 mod unchecked;
+mod watching;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -27,17 +29,19 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use shoal_base::Offset;
 use shoal_metadata::CopyNote;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use uuid::Uuid;
 
 use self::gate::Gate;
 use self::order::{Order, order};
 use self::passing::Doubt;
 use self::queue::Queue;
-use self::ties::{Tie, place_of};
+use self::tears::{Tear, Torn};
+pub(crate) use self::ties::Owed;
+use self::ties::{LINGERING, Tie, place_of};
 use self::unchecked::Unchecked;
 use crate::catalog::{Outline, Selection};
-use crate::cluster::{Cluster, DOUBTS, TEARS};
+use crate::cluster::Cluster;
 use crate::ends::Key;
 use crate::flow::{Deletions, Flow, PATIENCE, Progress};
 use crate::horizon::Horizon;
@@ -53,9 +57,6 @@ const LASTING: Duration = Duration::from_secs(10);
 /// A backlog has ended once the copy is no further behind.
 const CAUGHT_UP: Duration = Duration::from_secs(1);
 const TIES_A_NOTE: usize = 100;
-const TORN: &str = "a backlog was being copied, so transactions may be here in part";
-const UNSURE: &str =
-    "the source could not tell an open transaction from a committed one, which may be here in part";
 const UNNOTED: &str = "a commit waits for its producer's next transaction to end, since the source cannot tell them apart; \
                        see `shoal raise-version` here";
 const AWAITED: &str = "no transaction is committed here until its copy has caught up";
@@ -81,10 +82,9 @@ pub struct WholeFlow {
 struct Noted {
     /// Those that earlier mirrors have left are among them.
     is_read: bool,
-    ties: BTreeMap<String, Vec<Tie>>,
-    torn: BTreeSet<Uuid>,
-    /// Those topics are whole again there.
-    whole_at: Option<Horizon>,
+    /// Each with when its markers were first seen to have all been written.
+    ties: BTreeMap<String, (Vec<Tie>, Option<Instant>)>,
+    torn: BTreeMap<Tear, Torn>,
     unchecked: Vec<Key>,
 }
 
@@ -171,7 +171,13 @@ impl WholeFlow {
         self.copy(keys, ends.iter().copied().map(Some));
         self.flow.repeat(deletions);
         self.flow.finish(report).await?;
-        self.gate.target.note_if_kept(self.take_finished_ties()).await
+        let mut finished = self.take_finished_ties();
+        let last = self.noted.borrow().ties.values().filter_map(|&(_, since)| since).max();
+        if let Some(last) = last {
+            sleep_until(last + LINGERING).await;
+            finished.extend(self.take_finished_ties());
+        }
+        self.gate.target.note_if_kept(finished).await
     }
 
     /// Gives whether these have any doubt that would pass, and the topics that are mirrored into the source.
@@ -260,23 +266,27 @@ impl WholeFlow {
         self.lacks_notes.set(are_kept == Some(false));
         let overdue = unknowable.extract_if(.., |_, since| are_kept == Some(true) && is_overdue(since));
         let overdue = overdue.map(|(id, _)| id).collect();
-        self.note_unsure(&overdue).await;
+        // Their commits wait no longer.
+        if let notes @ [_, ..] = &self.tear_topics_of(Tear::Unsure, &overdue)[..] {
+            self.note(notes.to_vec()).await;
+        }
         let settled = &told.settled | &overdue;
         let ends = self.source_ends().await;
         let planned = self.await_reading(ends.clone(), false).await.then(|| {
             let held = self.gate.held();
             order(&held.queues, held.round, &settled)
         });
-        let Some(Order { steps, ties, doubted }) = planned.flatten() else {
+        let Some(Order { steps, ties, doubted, guessed }) = planned.flatten() else {
             self.copy_backlog().await;
             return BTreeSet::new();
         };
         let mut notes = self.take_finished_ties();
+        notes.extend(self.tear_topics_of(Tear::Guessed, &guessed));
         for ties in ties.chunks(TIES_A_NOTE) {
             let name =
                 format!("{}{:016x}", CopyNote::TIES, getrandom::u64().expect("the system has randomness"));
             let text = serde_json::to_string(ties).expect("our own types always encode");
-            self.noted.borrow_mut().ties.insert(name.clone(), ties.to_vec());
+            self.noted.borrow_mut().ties.insert(name.clone(), (ties.to_vec(), None));
             notes.push(CopyNote { topic: None, name, text: Some(text) });
         }
         self.note(notes).await;
@@ -289,10 +299,10 @@ impl WholeFlow {
         doubted
     }
 
-    /// Their commits wait no longer. The topics count as torn until what these producers have open has ended.
-    async fn note_unsure(&self, producers: &BTreeSet<i64>) {
+    /// Gives the notes by which these producers' topics count as torn, until what they have open has ended.
+    fn tear_topics_of(&self, tear: Tear, producers: &BTreeSet<i64>) -> Vec<CopyNote> {
         if producers.is_empty() {
-            return;
+            return Vec::new();
         }
         let is_touched = |queue: &Queue| {
             let committed = queue.commits().map(|it| it.marker.producer.id);
@@ -301,9 +311,7 @@ impl WholeFlow {
         let topics = BTreeSet::from_iter(
             self.gate.held().queues.iter().filter(|(_, it)| is_touched(it)).map(|(key, _)| key.topic.copy_id),
         );
-        self.noted.borrow_mut().whole_at = None;
-        self.noted.borrow_mut().torn.extend(&topics);
-        self.note(topics.into_iter().map(|topic| torn(topic, Some(UNSURE))).collect()).await;
+        self.noted.borrow_mut().tear(tear, &topics)
     }
 
     /// Of every partition that the source had when this was called.
@@ -366,7 +374,6 @@ impl WholeFlow {
     }
 
     async fn copy_backlog(&self) {
-        self.noted.borrow_mut().whole_at = None;
         loop {
             let (ends, began) = (self.source_ends().await, Instant::now());
             self.await_reading(ends, true).await;
@@ -380,25 +387,26 @@ impl WholeFlow {
         let ends = self.held_ends();
         let new =
             &BTreeSet::from_iter(ends.iter().map(|(key, _)| key.topic.copy_id)) - &self.gate.held().unguarded;
-        self.noted.borrow_mut().torn.extend(&new);
-        self.note(new.iter().map(|&topic| torn(topic, Some(TORN))).collect()).await;
+        let notes = self.noted.borrow_mut().tear(Tear::Backlog, &new);
+        self.note(notes).await;
         self.gate.held().unguarded.extend(new);
         self.write(&ends).await;
     }
 
     /// No backlog has been copied since the source had these ends.
     async fn review_torn(&self, ends: Vec<(Key, Offset)>) {
-        if self.noted.borrow().is_whole() {
-            return;
-        }
-        let mut horizon = self.noted.borrow_mut().whole_at.take().unwrap_or_else(|| Horizon::at(ends));
-        horizon.review(&self.source, &self.gate.target, |key| self.has(key)).await;
-        if horizon.awaited().is_none() {
-            let topics = self.noted.borrow().torn.clone();
-            self.note(topics.into_iter().map(|topic| torn(topic, None)).collect()).await;
-            self.noted.borrow_mut().torn.clear();
-        } else {
-            self.noted.borrow_mut().whole_at = Some(horizon);
+        for tear in Tear::ALL {
+            let torn =
+                self.noted.borrow_mut().torn.get_mut(&tear).map(|it| (it.topics.clone(), it.whole_at.take()));
+            let Some((topics, horizon)) = torn else { continue };
+            let mut horizon = horizon.unwrap_or_else(|| Horizon::at(ends.clone()));
+            horizon.review(&self.source, &self.gate.target, |key| self.has(key)).await;
+            if horizon.awaited().is_none() {
+                self.note(topics.into_iter().map(|topic| tear.note_on(topic, false)).collect()).await;
+                self.noted.borrow_mut().torn.remove(&tear);
+            } else {
+                self.noted.borrow_mut().torn.insert(tear, Torn { topics, whole_at: Some(horizon) });
+            }
         }
     }
 
@@ -438,23 +446,27 @@ impl WholeFlow {
         let (anothers, mut noted) = (&mirrored - &ours, self.noted.borrow_mut());
         let is_ours =
             |ties: &[Tie]| ties.iter().flat_map(|it| &it.parts).all(|it| !anothers.contains(&it.place.0));
-        noted.ties.extend(Tie::all_in(&notes).filter(|(_, ties)| is_ours(ties)));
-        noted.torn.extend(ours.iter().filter(|&&topic| notes.has(Some(topic), &torn(topic, None).name)));
+        let ties = Tie::all_in(&notes).filter(|(_, ties)| is_ours(ties));
+        noted.ties.extend(ties.map(|(name, ties)| (name, (ties, None))));
+        for tear in Tear::ALL {
+            noted.tear(tear, &ours.iter().copied().filter(|&it| notes.has(Some(it), &tear.name())).collect());
+        }
         noted.unchecked =
             self.keys.borrow().iter().filter(|key| unchecked::is_noted(&notes, key)).cloned().collect();
         noted.is_read = true;
         Ok(())
     }
 
-    /// The removals of the notes whose markers have all been written.
+    /// The removals of the notes whose markers have all been written, and which have [lingered](LINGERING).
     fn take_finished_ties(&self) -> Vec<CopyNote> {
         let (mut noted, keys, held) = (self.noted.borrow_mut(), self.keys.borrow(), self.gate.held());
         let written = |key| (place_of(key), held.queues.get(key).map_or(0, |it| it.written));
         let written =
             HashMap::<_, _>::from_iter(keys.iter().take_while(|_| !noted.ties.is_empty()).map(written));
-        let finished = noted.ties.extract_if(.., |_, ties| {
+        let finished = noted.ties.extract_if(.., |_, (ties, since)| {
             let mut parts = ties.iter().flat_map(|it| &it.parts);
             parts.all(|it| written.get(&it.place).is_none_or(|&end| it.marker < end))
+                && since.get_or_insert_with(Instant::now).elapsed() >= LINGERING
         });
         finished.map(|(name, _)| CopyNote { topic: None, name, text: None }).collect()
     }
@@ -492,12 +504,18 @@ impl Noted {
     fn is_whole(&self) -> bool {
         self.is_read && self.torn.is_empty()
     }
+
+    /// Gives the notes that say so.
+    fn tear(&mut self, tear: Tear, topics: &BTreeSet<Uuid>) -> Vec<CopyNote> {
+        if !topics.is_empty() {
+            let torn = self.torn.entry(tear).or_default();
+            torn.topics.extend(topics);
+            torn.whole_at = None;
+        }
+        topics.iter().map(|&topic| tear.note_on(topic, true)).collect()
+    }
 }
 
 fn copies_of(keys: &[Key]) -> BTreeSet<Uuid> {
     keys.iter().map(|key| key.topic.copy_id).collect()
-}
-
-fn torn(topic: Uuid, text: Option<&str>) -> CopyNote {
-    CopyNote { topic: Some(topic), name: format!("{DOUBTS}{TEARS}"), text: text.map(Into::into) }
 }

@@ -23,6 +23,8 @@ pub struct Order {
     pub ties: Vec<Tie>,
     /// The producers whose commits go on waiting, since a marker of them may be yet to come.
     pub doubted: BTreeSet<i64>,
+    /// The producers of which they write a marker whose transaction only the source's clocks tell from another.
+    pub guessed: BTreeSet<i64>,
 }
 
 /// A marker, with the number of its partition among those that hold any batch.
@@ -32,6 +34,8 @@ struct Transaction {
     markers: Vec<Placed>,
     /// All its records and markers have been read.
     is_known: bool,
+    /// By other clocks it might have more markers. Fewer would do no harm.
+    is_guess: bool,
 }
 
 /// All partitions have been read up to ends that were asked for in this `round`. Before that, but in the same round, the
@@ -48,23 +52,24 @@ pub fn order(queues: &BTreeMap<Key, Queue>, round: u64, settled: &BTreeSet<i64>)
     }
     let markers =
         holding.iter().enumerate().flat_map(|(at, (_, queue))| queue.commits().map(move |it| (at, it)));
-    let mut transactions = Vec::from_iter(group(markers).into_iter().map(|markers| {
+    let mut transactions = Vec::from_iter(group(markers).into_iter().map(|(markers, is_parted)| {
         let (marker, rounds) = (markers[0].1.marker, markers.iter().map(|(_, it)| it.round));
         let decided = if marker.number > 0 { rounds.min() } else { rounds.max() }.expect("it has a marker");
         let runs = || open.get(&marker.producer.id).into_iter().flatten();
         let follows = |key: &Key, &(at, _): &Placed| holding[at].0 == key;
+        let is_followed = |(at, _): &Placed| holding[*at].1.open.contains_key(&marker.producer.id);
         // Its records had all been read by the end of the next round.
         let mut early = runs().filter(|(_, began)| *began <= decided + 1);
-        let lacks_none = settled.contains(&marker.producer.id)
+        let is_sure = settled.contains(&marker.producer.id)
             || match marker.number {
                 // Kafka begins no transaction before the last has all its markers.
-                0 => {
-                    early.next().is_none() || runs().any(|(key, _)| follows(key, &markers[markers.len() - 1]))
-                }
+                0 => early.next().is_none() || markers.iter().all(is_followed),
                 _ => early.all(|(key, _)| markers.iter().any(|it| follows(key, it))),
             };
+        let lacks_none = is_sure || marker.number == 0 && is_followed(&markers[markers.len() - 1]);
+        let is_guess = is_parted || !is_sure && !markers.iter().all(|(_, it)| it.is_unique);
         order.doubted.extend((!lacks_none && decided + 1 < round).then_some(marker.producer.id));
-        Transaction { is_known: decided < round && lacks_none, markers }
+        Transaction { is_known: decided < round && lacks_none, is_guess, markers }
     }));
 
     // Of each partition, the transaction of each marker by its offset.
@@ -78,7 +83,7 @@ pub fn order(queues: &BTreeMap<Key, Queue>, round: u64, settled: &BTreeSet<i64>)
         let mut step = Vec::new();
         for (at, ahead) in ahead.iter_mut().enumerate() {
             while let Some(next) = ahead.first_entry()
-                && let Transaction { markers, is_known: true } = &transactions[*next.get()]
+                && let Transaction { markers, is_known: true, .. } = &transactions[*next.get()]
                 && (markers.len() == 1 || begun.contains(next.get()) || lacking(markers, &reached).is_none())
             {
                 begun.insert(next.remove());
@@ -93,7 +98,8 @@ pub fn order(queues: &BTreeMap<Key, Queue>, round: u64, settled: &BTreeSet<i64>)
             let merged = &mut transactions[number].markers;
             let markers = merged.split_off(longest_pause(merged).1);
             markers.iter().for_each(|(at, it)| _ = ahead[*at].insert(it.offset, transactions.len()));
-            transactions.push(Transaction { markers, is_known: true });
+            transactions[number].is_guess = true;
+            transactions.push(Transaction { markers, is_known: true, is_guess: true });
         } else {
             let tie = |markers: &Vec<Placed>| Tie {
                 producer: markers[0].1.marker.producer.id,
@@ -102,6 +108,8 @@ pub fn order(queues: &BTreeMap<Key, Queue>, round: u64, settled: &BTreeSet<i64>)
                     .map(|(at, it)| Part::of(holding[*at].0, it.records_end, it.offset))
                     .collect(),
             };
+            let guesses = begun.iter().map(|&number| &transactions[number]).filter(|it| it.is_guess);
+            order.guessed = guesses.map(|it| it.markers[0].1.marker.producer.id).collect();
             let begun = begun.into_iter().map(|number| &transactions[number].markers);
             order.ties = begun.filter(|markers| markers.len() > 1).map(tie).collect();
             return (order.ties.iter().map(|it| it.parts.len()).sum::<usize>() <= MOST_PARTS)
@@ -138,27 +146,30 @@ fn longest_pause(markers: &[Placed]) -> (u64, usize) {
     pauses.zip(1..).max().expect("there are several")
 }
 
-/// The markers of each transaction, the earliest first.
+/// The markers of each transaction, the earliest first, and whether they were parted from others that are alike.
 ///
 /// Shoal numbers them, and Kafka's newer producers have an epoch for each. With its older ones, only the brokers' clocks
 /// tell: between two markers of one partition, a transaction has ended where the pause is longest.
-fn group(markers: impl Iterator<Item = Placed>) -> Vec<Vec<Placed>> {
+fn group(markers: impl Iterator<Item = Placed>) -> Vec<(Vec<Placed>, bool)> {
     let mut alike = BTreeMap::<_, Vec<_>>::new();
     markers.for_each(|it| alike.entry((it.1.marker.producer, it.1.marker.number)).or_default().push(it));
     let mut groups = Vec::new();
     for mut markers in alike.into_values() {
         markers.sort_by_key(|(_, it)| it.unix_ms);
+        let all = markers.len();
         let (mut group, mut partitions) = (Vec::<Placed>::new(), BTreeSet::new());
         for marker in markers {
             group.push(marker);
             if partitions.contains(&marker.0) {
                 let twin = group.iter().position(|it| it.0 == marker.0).expect("it has just been found");
                 let next = twin + longest_pause(&group[twin..]).1;
-                groups.push(group.drain(..next).inspect(|it| _ = partitions.remove(&it.0)).collect());
+                let earlier = group.drain(..next).inspect(|it| _ = partitions.remove(&it.0));
+                groups.push((earlier.collect(), true));
             }
             partitions.insert(marker.0);
         }
-        groups.push(group);
+        let is_parted = group.len() < all;
+        groups.push((group, is_parted));
     }
     groups
 }

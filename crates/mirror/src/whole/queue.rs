@@ -39,6 +39,8 @@ pub struct Commit {
     pub offset: Offset,
     pub unix_ms: i64,
     pub records_end: Offset,
+    /// No other transaction has such a marker: it has a number, or begins its producer's next epoch.
+    pub is_unique: bool,
     /// In which it was read.
     pub round: u64,
 }
@@ -76,6 +78,7 @@ impl Queue {
                     offset: header.base_offset(),
                     unix_ms: header.max_timestamp(),
                     records_end: run.offsets.end,
+                    is_unique: marker.number > 0 || run.producer.epoch < marker.producer.epoch,
                     round,
                 });
             self.tail.last = Some(Digest::of(header));

@@ -40,6 +40,8 @@ struct World {
     queues: BTreeMap<Key, Queue>,
     round: u64,
     ties: Vec<Tie>,
+    /// The source's ends at the last guess, until the copy is stable up to them.
+    doubted_until: Option<[usize; PARTITIONS]>,
 }
 
 impl World {
@@ -47,8 +49,18 @@ impl World {
         let name = Name { text: "trips".into(), source_id: Uuid::nil(), copy_id: Uuid::nil() };
         let keys = Vec::from_iter(name.keys(PARTITIONS as i32));
         let queues = keys.iter().map(|key| (key.clone(), Queue::new(Tail::default(), Vec::new()))).collect();
-        let (producers, logs, round, ties) = Default::default();
-        Self { rng: SmallRng::seed_from_u64(seed), markers, producers, logs, keys, queues, round, ties }
+        let (producers, logs, round, ties, doubted_until) = Default::default();
+        Self {
+            rng: SmallRng::seed_from_u64(seed),
+            markers,
+            producers,
+            logs,
+            keys,
+            queues,
+            round,
+            ties,
+            doubted_until,
+        }
     }
 
     fn append(&mut self, at: usize, batch: NewBatch, number: u64) {
@@ -112,8 +124,9 @@ impl World {
         let ends = self.logs.each_ref().map(Vec::len);
         meanwhile(self);
         (0..PARTITIONS).for_each(|at| self.read(at, ends[at]));
-        let Order { steps, ties, .. } = order(&self.queues, self.round, &settled).unwrap();
+        let Order { steps, ties, guessed, .. } = order(&self.queues, self.round, &settled).unwrap();
         self.ties.extend(ties);
+        self.doubted_until = (!guessed.is_empty()).then_some(ends).or(self.doubted_until);
         for step in steps {
             let each =
                 step.iter().flat_map(|(key, goal)| (self.queues[key].written..*goal).map(move |_| key));
@@ -125,6 +138,24 @@ impl World {
                 judge(self);
             }
         }
+        self.doubted_until =
+            self.doubted_until.filter(|ends| (0..PARTITIONS).any(|at| self.stable(at) < ends[at]));
+    }
+
+    fn written(&self, at: usize) -> Offset {
+        self.queues[&self.keys[at]].written
+    }
+
+    fn stable(&self, at: usize) -> usize {
+        let (end, mut open) = (self.written(at) as usize, BTreeMap::new());
+        for (offset, (batch, _)) in self.logs[at][..end].iter().enumerate() {
+            let id = batch.header().transactional_producer().unwrap().id;
+            match batch.header().is_control() {
+                true => _ = open.remove(&id),
+                false => _ = open.entry(id).or_insert(offset),
+            }
+        }
+        open.into_values().min().unwrap_or(end)
     }
 
     /// How many records of each transaction a reader gets from logs that end so, if the `owed` markers are added.
@@ -145,7 +176,10 @@ impl World {
     }
 
     fn assert_whole(&self, seed: u64) {
-        let written = |at: usize| self.queues[&self.keys[at]].written;
+        self.assert_whole_at(|at| self.written(at), seed);
+    }
+
+    fn assert_whole_at(&self, written: impl Fn(usize) -> Offset + Copy, seed: u64) {
         let owed = self.ties.iter().flat_map(|tie| {
             tie.owed(move |(_, at)| Some(written(at as usize))).map(|it| (it.place.1 as usize, tie.producer))
         });
@@ -182,6 +216,34 @@ fn a_promotion_at_any_moment_finds_each_transaction_whole_or_not_at_all() {
         for markers in [Markers::Numbered, Markers::Timed] {
             World::new(seed, markers).run(seed, |world| world.assert_whole(seed));
         }
+    }
+}
+
+#[test]
+fn whatever_the_clocks_say_a_transaction_is_torn_only_under_a_doubt() {
+    for seed in 0..500 {
+        World::new(seed, Markers::Alike).run(seed, |world| {
+            if world.doubted_until.is_none() {
+                world.assert_whole(seed);
+            }
+        });
+        World::new(seed, Markers::Numbered).run(seed, |world| assert_eq!(world.doubted_until, None));
+    }
+}
+
+#[test]
+fn ends_of_different_moments_are_completed_to_whole_transactions() {
+    for seed in 0..150 {
+        let (moments, rng) = (RefCell::new(Vec::new()), RefCell::new(SmallRng::seed_from_u64(seed)));
+        World::new(seed, Markers::Numbered).run(seed, |world| {
+            let (mut moments, mut rng) = (moments.borrow_mut(), rng.borrow_mut());
+            moments.push(Vec::from_iter((0..PARTITIONS).map(|at| world.written(at))));
+            let any_end =
+                |at: usize| (place_of(&world.keys[at]), moments[rng.random_range(0..moments.len())][at]);
+            let mut ends = (0..PARTITIONS).map(any_end).collect();
+            ties::extend_to_records(&world.ties, &mut ends);
+            world.assert_whole_at(|at| ends[&place_of(&world.keys[at])], seed);
+        });
     }
 }
 

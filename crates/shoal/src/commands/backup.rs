@@ -119,7 +119,7 @@ pub fn restore(RestoreArgs { from, backup, scope, copies, format, connect }: Res
 fn list(summaries: &[Summary]) -> String {
     let mut table = Table::new(&["backup", "began", ">partitions", ">groups", ">size", "transactions"]);
     for it in summaries {
-        let transactions = if it.may_be_torn { "may be torn" } else { "whole" };
+        let transactions = if it.may_be_torn || it.is_doubted { "may be torn" } else { "whole" };
         table.row(&[&it.name, &date(it), &it.partitions.len(), &it.groups, &size(it.bytes), &transactions]);
     }
     table.or("There is no backup there.")
