@@ -39,7 +39,7 @@ def launch_kafka(cluster, name, settings, environment=None):
     form = ["kafka.tools.StorageTool", "format", "-t", "casescasescasescasesca", "-c", properties]
     subprocess.run([*java, *form], check=True, capture_output=True)
     with open(cluster.folder / f"{name}.log", "w") as log:
-        subprocess.Popen([*java, "kafka.Kafka", properties], stdout=log, stderr=log, env=environment)
+        return subprocess.Popen([*java, "kafka.Kafka", properties], stdout=log, stderr=log, env=environment)
 
 
 def start_kafka(cluster):

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 from closed_sources import drop_large
 from confluent_kafka import Producer
-from confluent_kafka.admin import NewTopic
+from confluent_kafka.admin import AdminClient, NewTopic
 from copies import second_cluster
 from copying import put, said
 from doors import do
@@ -26,10 +26,8 @@ from transactions import begin, committed_values, move, producer, servers
 CHANGES_CONFIGS = "tcp dport 9092 @th,288,16 44"
 
 
-@case
-def small_hole_deletes_input_early(cluster):
-    """M6. The output lags, and two transactions are open in the input. While the mirror restarts, a deletion passes the
-    copy's end by one offset. In the control it does so by two."""
+def unless_input_outlasts_a_hole(cluster, hole, meanwhile=lambda writers: None):
+    """The output lags, and two transactions are open in the input. While the mirror restarts, a deletion passes the copy's end."""
     running, second = output_lags(cluster)
 
     def copied():
@@ -38,11 +36,12 @@ def small_hole_deletes_input_early(cluster):
     writers = [producer(cluster, name) for name in "ab"]
     [begin(it, "open", "t") for it in writers]
     assert until(30, lambda: 101 in copied()), "the open transactions are not copied"
-    start = 103 if FAULT else 104
+    start = 102 + hole
     running.kill(), put(cluster, "t", range(102, start)), cluster.delete_records("t", start), put(cluster, "t", [start])
     assert set(everything(servers(cluster), "t", "read_uncommitted")) == {(0, start)}, (
         "the source has deleted too little"
     )
+    meanwhile(writers)
     running = mirror(addresses(cluster), second)
     assert until(30, lambda: "before they were copied" in (second.folder / "mirror.log").read_text()), (
         "there is no hole"
@@ -55,8 +54,38 @@ def small_hole_deletes_input_early(cluster):
 
 
 @case
-def second_mirror_compacts_a_copy(cluster):
-    """M1. A mirror is paused, and its request to make the copy compacted is delayed. Meanwhile the source is changed back, and
+def small_hole_deletes_input_early(cluster):
+    """M6. The hole has one offset, and in the control two."""
+    return unless_input_outlasts_a_hole(cluster, 1 if FAULT else 2)
+
+
+@case
+def small_hole_before_commits_deletes_input_early(cluster):
+    """M6. Likewise, but both transactions go on and commit before the mirror is back."""
+
+    def commit(writers):
+        [(it.produce("t", "more"), it.commit_transaction(20)) for it in writers]
+
+    return unless_input_outlasts_a_hole(cluster, 1 if FAULT else 2, commit)
+
+
+@case
+def small_hole_gets_the_abort_that_it_held(cluster):
+    """M1. Three transactions are open at a standby. The last is aborted, and the source deletes just that marker. The control keeps it."""
+    cluster.grow(1), cluster.create("t")
+    second, writers = second_cluster(cluster), [producer(cluster, name) for name in "abc"]
+    for writer in writers:
+        [begin(it, "early", "t") for it in writers], do(second, once := f"mirror --once --from {addresses(cluster)}")
+        end = max(everything(servers(cluster), "t", "read_uncommitted"))[1] + 1
+        writer.abort_transaction(20), begin(writer, "late", "t"), cluster.delete_records("t", end + FAULT)
+        do(second, once), [it.commit_transaction(20) for it in writers], time.sleep(1), do(second, once)
+        if (found := committed_values(second, "t")) != ["late"]:
+            return f"the standby serves {found}"
+        do(second, f"mirror verify --from {addresses(cluster)}")
+
+
+def late_request_compacts(cluster):
+    """A mirror is paused, and its request to make the copy compacted is delayed. Meanwhile the source is changed back, and
     another mirror copies 100 records of one key. In the control the request is not delayed."""
     cluster.grow(3), cluster.create("t", "--partitions 1 --set segment.ms=1000 --set max.compaction.lag.ms=1000")
     do(cluster, "topic set t cleanup.policy=delete")
@@ -70,10 +99,30 @@ def second_mirror_compacts_a_copy(cluster):
     assert until(20, lambda: b"packets 0" not in subprocess.check_output(["nft", "list", "ruleset"])), "it does not ask"
     first.send_signal(signal.SIGSTOP), do(cluster, "topic set t cleanup.policy=delete")
     put(cluster, "t", ["k"] * 100), do(second, f"mirror --once --from {source}")
-    sh("nft flush ruleset"), time.sleep(10), first.send_signal(signal.SIGCONT), time.sleep(5)
-    done = second.cli(f"mirror promote --from {source}")
+    sh("nft flush ruleset"), time.sleep(10)
+    return first, second
+
+
+def unless_all_are_kept(cluster, second, done):
     assert len(cluster.read("t")) == 101
     return (kept := len(second.read("t"))) < 101 and f"the standby has {kept} of 101 records: {said(done)}"
+
+
+@case
+def second_mirror_compacts_a_copy(cluster):
+    """M1. The paused mirror goes on, and the topic is promoted."""
+    first, second = late_request_compacts(cluster)
+    first.send_signal(signal.SIGCONT), time.sleep(5)
+    return unless_all_are_kept(cluster, second, second.cli(f"mirror promote --from {addresses(cluster)}"))
+
+
+@case
+def late_request_compacts_a_promoted_copy(cluster):
+    """M1. The paused mirror never goes on, and the topic is promoted by force."""
+    _, second = late_request_compacts(cluster)
+    done = second.cli("mirror promote --force --yes")
+    time.sleep(10)
+    return unless_all_are_kept(cluster, second, done)
 
 
 @case
@@ -101,8 +150,9 @@ def add_kafka_broker(cluster, admin, clock_s):
     """It has the id 2, and its clock is so far ahead."""
     own = f"process.roles=broker\nnode.id=2\nlisteners=PLAINTEXT://{host(8)}:9092\n"
     cluster.harm(8, clock_s=clock_s)
-    launch_kafka(cluster, "kafka-2", PROPERTIES + own, os.environ | cluster.harm_of(8).environment())
+    broker = launch_kafka(cluster, "kafka-2", PROPERTIES + own, os.environ | cluster.harm_of(8).environment())
     assert until(90, lambda: len(admin.list_topics(timeout=30).brokers) == 2), "the second broker does not join"
+    return broker
 
 
 @case
@@ -126,6 +176,33 @@ def kafkas_older_markers_are_tied_by_clocks(cluster):
     time.sleep(6)
     t, u = (len(committed_values(cluster, it)) for it in "tu")
     return t != u and f"a transaction is torn: t has {t} and u has {u}, and the promotion ends with {done.returncode}"
+
+
+@case
+def promotion_leaves_what_kafka_does_not_serve_yet(cluster):
+    """M3. Kafka takes a write with acks=1 while its follower is paused. In the control it is not."""
+    cluster.grow(1)
+    follower = add_kafka_broker(cluster, admin := start_kafka(cluster), 0)
+    topic = NewTopic("t", 1, replica_assignment=[[1, 2]], config={"min.insync.replicas": "2"})
+    admin.create_topics([topic])["t"].result()
+    writer, source, errors = Producer({**KAFKA, "acks": 1}), KAFKA["bootstrap.servers"], []
+
+    def write():
+        writer.produce("t", "v", on_delivery=lambda error, _: errors.append(error)), writer.flush(30)
+
+    write()
+    assert until(30, lambda: everything(KAFKA, "t"))
+    do(cluster, f"mirror --once --from {source}")
+    FAULT and follower.send_signal(signal.SIGSTOP)
+    assert until(60, lambda: len(AdminClient(KAFKA).list_topics(timeout=30).brokers) == 2 - FAULT)
+    write()
+    assert errors == [None, None]
+    if (done := cluster.cli(f"mirror promote --from {source}", seconds=90)).returncode:
+        assert FAULT and "does not serve yet" in done.stderr, said(done)
+        follower.send_signal(signal.SIGCONT)
+        assert until(90, lambda: len(everything(KAFKA, "t")) == 2)
+        do(cluster, f"mirror promote --from {source}")
+    return (kept := len(cluster.read("t"))) < 2 and f"the promoted topic has {kept} of 2 acknowledged records"
 
 
 @contextmanager

@@ -20,6 +20,8 @@ from shoal_rig.shell import sh, until
 from tiers import with_store
 from transactions import begin, committed_values, producer, servers
 
+GUESSED = "had found that only Kafka's clocks told a producer's last transactions apart, so one may be here in part"
+
 
 def transact(settings, name, topic, stop):
     """Each record tells its transaction, and how many records that has."""
@@ -54,7 +56,9 @@ def unless_promoted_whole(source, second, turn):
     if turn % 2:
         second.start(victim), second.healthy()
     FAULT or time.sleep(5)
-    do(second, f"mirror promote --force --yes --topics {topic}"), running.kill(), time.sleep(6)
+    done = second.cli(f"mirror promote --force --yes --topics {topic}")
+    assert done.returncode == 0 or (FAULT and source is KAFKA and done.stderr.strip().endswith(GUESSED)), said(done)
+    running.kill(), time.sleep(6)
     read = Counter(it[2].decode() for it in everything(servers(second), topic).values())
     if torn := {name: count for name, count in read.items() if count != int(name.split()[2])}:
         return f"of {len(read)} transactions, a committed reader gets a part of these: {torn}"
@@ -122,24 +126,50 @@ def mirrored_producer_ids_collide(cluster):
     return {it >> 32 for it in ids[0]} & {it >> 32 for it in ids[1]} and f"both clusters draw from the same ids: {ids}"
 
 
-@case
-def copy_of_a_forced_tier_guesses_outcomes(cluster):
-    """M4. A committed record is in the store, and its marker is lost with every disk. The control loses none."""
+def lose_a_marker(cluster, commits=True):
+    """A committed record is in the store, and its marker is lost with every disk. The control loses none."""
     with_store(cluster, 6, replicas=(4, 5, 6))
     first, other = producer(cluster, "a"), producer(cluster, "b")
-    begin(first, "kept", "t"), begin(other, "open", "t"), first.commit_transaction(20)
+    begin(first, "kept", "t"), begin(other, "open", "t")
+    first.commit_transaction(20) if commits else first.abort_transaction(20)
     assert until(40, lambda: any(cluster.folder.glob("store/*/*/0/*"))), "nothing is uploaded"
     time.sleep(3)
     if FAULT:
         cluster.end(4, 5, 6), cluster.reboot(4, 5, 6), [(cluster.wipe(it), cluster.start(it)) for it in (4, 5, 6)]
         assert until(60, lambda: cluster.cli("force-leader --yes") and cluster.leader("t") > 0)
     FAULT or other.abort_transaction(20)
-    put(cluster, "t", ["later"])
-    assert until(30, lambda: committed_values(cluster, "t") == ["kept", "later"])
+    commits and put(cluster, "t", ["later"])
+    assert until(30, lambda: committed_values(cluster, "t") == ["kept", "later"] * commits)
+
+
+@case
+def copy_of_a_forced_tier_guesses_outcomes(cluster):
+    """M1. A partition that has lost a marker is mirrored, and promoted."""
+    lose_a_marker(cluster)
+    second = second_cluster(cluster)
+    [do(second, f"mirror {it} --from {addresses(cluster)}") for it in ("--once", "promote")]
+    until(20, lambda: committed_values(second, "t"))
+    return (read := committed_values(second, "t")) != ["kept", "later"] and f"the promoted topic has only {read}"
+
+
+@case
+def backup_of_a_forced_tier_guesses_outcomes(cluster):
+    """M4. Likewise, but it is backed up and restored."""
+    lose_a_marker(cluster)
     do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
     do(cluster, f"restore --from {cluster.folder}/backups --topics t")
     until(20, lambda: committed_values(cluster, "t"))
     return (read := committed_values(cluster, "t")) != ["kept", "later"] and f"the restored topic has only {read}"
+
+
+@case
+def backup_of_a_forced_tier_keeps_an_abort(cluster):
+    """M4. Likewise, but the record is aborted, and is the last of its log."""
+    lose_a_marker(cluster, commits=False)
+    do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
+    do(cluster, f"restore --from {cluster.folder}/backups --topics t"), put(cluster, "t", ["later"])
+    until(20, lambda: committed_values(cluster, "t"))
+    return (read := committed_values(cluster, "t")) != ["later"] and f"the restored topic has {read}"
 
 
 def backlog(cluster):

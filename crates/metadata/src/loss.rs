@@ -107,9 +107,15 @@ impl Image {
     }
 
     /// In a mirrored partition no later record may replace another, since what was made of that one may be missing here.
+    /// Nor may any by keener configs than the source's, which a mirror's late request may have set.
     pub fn compactable_before(&self, topic: &Topic, index: u32) -> Option<Offset> {
-        (topic.is_mirrored() && self.version >= CopyNote::SINCE)
-            .then(|| self.noted_end(CopyNote::COMPACTABLE, topic.uuid, index).unwrap_or(0))
+        (topic.is_mirrored() && self.version >= CopyNote::SINCE).then(|| {
+            let Retention { compaction_lag, tombstone_life, .. } = topic.config.retention;
+            let are_met = |(lag, life)| lag <= compaction_lag && life <= tombstone_life;
+            let note = self.copy_note(topic.uuid, &CopyNote::name_of_ends(CopyNote::COMPACTABLE, index));
+            let note = note.filter(|text| CopyNote::terms_in(text).is_some_and(are_met));
+            note.and_then(|text| CopyNote::end_in(text, index)).unwrap_or(0)
+        })
     }
 
     /// Whether the broker's binary would let records expire though the settings are in doubt, if it had a read index.

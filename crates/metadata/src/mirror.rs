@@ -5,6 +5,7 @@
 //! all of the source's, and no record here is of an epoch that means something else there.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Offset, Version};
@@ -108,6 +109,17 @@ impl CopyNote {
 
     pub fn end_in(text: &str, index: u32) -> Option<Offset> {
         text.split(' ').nth((index % Self::ENDS_A_NOTE) as usize)?.parse().ok()
+    }
+
+    /// The last word of a [`COMPACTABLE`](Self::COMPACTABLE) one: the source's `min.compaction.lag.ms` and
+    /// `delete.retention.ms`, at a moment when it had those records and compacted them.
+    pub fn terms(lag_ms: u64, tombstone_life_ms: u64) -> String {
+        format!("{lag_ms}/{tombstone_life_ms}")
+    }
+
+    pub fn terms_in(text: &str) -> Option<(Duration, Duration)> {
+        let (lag, life) = text.rsplit(' ').next()?.split_once('/')?;
+        Some((Duration::from_millis(lag.parse().ok()?), Duration::from_millis(life.parse().ok()?)))
     }
 
     /// One that says nothing but its name.

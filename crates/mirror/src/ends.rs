@@ -20,6 +20,9 @@ pub trait Source: Send + Sync + 'static {
     /// else the next.
     fn read(&self, cursors: &[Cursor], limits: Limits) -> impl Future<Output = Vec<Outcome<Fetched>>> + Send;
 
+    /// Those that it takes for open, though it may have deleted their records.
+    fn open_transactions(&self, key: &Key) -> impl Future<Output = Outcome<Vec<Open>>> + Send;
+
     /// Whether the sink would keep what has been read so far as the source does.
     fn confirm(&self, keys: &[Key]) -> impl Future<Output = Vec<Outcome<()>>> + Send {
         std::future::ready(vec![Ok(()); keys.len()])
@@ -35,9 +38,6 @@ pub trait Sink: Source {
 
     /// Whether a transaction that has batches before `end` still lacks its marker. The sink has all up to there.
     fn has_open_transaction(&self, key: &Key, end: Offset) -> impl Future<Output = Outcome<bool>> + Send;
-
-    /// Those that it takes for open, though it may have deleted their records.
-    fn open_transactions(&self, key: &Key) -> impl Future<Output = Outcome<Vec<Open>>> + Send;
 
     /// The next piece leaves out records that the source has deleted.
     fn note_hole(&self, _: &Key) -> impl Future<Output = Outcome<()>> + Send {

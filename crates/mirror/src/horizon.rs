@@ -7,7 +7,7 @@ use shoal_base::Offset;
 use tokio::time::Instant;
 
 use crate::cluster::Cluster;
-use crate::ends::{Key, Sink};
+use crate::ends::{Key, Source};
 
 /// Most transactions end within this, and their coordinators need not be asked.
 const BRIEF: Duration = Duration::from_secs(1);

@@ -121,6 +121,7 @@ impl Mirror {
         source.fallback(&keys, &mirrored).await?.take_back(&mut safe, &groups);
         let compacted = plan.compacted();
         let compactable = Vec::from_iter(compacted.iter().cloned().zip(source.ends(&compacted).await?));
+        let compactable = source.allowance(&compactable).await?;
         let are_safe = groups.is_empty() || self.await_open_transactions(&keys).await?;
         let (_, flow) = self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
         if deletions.go_beyond(&flow.flow.repeated_deletions()) {

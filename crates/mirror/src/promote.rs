@@ -24,6 +24,7 @@ const QUIET: Duration = Duration::from_secs(2);
 const MAY_BE_CLOSED: &str = "the source may be closed; run this again, or `shoal mirror reopen` there";
 const LEFT_BEHIND: &str = "What a client still writes or commits there stays behind: take its rights away, and then run \
                            `shoal mirror verify`";
+const UNNOTED: &str = "before cluster version 11 nothing here tells whether a compacted copy keeps deleted keys; see the mirror's warnings";
 
 /// What a look at the source has found, or why it is still in use.
 type Finding<T> = std::result::Result<T, String>;
@@ -189,6 +190,10 @@ impl Mirror {
         let earlier = commits::wanted(earlier, &Groups::new(), &without_ends(keys));
         Ok(if let Some(key) = moved(keys, ends, &Vec::from_iter(located.iter().map(|it| it.bounds.end))) {
             Err(format!("{key} is still being written to at the source; stop its producers"))
+        } else if let Some(key) = moved(keys, ends, &self.source.log_ends(keys).await?) {
+            Err(format!(
+                "{key} has records that the source does not serve yet; stop its producers, and bring its replicas back in sync"
+            ))
         } else if let Some(key) = moved(keys, ends, &stable) {
             Err(format!("{key} has an open transaction at the source; end it, or let it time out"))
         } else if let Some(group) = pending {
@@ -304,6 +309,8 @@ pub async fn promote_by_force(
         target.seal(&mirrored, &keys).await?;
         target.complete_transactions(&keys).await?;
         target.note_unread(&keys).await?;
+    } else if mirrored.iter().any(|it| catalog.topics[&it.name].is_compacted()) {
+        tell(UNNOTED.into());
     }
     target.promote(mirrors.values().map(|copy| (copy, 0)), &keys).await?;
     // A mirror may have been at work until then.

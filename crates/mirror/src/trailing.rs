@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
-use shoal_base::Offset;
-use shoal_metadata::CommitCopy;
+use shoal_metadata::{CommitCopy, CopyNote};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
@@ -57,9 +56,9 @@ pub struct Trailing<'a> {
     /// Those that are safe.
     deletions: Deletions,
     /// Ends up to which compaction is safe, until the target has been told.
-    compactable: Option<Vec<(Key, Offset)>>,
+    compactable: Option<Vec<CopyNote>>,
     /// What it was last told, and when.
-    allowed: (Vec<(Key, Offset)>, Instant),
+    allowed: (Vec<CopyNote>, Instant),
     /// Some that may not have been repeated yet, and when they were seen.
     awaited: (Deletions, Instant),
     /// When the look at the safe ones began, until the doubts from before it have been settled.
@@ -73,7 +72,7 @@ struct Waiting {
     /// `None` if the deletions of some partition were not known yet.
     looked: Option<Instant>,
     deletions: Deletions,
-    compactable: Option<Vec<(Key, Offset)>>,
+    compactable: Option<Vec<CopyNote>>,
     groups: Groups,
     horizon: Horizon,
     /// The topics of that moment whose ends the horizon still lacks.
@@ -239,10 +238,11 @@ impl<'a> Trailing<'a> {
         Ok(warnings)
     }
 
-    async fn compacted_ends_if_due(&self, followed: &Followed) -> Option<Vec<(Key, Offset)>> {
+    async fn compacted_ends_if_due(&self, followed: &Followed) -> Option<Vec<CopyNote>> {
         let is_due = self.waiting.is_none() && self.allowed.1.elapsed() > BETWEEN_COMPACTIONS;
         (is_due && followed.keeps_both && !followed.compacted.is_empty()).then_some(())?;
-        self.target.all_ends_now(&followed.compacted).await.filter(|ends| *ends != self.allowed.0)
+        let ends = self.target.all_ends_now(&followed.compacted).await?;
+        self.source.allowance(&ends).await.ok().filter(|it| *it != self.allowed.0)
     }
 
     async fn review(&mut self, mirrored: &[Key]) {

@@ -18,6 +18,7 @@ use super::inheriting::grow;
 use super::manifest::Manifest;
 use super::records::Records;
 use super::sifting::sift;
+use super::unmarked::Stable;
 use crate::catalog::{Catalog, Outline, Selection, Topic};
 use crate::cluster::Cluster;
 use crate::ends::Key;
@@ -97,6 +98,7 @@ impl<R: FnMut(News)> Making<'_, R> {
         let mirrored = &source.standby_topics().await? & &catalog.outline().0.into_keys().collect();
         let mut flaws = source.flaws_of(&mirrored).await?;
         let lacks_ties = !mirrored.is_empty() && !source.notes().await?.are_kept;
+        let stable = Stable::read(source, self.backup, &keys).await?;
         let cutting = Instant::now();
         let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
         let Cut { groups, ends, owed, is_whole } = source.cut(&keys).await?;
@@ -116,13 +118,16 @@ impl<R: FnMut(News)> Making<'_, R> {
             self.flow.repeat(&overtaking);
             self.copy(&keys, &ends).await?;
         }
+        let unmarked = stable.unmarked(source, self.backup).await?;
         {
             let mut manifest = self.backup.manifest();
             let has_overrun = keys.iter().zip(ends).any(|(key, end)| manifest.log(key).bounds.end != end);
             let has_grown = !catalog.outline().has_all_of(&later.outline());
             for key in &keys {
                 let (log, topic) = (manifest.log_mut(key), key.topic.source_id);
-                let committed = log.open_transactions().filter(|it| owed.commits((topic, key.index), it));
+                let committed = log.open_transactions().filter(|it| {
+                    owed.commits((topic, key.index), it) || unmarked.contains(&(key.clone(), it.producer.id))
+                });
                 log.committed = committed.map(|it| (it.producer.id, it.producer.epoch)).collect();
                 let is_unsure = lacks_ties && mirrored.contains(&topic) && !log.open.is_empty();
                 flaws.tears.extend(is_unsure.then(|| (topic, UNTIED.into())));
@@ -192,6 +197,7 @@ impl Manifest {
         for (name, topic) in &topics {
             grow(self.logs.entry(name.clone()).or_default(), name, topic)?;
         }
+        self.logs.values_mut().flatten().for_each(|log| log.committed.clear());
         self.catalog.topics = topics;
         Ok(())
     }

@@ -58,7 +58,7 @@ pub struct Log {
     /// Of the same, the offset of its first batch and its epoch. Release 0.3.0 did not note those.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub began: BTreeMap<i64, (Offset, i16)>,
-    /// Those of the same, with their epochs, that a mirror had committed in another partition. A restore adds their markers.
+    /// Those of the same, with their epochs, that are known to have committed. A restore adds their markers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub committed: Vec<(i64, i16)>,
 }

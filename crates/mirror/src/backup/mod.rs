@@ -8,6 +8,7 @@ mod records;
 mod restoring;
 mod sifting;
 mod store;
+mod unmarked;
 
 use std::sync::Arc;
 use std::time::SystemTime;

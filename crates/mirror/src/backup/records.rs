@@ -96,11 +96,6 @@ impl Sink for Records {
         Ok(!self.manifest().log(key).open.is_empty())
     }
 
-    /// A transaction goes with its records here.
-    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
-        Ok(self.manifest().log_if_listed(key)?.open_transactions().collect())
-    }
-
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
         let mut manifest = self.manifest();
         for (key, start) in starts {
@@ -115,6 +110,11 @@ impl Sink for Records {
 }
 
 impl Source for Records {
+    /// A transaction goes with its records here.
+    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
+        Ok(self.manifest().log_if_listed(key)?.open_transactions().collect())
+    }
+
     async fn locate(&self, keys: &[Key]) -> Vec<Outcome<Located>> {
         self.tails(keys)
             .await

@@ -1,14 +1,21 @@
 //! A copy compacts by itself, and gets its source's configs only with the next plan. So what has been read of a compacted topic is
 //! written only if the source is then seen to have kept its rules. Otherwise the copy could remove what the source keeps.
 //! Likewise a copy is given new rules only if the source is seen to have them still, while the topic's records wait.
+//!
+//! That does not bind a second mirror. So from cluster version 11 on, a copy compacts only what an *allowance* covers.
 
 use std::collections::BTreeMap;
 use std::sync::RwLock;
 
+use anyhow::Result;
 use kafka_protocol::messages::DescribeConfigsRequest;
+use shoal_base::Offset;
+use shoal_metadata::CopyNote;
 
+use super::notes::notes_of_ends;
 use super::topics::configs_of;
 use super::{Answer, Asked, Cluster, by_topic};
+use crate::catalog::Selection;
 use crate::ends::{Key, Outcome};
 
 const RULES: [&str; 3] = ["cleanup.policy", "min.compaction.lag.ms", "delete.retention.ms"];
@@ -47,6 +54,26 @@ impl CopiedRules {
 }
 
 impl Cluster {
+    /// The notes by which a copy may compact as this source does now. It has reached these ends, in all partitions of some topics.
+    pub(crate) async fn allowance(&self, ends: &[(Key, Offset)]) -> Result<Vec<CopyNote>> {
+        let names = BTreeMap::from_iter(ends.iter().map(|(key, _)| (key.topic.copy_id, &key.topic)));
+        if names.is_empty() {
+            return Ok(Vec::new());
+        }
+        let included = names.values().map(|it| it.text.clone()).collect();
+        let now = self.catalog(&Selection { included, excluded: Vec::new() }, false).await?;
+        let with_terms = |note: CopyNote| {
+            let name = names[&note.topic?];
+            let topic =
+                now.topics.get(&name.text).filter(|it| it.id == name.source_id && it.is_compacted())?;
+            let [_, lag, life] = RULES.map(|rule| topic.configs.get(rule).and_then(|it| it.parse().ok()));
+            let terms = CopyNote::terms(lag.unwrap_or(0), life.unwrap_or(0));
+            Some(CopyNote { text: Some(format!("{} {terms}", note.text?)), ..note })
+        };
+        let notes = notes_of_ends(CopyNote::COMPACTABLE, ends.iter().map(|(key, end)| (key, end)));
+        Ok(notes.into_iter().filter_map(with_terms).collect())
+    }
+
     pub(super) async fn confirm_rules(&self, keys: &[Key]) -> Vec<Outcome<()>> {
         let describe = async |leader, asked: Vec<Asked<'_, Key>>| {
             let resources = by_topic(&asked).map(|asked| {

@@ -6,7 +6,7 @@
 //! alone                of a topic: it was restored without those
 //! ends/N               of a topic: where its Nth thousand of partitions ended at the promotion
 //! reused/N             of a topic: likewise, if the source had records beyond them, or may have
-//! compactable/N        of a topic: likewise, how far they may be compacted until then
+//! compactable/N        of a topic: likewise, how far they may be compacted until then, and by which configs
 //! unread               of a topic: a forced promotion has left a group with records to read
 //! flaw/N               of a topic: how its partition N was found to differ from the source's
 //! doubt/…              of a topic: why a forced promotion might leave it flawed
@@ -73,7 +73,10 @@ impl Notes {
     }
 }
 
-fn notes_of_ends<'a>(prefix: &str, ends: impl Iterator<Item = (&'a Key, &'a Offset)>) -> Vec<CopyNote> {
+pub(super) fn notes_of_ends<'a>(
+    prefix: &str,
+    ends: impl Iterator<Item = (&'a Key, &'a Offset)>,
+) -> Vec<CopyNote> {
     let ends = Vec::from_iter(ends);
     let together = ends.chunk_by(|(a, _), (b, _)| {
         a.topic == b.topic && !(b.index as u32).is_multiple_of(CopyNote::ENDS_A_NOTE)
@@ -139,11 +142,10 @@ impl Cluster {
         self.note(notes_of_ends(prefix, keys.iter().zip(ends).filter(is_new)).into_iter()).await
     }
 
-    /// For all partitions of some topics. The copy has everything that the source held once it had reached these ends.
-    pub(crate) async fn allow_compaction(&self, ends: &[(Key, Offset)]) -> Result<()> {
+    /// The copy has everything that the source held once it had reached the ends of the `allowance`.
+    pub(crate) async fn allow_compaction(&self, allowance: &[CopyNote]) -> Result<()> {
         let notes = self.notes().await?;
-        let wanted = notes_of_ends(CopyNote::COMPACTABLE, ends.iter().map(|(key, end)| (key, end)));
-        self.note(wanted.into_iter().filter(|it| notes.lack(it))).await
+        self.note(allowance.iter().filter(|it| notes.lack(it)).cloned()).await
     }
 
     pub(crate) async fn ends_at_promotion(&self, keys: &[Key]) -> Result<Vec<Offset>> {

@@ -3,24 +3,49 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use kafka_protocol::messages::describe_producers_request::TopicRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::offset_for_leader_epoch_request::{
     OffsetForLeaderPartition, OffsetForLeaderTopic,
 };
-use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest};
-use shoal_base::Offset;
+use kafka_protocol::messages::{
+    DescribeProducersRequest, FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest,
+};
+use shoal_base::{Offset, ProducerEpoch};
 use shoal_client::{BrokerId, Edge, check};
 use shoal_metadata::MIRROR_TAG;
 use tokio::time::{Instant, sleep};
 
 use super::{Answer, Asked, Cluster, by_topic};
-use crate::ends::{Batches, Bounds, Cursor, Density, Fetched, Key, Limits, Located, Outcome, Source};
+use crate::ends::{Batches, Bounds, Cursor, Density, Fetched, Key, Limits, Located, Open, Outcome, Source};
 use crate::flow::Deletions;
 
 const BACKOFF: Duration = Duration::from_millis(200);
+const CONSUMER: BrokerId = BrokerId(-1);
+/// Kafka tells this asker where a log really ends.
+const DEBUGGER: BrokerId = BrokerId(-2);
 
 impl Source for Cluster {
+    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
+        let describe = async |leader, asked: Vec<Asked<'_, Key>>| {
+            let Asked { name, index, .. } = &asked[0];
+            let topic = TopicRequest::default().with_name(name.clone()).with_partition_indexes(vec![*index]);
+            let request = DescribeProducersRequest::default().with_topics(vec![topic]);
+            let response = self.client.call_once(leader, &request).await?;
+            let answers = response.topics.iter().flat_map(|topic| &topic.partitions).map(|it| {
+                let open = it.active_producers.iter().filter(|it| it.current_txn_start_offset >= 0);
+                let open = open.map(|it| Open {
+                    producer: ProducerEpoch { id: it.producer_id.0, epoch: it.producer_epoch as i16 },
+                    offsets: it.current_txn_start_offset..Offset::MAX,
+                });
+                Answer::named(name, it.partition_index, it.error_code, open.collect())
+            });
+            Ok(answers.collect())
+        };
+        self.ask_leaders(std::slice::from_ref(key), |key| key, describe).await.remove(0)
+    }
+
     async fn locate(&self, keys: &[Key]) -> Vec<Outcome<Located>> {
         if let Err(words) = self.refresh(keys).await {
             return vec![Err(words); keys.len()];
@@ -109,6 +134,16 @@ impl Cluster {
         edge: Edge,
         only_committed: bool,
     ) -> Vec<Outcome<(Offset, BrokerId, i32)>> {
+        self.offsets_for(CONSUMER, keys, edge, only_committed).await
+    }
+
+    async fn offsets_for(
+        &self,
+        asker: BrokerId,
+        keys: &[Key],
+        edge: Edge,
+        only_committed: bool,
+    ) -> Vec<Outcome<(Offset, BrokerId, i32)>> {
         let list = async |leader, asked: Vec<Asked<'_, Key>>| {
             let topics = by_topic(&asked).map(|asked| {
                 let partitions = asked.iter().map(|it| {
@@ -120,7 +155,7 @@ impl Cluster {
                     .with_partitions(partitions.collect())
             });
             let request = ListOffsetsRequest::default()
-                .with_replica_id(BrokerId(-1))
+                .with_replica_id(asker)
                 .with_isolation_level(only_committed.into())
                 .with_topics(topics.collect());
             let response = self.client.call_once(leader, &request).await?;
@@ -148,6 +183,15 @@ impl Cluster {
 
     pub(crate) async fn ends(&self, keys: &[Key]) -> Result<Vec<Offset>> {
         self.insist_on_ends(keys, false).await
+    }
+
+    /// Kafka may have acknowledged records beyond its high watermark, for as long as it lacks in-sync replicas.
+    pub(crate) async fn log_ends(&self, keys: &[Key]) -> Result<Vec<Offset>> {
+        let ask = |keys: Vec<Key>| async move {
+            _ = self.refresh(&keys).await;
+            self.offsets_for(DEBUGGER, &keys, Edge::End, false).await
+        };
+        Ok(self.insist(keys, ask).await?.into_iter().map(|(end, ..)| end).collect())
     }
 
     /// Before each of these, no record belongs to an open transaction.
@@ -194,7 +238,7 @@ impl Cluster {
                     .with_partitions(partitions.collect())
             });
             let request = OffsetForLeaderEpochRequest::default()
-                .with_replica_id(BrokerId(-1))
+                .with_replica_id(CONSUMER)
                 .with_topics(topics.collect());
             let response = self.client.call_once(leader, &request).await?;
             let answers = response.topics.iter().flat_map(|topic| {

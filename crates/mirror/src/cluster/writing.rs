@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use kafka_protocol::messages::delete_records_request::{DeleteRecordsPartition, DeleteRecordsTopic};
-use kafka_protocol::messages::describe_producers_request::TopicRequest;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use kafka_protocol::messages::{DeleteRecordsRequest, DescribeProducersRequest, ProduceRequest};
-use shoal_base::{Offset, ProducerEpoch};
+use kafka_protocol::messages::{DeleteRecordsRequest, ProduceRequest};
+use shoal_base::Offset;
 use shoal_client::{Edge, check};
 use shoal_metadata::{MIRROR_TAG, Mirror};
 
 use super::{Answer, Asked, Cluster, by_topic};
-use crate::ends::{Cursor, Digest, Key, Limits, Open, Outcome, Piece, Sink, Source, Tail};
+use crate::ends::{Cursor, Digest, Key, Limits, Outcome, Piece, Sink, Source, Tail};
 
 /// A broker stores one while the next is on its way, and serves its other clients between them.
 const REQUEST_BYTES: usize = 1 << 20;
@@ -73,25 +72,6 @@ impl Sink for Cluster {
     async fn has_open_transaction(&self, key: &Key, end: Offset) -> Outcome<bool> {
         let (last_stable, ..) = self.offsets(std::slice::from_ref(key), Edge::End, true).await.remove(0)?;
         Ok(last_stable < end)
-    }
-
-    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
-        let describe = async |leader, asked: Vec<Asked<'_, Key>>| {
-            let Asked { name, index, .. } = &asked[0];
-            let topic = TopicRequest::default().with_name(name.clone()).with_partition_indexes(vec![*index]);
-            let request = DescribeProducersRequest::default().with_topics(vec![topic]);
-            let response = self.client.call_once(leader, &request).await?;
-            let answers = response.topics.iter().flat_map(|topic| &topic.partitions).map(|it| {
-                let open = it.active_producers.iter().filter(|it| it.current_txn_start_offset >= 0);
-                let open = open.map(|it| Open {
-                    producer: ProducerEpoch { id: it.producer_id.0, epoch: it.producer_epoch as i16 },
-                    offsets: it.current_txn_start_offset..Offset::MAX,
-                });
-                Answer::named(name, it.partition_index, it.error_code, open.collect())
-            });
-            Ok(answers.collect())
-        };
-        self.ask_leaders(std::slice::from_ref(key), |key| key, describe).await.remove(0)
     }
 
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {

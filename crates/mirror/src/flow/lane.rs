@@ -95,7 +95,7 @@ impl Track {
         if !skips::hole_before(&piece, start).is_empty() {
             partition.state().hole_end = start;
         }
-        let piece = skips::prepare(sink, piece, start).await?;
+        let piece = skips::prepare(source, sink, piece, start).await?;
         let end = partition.state().source.end;
         let piece = outcomes::mend(&probe(start), sink, piece, end).await?;
         self.end = piece.batches.end().expect("a piece has a batch");

@@ -349,7 +349,7 @@ async fn attach(tracks: Vec<Track>, source: Arc<impl Source>, sink: Arc<impl Sin
                     batches,
                     is_thinned: false,
                 };
-                match skips::prepare(&*sink, piece, start).await {
+                match skips::prepare(&*source, &*sink, piece, start).await {
                     Ok(piece) => emptied.push((piece, track)),
                     Err(words) => track.partition.state().copying.note(Err(words)),
                 }

@@ -91,15 +91,20 @@ fn deadline(open: &Open, batches: &[Batch]) -> Offset {
     next.map_or(Offset::MAX, BatchHeader::base_offset)
 }
 
+/// Whether its producer's first marker among these is an abort.
+pub(super) fn is_aborted_next(open: &Open, batches: impl Iterator<Item = Batch>) -> bool {
+    let mut markers = batches.filter(|it| it.header().is_control());
+    let next =
+        markers.find(|it| it.header().transactional_producer().is_some_and(|it| it.id == open.producer.id));
+    next.and_then(|it| marker_of(&it)).is_some_and(|it| !it.commits)
+}
+
 /// Each comes with whether it commits. Its stand-in takes the place of a marker that would end nothing else, or goes into a gap. `None` if there is no room.
 fn with_outcomes(from: Offset, mut batches: Vec<Batch>, mut ended: Vec<(Open, bool)>) -> Option<Batches> {
     ended.sort_by_cached_key(|(open, _)| deadline(open, &batches));
     let mut room = gaps(from, &batches).into_iter().flatten();
     for (open, commits) in ended {
-        let mut markers = batches.iter().filter(|it| it.header().is_control());
-        let next = markers
-            .find(|it| it.header().transactional_producer().is_some_and(|it| it.id == open.producer.id));
-        if !commits && next.and_then(|it| marker_of(it)).is_some_and(|it| !it.commits) {
+        if !commits && is_aborted_next(&open, batches.iter().cloned()) {
             continue;
         }
         let deadline = deadline(&open, &batches);

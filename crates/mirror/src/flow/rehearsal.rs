@@ -64,6 +64,10 @@ async fn rehearse(source: &impl Source, sink: &impl Sink, keys: &[Key]) -> Vec<O
 struct Untouched<S>(Arc<S>);
 
 impl<S: Sink> Source for Untouched<S> {
+    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
+        self.0.open_transactions(key).await
+    }
+
     async fn locate(&self, keys: &[Key]) -> Vec<Outcome<Located>> {
         self.0.locate(keys).await
     }
@@ -84,10 +88,6 @@ impl<S: Sink> Sink for Untouched<S> {
 
     async fn has_open_transaction(&self, key: &Key, end: Offset) -> Outcome<bool> {
         self.0.has_open_transaction(key, end).await
-    }
-
-    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
-        self.0.open_transactions(key).await
     }
 
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use shoal_base::{LeaderEpoch, Offset, Skip};
 
-use super::outcomes::stand_in;
-use crate::ends::{Batches, Outcome, Piece, Sink};
+use super::outcomes::{is_aborted_next, stand_in};
+use crate::ends::{Batches, Open, Outcome, Piece, Sink, Source};
 
 pub(super) const GIVEN_UP: &str = "the source has given up records";
 
@@ -35,7 +35,12 @@ pub(super) fn hole_before(Piece { from, batches, .. }: &Piece, start: Offset) ->
 ///
 /// The sink keeps what it has before a hole, like all whose [deletion](super::deletions) must wait. It cannot wait there,
 /// since what lies behind the hole is among what that deletion waits for.
-pub(super) async fn prepare(sink: &impl Sink, mut piece: Piece, start: Offset) -> Outcome<Piece> {
+pub(super) async fn prepare(
+    source: &impl Source,
+    sink: &impl Sink,
+    mut piece: Piece,
+    start: Offset,
+) -> Outcome<Piece> {
     let hole = hole_before(&piece, start);
     if hole.is_empty() {
         return check(sink, &piece).await.map(|()| piece);
@@ -43,10 +48,20 @@ pub(super) async fn prepare(sink: &impl Sink, mut piece: Piece, start: Offset) -
     sink.note_hole(&piece.key).await?;
     // These may have ended in the hole. Their markers have then left room for ours.
     let mut open = sink.open_transactions(&piece.key).await?;
-    if open.len() as Offset > hole.end - hole.start {
-        // Nothing tells which of them did, and a later marker must not commit what the source has aborted.
-        sink.raise_starts(&[(piece.key.clone(), piece.from)]).await.remove(0)?;
-        open = sink.open_transactions(&piece.key).await?;
+    let room = usize::try_from(hole.end - hole.start).unwrap_or(usize::MAX);
+    if open.len() > room {
+        // Not all of them did, and those that need no abort come last.
+        let theirs = source.open_transactions(&piece.key).await?;
+        let needs_none = |ours: &Open| {
+            theirs.iter().any(|it| it.producer.id == ours.producer.id && it.offsets.start < hole.start)
+                || is_aborted_next(ours, piece.batches.clone().split())
+        };
+        if open.iter().filter(|it| !needs_none(it)).count() > room {
+            // Nothing tells which of them did, and a later marker must not commit what the source has aborted.
+            sink.raise_starts(&[(piece.key.clone(), piece.from)]).await.remove(0)?;
+            open = sink.open_transactions(&piece.key).await?;
+        }
+        open.sort_by_cached_key(needs_none);
     }
     let markers = open.into_iter().zip(hole).map(|(it, at)| stand_in(it.producer, false, at, LeaderEpoch(0)));
     let markers = Batches::from_iter(markers);

@@ -58,6 +58,22 @@ impl Memory {
 }
 
 impl Source for Memory {
+    async fn open_transactions(&self, _: &Key) -> Outcome<Vec<Open>> {
+        let mut open = BTreeMap::new();
+        for batch in self.log().batches.iter().map(Batch::header) {
+            match batch.transactional_producer() {
+                Some(producer) if batch.is_control() => _ = open.remove(&producer.id),
+                Some(producer) => {
+                    _ = open
+                        .entry(producer.id)
+                        .or_insert(Open { producer, offsets: batch.base_offset()..Offset::MAX })
+                }
+                None => {}
+            }
+        }
+        self.answer(open.into_values().collect())
+    }
+
     async fn locate(&self, _: &[Key]) -> Vec<Outcome<Located>> {
         let Log { bounds, epoch, .. } = *self.log();
         vec![self.answer(Located { server: 0, epoch, bounds })]
@@ -114,22 +130,6 @@ impl Sink for Memory {
         let log = self.log();
         let last = log.batches.iter().map(Batch::header).rfind(|it| it.is_transactional());
         self.answer(last.is_some_and(|it| !it.is_control()))
-    }
-
-    async fn open_transactions(&self, _: &Key) -> Outcome<Vec<Open>> {
-        let mut open = BTreeMap::new();
-        for batch in self.log().batches.iter().map(Batch::header) {
-            match batch.transactional_producer() {
-                Some(producer) if batch.is_control() => _ = open.remove(&producer.id),
-                Some(producer) => {
-                    _ = open
-                        .entry(producer.id)
-                        .or_insert(Open { producer, offsets: batch.base_offset()..Offset::MAX })
-                }
-                None => {}
-            }
-        }
-        self.answer(open.into_values().collect())
     }
 
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {

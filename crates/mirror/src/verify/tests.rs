@@ -12,7 +12,7 @@ use uuid::Uuid;
 
 use super::partition::{Extent, Rules, compare};
 use super::reader::Side;
-use crate::ends::{Batches, Cursor, Fetched, Key, Limits, Located, Name, Outcome, Source};
+use crate::ends::{Batches, Cursor, Fetched, Key, Limits, Located, Name, Open, Outcome, Source};
 
 const FIRST_END: Offset = 20;
 const KEYS: u8 = 4;
@@ -77,6 +77,10 @@ impl View {
 }
 
 impl Source for View {
+    async fn open_transactions(&self, _: &Key) -> Outcome<Vec<Open>> {
+        unreachable!("a comparison only reads")
+    }
+
     async fn locate(&self, _: &[Key]) -> Vec<Outcome<Located>> {
         unreachable!("no read fails")
     }

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
-use shoal_base::{LeaderEpoch, Offset};
+use shoal_base::LeaderEpoch;
 use shoal_metadata::{CopyNote, MirrorChange};
 use shoal_status::MirroredTopic;
 
 use super::ties::{Owed, Tie, place_of};
 use crate::cluster::{Cluster, ENDS};
-use crate::ends::{Batches, Key, Name, Outcome, Piece, Sink};
+use crate::ends::{Batches, Key, Name, Outcome, Piece, Sink, Source};
 use crate::flow::stand_in;
 
 impl Cluster {

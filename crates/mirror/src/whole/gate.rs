@@ -131,6 +131,17 @@ impl Gate {
 }
 
 impl Source for Gate {
+    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
+        let open = self.of_holding(key, |queue| {
+            let open = queue.open.values();
+            open.map(|it| Open { producer: it.producer, offsets: it.offsets.start..Offset::MAX }).collect()
+        });
+        match open {
+            Some(open) => Ok(open),
+            None => self.target.open_transactions(key).await,
+        }
+    }
+
     async fn locate(&self, keys: &[Key]) -> Vec<Outcome<Located>> {
         self.target.locate(keys).await
     }
@@ -220,17 +231,6 @@ impl Sink for Gate {
         match self.of_holding(key, |queue| !queue.open.is_empty()) {
             Some(has_any) => Ok(has_any),
             None => self.target.has_open_transaction(key, end).await,
-        }
-    }
-
-    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
-        let open = self.of_holding(key, |queue| {
-            let open = queue.open.values();
-            open.map(|it| Open { producer: it.producer, offsets: it.offsets.start..Offset::MAX }).collect()
-        });
-        match open {
-            Some(open) => Ok(open),
-            None => self.target.open_transactions(key).await,
         }
     }
 
