@@ -1,13 +1,22 @@
 # backup-of-a-standby-may-tear-a-transaction
 
-**Status:** open, not reproduced. **Kind:** B.
-
-**What is left:** A backup of a standby may hold a transaction in part, and still end with 0.
-
-**Met:** in one fault.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** a reading of the code.
 
-A backup cannot hold a mirror's markers back as it does a coordinator's commits.
+**How it showed.** A mirror was killed between the two markers of a transaction. The standby's backup ended with 0 and no warning, and its restore had the transaction in one topic of two. It took no fault either: beside four producers, the fourth backup had two transactions in part.
 
-**What failed.** c37503a6 failed each backup of a standby that had a doubt about a transaction. Beside long transactions [none then succeeded](standby-beside-long-transactions-gets-no-backup.md).
+**The cause.** A backup cannot hold a mirror's markers back as it does a coordinator's commits.
+
+**The fix.** The backup does what a forced promotion does. While it reads the ends, it watches the mirror's [ties](../whole-transactions.md#a-forced-promotion), whose notes now stay for a second after their last marker. If two looks lie further apart, it cuts again.
+It moves the ends past the records of each transaction that has a marker before them, and lists the markers that are lacking. The restore adds those.
+
+A backlog has no ties. Its doubt now has a note and a horizon of its own, so that it passes beside long transactions, and it fails a backup as a flaw does.
+
+**The tests.** The case and `backups-of-a-busy-standby-are-whole` failed before. `ends_of_different_moments_are_completed_to_whole_transactions` tries seeds.
+
+**The cost.** The standby's metadata holds a second's ties. A single copy or a promotion that has written ties ends a second later. A backup fails if a backlog lasts for its 45 s, or if each reading of the notes takes half a second. A restore by 0.3.0 does not add the markers.
+
+**What failed.** c37503a6 failed each backup of a standby that had any doubt about a transaction. Beside long transactions [none then succeeded](standby-beside-long-transactions-gets-no-backup.md).
+
+[A standby that cannot vouch for its ties](backup-of-an-unsure-standby-only-warns.md) is left.

@@ -1,18 +1,17 @@
 # second-mirror-compacts-a-copy
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** If two mirrors copy one topic, and one is paused just before it makes the copy compacted while the source is changed back, the copy may compact records that the source keeps.
-
-**Met:** in rare faults.
-
-**Test:** `second-mirror-compacts-a-copy`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** reading the fix of [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md).
 
-**How it showed.** A paused mirror's request arrived after `mirror --once` had copied 100 records of one key. The standby kept 2 of 101 records, and its promotion said nothing of that.
-In one run in which both mirrors went on at once, the policy was put back after 1.7 s, and nothing had been compacted.
+**How it showed.** A mirror was paused just before it made a copy compacted, and the source was changed back. Its request arrived after `mirror --once` had copied 100 records of one key. The standby kept 2 of 101 records, and its promotion said nothing of that.
 
-**Cause:** A mirror holds back only its own writes while it changes a copy's configs.
+**The cause.** A mirror holds back only its own writes while it changes a copy's configs. And it let the copy compact up to its end, whatever configs either side had by then.
 
-**A fix to try:** Let a mirror note the change first, have any other withdraw that note, and have the brokers refuse a change without its note.
+**The fix.** A mirror reads the ends, and then the source's configs. It allows compaction only if the source is compacted then, and its note names the source's `min.compaction.lag.ms` and `delete.retention.ms`. The brokers compact nothing of a copy while it has lower ones. So it does not matter when a change of configs arrives.
+
+**The tests.** The case failed before. `a_copy_is_compacted_only_by_configs_that_its_source_had` shows the brokers' part.
+
+**The cost.** The mirror reads the configs of compacted topics once more, at most once a second.
+
+[A promotion just then](late-request-compacts-a-promoted-copy.md) is left, and so is cluster version 10.

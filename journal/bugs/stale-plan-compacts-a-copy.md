@@ -14,4 +14,4 @@
 
 **The cost.** After such a change, one more request, and the topic's records may wait 2 s.
 
-[A second mirror's plan](second-mirror-compacts-a-copy.md) is left.
+[A second mirror's plan](second-mirror-compacts-a-copy.md) was fixed later.

@@ -12,4 +12,4 @@
 
 **The tests.** The case. None backs up a standby of such a standby.
 
-**The cost.** As in 0.3.0, a backup of a standby may have a transaction in part, and ends with 0.
+**The cost.** A backup of such a standby [may have a transaction in part](backup-of-an-unsure-standby-only-warns.md), and ends with 0.

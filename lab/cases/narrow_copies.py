@@ -12,7 +12,7 @@ from confluent_kafka.admin import AdminClient, NewTopic
 from copies import second_cluster
 from copying import put, said
 from doors import do
-from mirrors import KAFKA, PROPERTIES, addresses, everything, launch_kafka, mirror, start_kafka
+from mirrors import KAFKA, PROPERTIES, addresses, committed, everything, launch_kafka, mirror, start_kafka
 from operators_tools import output_lags
 from rig import FAULT, LIBC, Cluster, case, host
 from rolling import LAST_RELEASE
@@ -181,8 +181,9 @@ def kafkas_older_markers_are_tied_by_clocks(cluster):
 @case
 def promotion_leaves_what_kafka_does_not_serve_yet(cluster):
     """M3. Kafka takes a write with acks=1 while its follower is paused. In the control it is not."""
-    cluster.grow(1)
-    follower = add_kafka_broker(cluster, admin := start_kafka(cluster), 0)
+    admin = start_kafka(cluster)
+    cluster.grow(1), committed(KAFKA)  # So the first broker coordinates all groups.
+    follower = add_kafka_broker(cluster, admin, 0)
     topic = NewTopic("t", 1, replica_assignment=[[1, 2]], config={"min.insync.replicas": "2"})
     admin.create_topics([topic])["t"].result()
     writer, source, errors = Producer({**KAFKA, "acks": 1}), KAFKA["bootstrap.servers"], []
