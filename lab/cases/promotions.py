@@ -80,6 +80,22 @@ def busy_standby_of_kafka_has_whole_transactions(cluster):
 
 
 @case
+def move_from_a_busy_kafka_has_whole_transactions(cluster):
+    """M1. Doubts about Kafka's clocks fail neither a single copy nor an ordinary promotion. The control makes no single copy."""
+    admin, source, stop = start_kafka(cluster), KAFKA["bootstrap.servers"], threading.Event()
+    admin.create_topics([NewTopic("t", 6)])["t"].result(), cluster.grow(3)
+    writers = [threading.Thread(target=transact, args=(KAFKA, it, "t", stop)) for it in "abcd"]
+    [it.start() for it in writers]
+    try:
+        time.sleep(10), FAULT and do(cluster, f"mirror --once --from {source}")
+        mirror(source, cluster), time.sleep(5)
+    finally:
+        stop.set(), [it.join() for it in writers]
+    [do(cluster, f"mirror {it} --from {source}") for it in ("promote", "verify")]
+    return everything(KAFKA, "t") != everything(servers(cluster), "t") and "the committed records differ"
+
+
+@case
 def moved_group_outruns_its_output(cluster):
     """M6. A group moves, and works on at the standby, while its last invoices are being copied. The site is then lost. In the control they arrive."""
     running, second = output_lags(cluster)

@@ -182,4 +182,29 @@ mod tests {
         assert!(image.next_topic_id() > TopicId(1000));
         assert!(image.has_deleted(TopicId(0), Uuid::nil()) && !image.has_deleted(TopicId(1), Uuid::max()));
     }
+
+    #[test]
+    fn a_copy_is_compacted_only_by_configs_that_its_source_had() {
+        let (id, uuid, mut image) = (TopicId(0), Uuid::from_u128(1), Image::default());
+        let mirror =
+            crate::Mirror { source: "far".into(), first_epoch: Default::default(), is_promoted: false };
+        let (name, text) =
+            (CopyNote::name_of_ends(CopyNote::COMPACTABLE, 0), format!("70 {}", CopyNote::terms(50, 900)));
+        for record in [
+            Record::VersionRaised(CopyNote::SINCE),
+            Record::TopicCreated { id, uuid, name: "trips".into() },
+            Record::TopicMirrored(id, mirror.into()),
+            Record::CopyNoted(CopyNote { topic: Some(uuid), name, text: Some(text) }.into()),
+        ] {
+            image.apply(record, &mut Default::default());
+        }
+        for (lag, life, limit) in [(50, 900, 70), (60, 1000, 70), (49, 900, 0), (50, 899, 0)] {
+            let given = [("min.compaction.lag.ms", lag), ("delete.retention.ms", life)];
+            let config =
+                crate::TopicConfig::parse(given.map(|(name, ms)| (name.into(), ms.to_string())).into());
+            image.apply(Record::TopicConfigured(id, config.unwrap().into()), &mut Default::default());
+            let limits = [0, 1].map(|index| image.compactable_before(image.topic(id).unwrap(), index));
+            assert_eq!(limits, [Some(limit), Some(0)]);
+        }
+    }
 }
