@@ -13,7 +13,7 @@ It moves the ends past the records of each transaction that has a marker before 
 
 A backlog has no ties. Its doubt now has a note and a horizon of its own, so that it passes beside long transactions, and it fails a backup as a flaw does.
 
-**The tests.** The case and `backups-of-a-busy-standby-are-whole` failed before. `ends_of_different_moments_are_completed_to_whole_transactions` tries seeds.
+**The tests.** The case, `backup-amid-a-backlog-passes-for-whole` and `backups-of-a-busy-standby-are-whole` failed before. `ends_of_different_moments_are_completed_to_whole_transactions` tries seeds.
 
 **The cost.** The standby's metadata holds a second's ties. A single copy or a promotion that has written ties ends a second later. A backup fails if a backlog lasts for its 45 s, or if each reading of the notes takes half a second. A restore by 0.3.0 does not add the markers.
 

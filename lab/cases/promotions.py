@@ -210,9 +210,8 @@ def standby_is_whole_again_after_a_backlog(cluster):
     return (done := second.cli("mirror promote --force --yes")).returncode and said(done)
 
 
-@case
-def promotion_amid_a_backlog_tears_transactions(cluster):
-    """X1. A mirror returns to more transactions than it can hold, and cannot read one of their topics. The site is then lost."""
+def lose_site_amid_a_backlog(cluster):
+    """A mirror returns to more transactions than it can hold, and cannot read one of their topics. The site is then lost."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "u", [2, 3, 1])
     second, writer = second_cluster(cluster), producer(cluster, "a")
     for _ in range(400):
@@ -222,6 +221,20 @@ def promotion_amid_a_backlog_tears_transactions(cluster):
     FAULT and sh(f"nft '{chain}; add rule ip far in ip saddr {host(2)} tcp sport 9092 meta length > 20000 drop'")
     running = mirror(addresses(cluster), second)
     until(60, lambda: (lags(cluster, second) or {}).get("t") == 0), time.sleep(5), running.kill(), cluster.end(1, 2, 3)
+    return second
+
+
+@case
+def backup_amid_a_backlog_passes_for_whole(cluster):
+    """M8. The standby is backed up after that. In the control it has caught up."""
+    made = lose_site_amid_a_backlog(cluster).cli(f"backup --to {cluster.folder}/backups", seconds=120)
+    return (made.returncode, "a backlog" in made.stdout + made.stderr) != (FAULT, FAULT) and said(made)
+
+
+@case
+def promotion_amid_a_backlog_tears_transactions(cluster):
+    """X1. It is promoted instead."""
+    second = lose_site_amid_a_backlog(cluster)
     done = second.cli("mirror promote --force --yes")
     t, u = (len(everything(servers(second), topic)) for topic in "tu")
     return t != u and f"a reader gets {t} records of t and {u} of u, and the promotion ends with {done.returncode}"
