@@ -20,6 +20,8 @@ from shoal_rig.shell import sh, until
 from tiers import with_store
 from transactions import begin, committed_values, producer, servers
 
+GUESSED = "had found that only Kafka's clocks told a producer's last transactions apart, so one may be here in part"
+
 
 def transact(settings, name, topic, stop):
     """Each record tells its transaction, and how many records that has."""
@@ -54,7 +56,9 @@ def unless_promoted_whole(source, second, turn):
     if turn % 2:
         second.start(victim), second.healthy()
     FAULT or time.sleep(5)
-    do(second, f"mirror promote --force --yes --topics {topic}"), running.kill(), time.sleep(6)
+    done = second.cli(f"mirror promote --force --yes --topics {topic}")
+    assert done.returncode == 0 or (FAULT and source is KAFKA and done.stderr.strip().endswith(GUESSED)), said(done)
+    running.kill(), time.sleep(6)
     read = Counter(it[2].decode() for it in everything(servers(second), topic).values())
     if torn := {name: count for name, count in read.items() if count != int(name.split()[2])}:
         return f"of {len(read)} transactions, a committed reader gets a part of these: {torn}"
@@ -73,6 +77,22 @@ def busy_standby_of_kafka_has_whole_transactions(cluster):
     """X1, M6. Likewise from Kafka, whose markers have no numbers."""
     start_kafka(cluster), cluster.grow(3)
     return next(filter(None, (unless_promoted_whole(KAFKA, cluster, turn) for turn in range(4))), None)
+
+
+@case
+def move_from_a_busy_kafka_has_whole_transactions(cluster):
+    """M1. Doubts about Kafka's clocks fail neither a single copy nor an ordinary promotion. The control makes no single copy."""
+    admin, source, stop = start_kafka(cluster), KAFKA["bootstrap.servers"], threading.Event()
+    admin.create_topics([NewTopic("t", 6)])["t"].result(), cluster.grow(3)
+    writers = [threading.Thread(target=transact, args=(KAFKA, it, "t", stop)) for it in "abcd"]
+    [it.start() for it in writers]
+    try:
+        time.sleep(10), FAULT and do(cluster, f"mirror --once --from {source}")
+        mirror(source, cluster), time.sleep(5)
+    finally:
+        stop.set(), [it.join() for it in writers]
+    [do(cluster, f"mirror {it} --from {source}") for it in ("promote", "verify")]
+    return everything(KAFKA, "t") != everything(servers(cluster), "t") and "the committed records differ"
 
 
 @case
@@ -122,24 +142,50 @@ def mirrored_producer_ids_collide(cluster):
     return {it >> 32 for it in ids[0]} & {it >> 32 for it in ids[1]} and f"both clusters draw from the same ids: {ids}"
 
 
-@case
-def copy_of_a_forced_tier_guesses_outcomes(cluster):
-    """M4. A committed record is in the store, and its marker is lost with every disk. The control loses none."""
+def lose_a_marker(cluster, commits=True):
+    """A committed record is in the store, and its marker is lost with every disk. The control loses none."""
     with_store(cluster, 6, replicas=(4, 5, 6))
     first, other = producer(cluster, "a"), producer(cluster, "b")
-    begin(first, "kept", "t"), begin(other, "open", "t"), first.commit_transaction(20)
+    begin(first, "kept", "t"), begin(other, "open", "t")
+    first.commit_transaction(20) if commits else first.abort_transaction(20)
     assert until(40, lambda: any(cluster.folder.glob("store/*/*/0/*"))), "nothing is uploaded"
     time.sleep(3)
     if FAULT:
         cluster.end(4, 5, 6), cluster.reboot(4, 5, 6), [(cluster.wipe(it), cluster.start(it)) for it in (4, 5, 6)]
         assert until(60, lambda: cluster.cli("force-leader --yes") and cluster.leader("t") > 0)
     FAULT or other.abort_transaction(20)
-    put(cluster, "t", ["later"])
-    assert until(30, lambda: committed_values(cluster, "t") == ["kept", "later"])
+    commits and put(cluster, "t", ["later"])
+    assert until(30, lambda: committed_values(cluster, "t") == ["kept", "later"] * commits)
+
+
+@case
+def copy_of_a_forced_tier_guesses_outcomes(cluster):
+    """M1. A partition that has lost a marker is mirrored, and promoted."""
+    lose_a_marker(cluster)
+    second = second_cluster(cluster)
+    [do(second, f"mirror {it} --from {addresses(cluster)}") for it in ("--once", "promote")]
+    until(20, lambda: committed_values(second, "t"))
+    return (read := committed_values(second, "t")) != ["kept", "later"] and f"the promoted topic has only {read}"
+
+
+@case
+def backup_of_a_forced_tier_guesses_outcomes(cluster):
+    """M4. Likewise, but it is backed up and restored."""
+    lose_a_marker(cluster)
     do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
     do(cluster, f"restore --from {cluster.folder}/backups --topics t")
     until(20, lambda: committed_values(cluster, "t"))
     return (read := committed_values(cluster, "t")) != ["kept", "later"] and f"the restored topic has only {read}"
+
+
+@case
+def backup_of_a_forced_tier_keeps_an_abort(cluster):
+    """M4. Likewise, but the record is aborted, and is the last of its log."""
+    lose_a_marker(cluster, commits=False)
+    do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
+    do(cluster, f"restore --from {cluster.folder}/backups --topics t"), put(cluster, "t", ["later"])
+    until(20, lambda: committed_values(cluster, "t"))
+    return (read := committed_values(cluster, "t")) != ["later"] and f"the restored topic has {read}"
 
 
 def backlog(cluster):
@@ -164,9 +210,8 @@ def standby_is_whole_again_after_a_backlog(cluster):
     return (done := second.cli("mirror promote --force --yes")).returncode and said(done)
 
 
-@case
-def promotion_amid_a_backlog_tears_transactions(cluster):
-    """X1. A mirror returns to more transactions than it can hold, and cannot read one of their topics. The site is then lost."""
+def lose_site_amid_a_backlog(cluster):
+    """A mirror returns to more transactions than it can hold, and cannot read one of their topics. The site is then lost."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "u", [2, 3, 1])
     second, writer = second_cluster(cluster), producer(cluster, "a")
     for _ in range(400):
@@ -176,6 +221,20 @@ def promotion_amid_a_backlog_tears_transactions(cluster):
     FAULT and sh(f"nft '{chain}; add rule ip far in ip saddr {host(2)} tcp sport 9092 meta length > 20000 drop'")
     running = mirror(addresses(cluster), second)
     until(60, lambda: (lags(cluster, second) or {}).get("t") == 0), time.sleep(5), running.kill(), cluster.end(1, 2, 3)
+    return second
+
+
+@case
+def backup_amid_a_backlog_passes_for_whole(cluster):
+    """M8. The standby is backed up after that. In the control it has caught up."""
+    made = lose_site_amid_a_backlog(cluster).cli(f"backup --to {cluster.folder}/backups", seconds=120)
+    return (made.returncode, "a backlog" in made.stdout + made.stderr) != (FAULT, FAULT) and said(made)
+
+
+@case
+def promotion_amid_a_backlog_tears_transactions(cluster):
+    """X1. It is promoted instead."""
+    second = lose_site_amid_a_backlog(cluster)
     done = second.cli("mirror promote --force --yes")
     t, u = (len(everything(servers(second), topic)) for topic in "tu")
     return t != u and f"a reader gets {t} records of t and {u} of u, and the promotion ends with {done.returncode}"

@@ -107,9 +107,15 @@ impl Image {
     }
 
     /// In a mirrored partition no later record may replace another, since what was made of that one may be missing here.
+    /// Nor may any by keener configs than the source's, which a mirror's late request may have set.
     pub fn compactable_before(&self, topic: &Topic, index: u32) -> Option<Offset> {
-        (topic.is_mirrored() && self.version >= CopyNote::SINCE)
-            .then(|| self.noted_end(CopyNote::COMPACTABLE, topic.uuid, index).unwrap_or(0))
+        (topic.is_mirrored() && self.version >= CopyNote::SINCE).then(|| {
+            let Retention { compaction_lag, tombstone_life, .. } = topic.config.retention;
+            let are_met = |(lag, life)| lag <= compaction_lag && life <= tombstone_life;
+            let note = self.copy_note(topic.uuid, &CopyNote::name_of_ends(CopyNote::COMPACTABLE, index));
+            let note = note.filter(|text| CopyNote::terms_in(text).is_some_and(are_met));
+            note.and_then(|text| CopyNote::end_in(text, index)).unwrap_or(0)
+        })
     }
 
     /// Whether the broker's binary would let records expire though the settings are in doubt, if it had a read index.
@@ -175,5 +181,30 @@ mod tests {
         image.leap_past_lost_decisions(0);
         assert!(image.next_topic_id() > TopicId(1000));
         assert!(image.has_deleted(TopicId(0), Uuid::nil()) && !image.has_deleted(TopicId(1), Uuid::max()));
+    }
+
+    #[test]
+    fn a_copy_is_compacted_only_by_configs_that_its_source_had() {
+        let (id, uuid, mut image) = (TopicId(0), Uuid::from_u128(1), Image::default());
+        let mirror =
+            crate::Mirror { source: "far".into(), first_epoch: Default::default(), is_promoted: false };
+        let (name, text) =
+            (CopyNote::name_of_ends(CopyNote::COMPACTABLE, 0), format!("70 {}", CopyNote::terms(50, 900)));
+        for record in [
+            Record::VersionRaised(CopyNote::SINCE),
+            Record::TopicCreated { id, uuid, name: "trips".into() },
+            Record::TopicMirrored(id, mirror.into()),
+            Record::CopyNoted(CopyNote { topic: Some(uuid), name, text: Some(text) }.into()),
+        ] {
+            image.apply(record, &mut Default::default());
+        }
+        for (lag, life, limit) in [(50, 900, 70), (60, 1000, 70), (49, 900, 0), (50, 899, 0)] {
+            let given = [("min.compaction.lag.ms", lag), ("delete.retention.ms", life)];
+            let config =
+                crate::TopicConfig::parse(given.map(|(name, ms)| (name.into(), ms.to_string())).into());
+            image.apply(Record::TopicConfigured(id, config.unwrap().into()), &mut Default::default());
+            let limits = [0, 1].map(|index| image.compactable_before(image.topic(id).unwrap(), index));
+            assert_eq!(limits, [Some(limit), Some(0)]);
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! all of the source's, and no record here is of an epoch that means something else there.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Offset, Version};
@@ -90,6 +91,8 @@ impl CopyNote {
     pub const CLOSED: &str = "closed";
     /// How the names begin of those that come and go with each round of transactions.
     pub const TIES: &str = "ties/";
+    /// Of a mirrored topic: some of those rest on Kafka's clocks. It may come and go as often.
+    pub const GUESSED: &str = "doubt/torn/guessed";
 
     /// How the names begin of a topic's [ends](Self::name_of_ends) at its promotion.
     pub const ENDS: &str = "ends/";
@@ -106,6 +109,17 @@ impl CopyNote {
 
     pub fn end_in(text: &str, index: u32) -> Option<Offset> {
         text.split(' ').nth((index % Self::ENDS_A_NOTE) as usize)?.parse().ok()
+    }
+
+    /// The last word of a [`COMPACTABLE`](Self::COMPACTABLE) one: the source's `min.compaction.lag.ms` and
+    /// `delete.retention.ms`, at a moment when it had those records and compacted them.
+    pub fn terms(lag_ms: u64, tombstone_life_ms: u64) -> String {
+        format!("{lag_ms}/{tombstone_life_ms}")
+    }
+
+    pub fn terms_in(text: &str) -> Option<(Duration, Duration)> {
+        let (lag, life) = text.rsplit(' ').next()?.split_once('/')?;
+        Some((Duration::from_millis(lag.parse().ok()?), Duration::from_millis(life.parse().ok()?)))
     }
 
     /// One that says nothing but its name.

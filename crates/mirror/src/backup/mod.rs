@@ -8,6 +8,7 @@ mod records;
 mod restoring;
 mod sifting;
 mod store;
+mod unmarked;
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -36,6 +37,8 @@ pub struct Summary {
     pub groups: usize,
     /// A transaction may be there in part, or it has another flaw.
     pub may_be_torn: bool,
+    /// It counts as whole, but its standby could not vouch for every transaction.
+    pub is_doubted: bool,
     pub partitions: Vec<Reach>,
 }
 
@@ -71,6 +74,7 @@ impl Summary {
                 .sum(),
             groups: manifest.groups.len(),
             may_be_torn: manifest.may_be_torn,
+            is_doubted: manifest.doubt.is_some(),
             partitions: partitions.collect(),
         }
     }
