@@ -7,9 +7,10 @@ import signal
 import subprocess
 import threading
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import store
-from record import RACKS
+from record import CLOCK, RACKS
 from shoal_rig import broker, shell
 from shoal_rig.client import HTTP_PORT
 from shoal_rig.disk import FORMAT_AT_ONCE, Disk
@@ -25,6 +26,9 @@ class Broker(broker.Broker):
         self.harm.compile(run.scratch)
         self.harm.set()
         self.environment |= self.harm.environment() | (store.environment(run.store) if run.store else {})
+        shell.compile_library(synced := run.scratch / "synced.so", Path(__file__).with_name("synced.c"))
+        self.environment["LD_PRELOAD"] += f" {synced}"
+        self.environment |= {"SYNCED": str(run.out / f"synced{run.id}.jsonl"), "SYNCED_BY": str(run.id)}
         self.binaries = [run.upgrade_from or run.shoal]  # from which each start takes one by chance
 
     def command(self):
@@ -34,7 +38,7 @@ class Broker(broker.Broker):
 
     def start(self):
         self.binary = random.choice(self.binaries)
-        self.recorder.note("start", broker=self.node, is_old=self.binary != self.run.shoal)
+        self.recorder.note("start", broker=self.node, is_old=self.binary != self.run.shoal, clock=CLOCK)
         super().start()
 
     def revive(self):

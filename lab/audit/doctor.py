@@ -191,6 +191,22 @@ def a_lone_leader_acknowledges_nothing(history):
             state[3] = state[3][:1]
 
 
+def a_lone_leader_acknowledges_nothing_too(history):
+    """One answer comes a millisecond before its followers sync. They have just restarted, and are listed right afterwards."""
+    probe = history.answered("probe")[-1]
+    leader, log = probe["broker"], f"{TOPIC}/{probe['partition']}"
+    everyone = list(range(history.run["brokers"]))
+    history.views[:] = [view for view in history.views if view["at"] < probe["sent"] - 0.001]
+    for at, in_sync in (probe["sent"] - 0.001, [leader]), (probe["at"] + 0.001, [leader]), (probe["at"] + 0.002, everyone):
+        history.views.append({"at": at, "broker": leader, "partitions": {log: [leader, 0, everyone, in_sync]}})
+    for broker in everyone:
+        history.faults.append({"kind": "power", "broker": broker, "began": probe["sent"] - 1, "at": probe["sent"]})
+        history.notes["start"].append({"at": probe["sent"], "broker": broker, "clock": history.run["clock"]})
+    for note in history.notes["synced"]:
+        if probe["name"].startswith(f"{note['probe']}:") and note["broker"] != leader:
+            note["at"] = probe["at"] + 0.001
+
+
 def acknowledged_records_are_served(history):
     for fetch in history.answered("fetch"):
         fetch["offset"] = None if fetch["wanted"] else fetch["offset"]

@@ -13,7 +13,7 @@ import keyed
 import options
 import wire
 from probes import Probes
-from record import AGING, AGING_PARTITIONS, FLOODED, KEYED, KEYED_PARTITIONS, PARTITIONS, TOPIC, Recorder
+from record import AGING, AGING_PARTITIONS, CLOCK, FLOODED, KEYED, KEYED_PARTITIONS, PARTITIONS, TOPIC, Recorder
 from shoal_rig.shell import sleep_until
 
 
@@ -52,7 +52,7 @@ def main():
     parser.add_argument("--shoal", help="the new binary, if there is an upgrade")
     run = options.parse(parser)
     recorder = Recorder(run.out, "run")
-    recorder.note("run", brokers=len(run.hosts), start=run.start, end=run.end,
+    recorder.note("run", brokers=len(run.hosts), start=run.start, end=run.end, clock=CLOCK,
                   transactions=run.transactions, tiering=bool(run.store), upgrade=bool(run.upgrade_from))
     sleep_until(run.start - 8)
     create_topic(run, TOPIC, PARTITIONS)

@@ -4,7 +4,9 @@ import json
 import threading
 import time
 import zlib
+from pathlib import Path
 
+CLOCK = Path("/proc/sys/kernel/random/boot_id").read_text().strip()  # the same for all who read one clock
 TOPIC, PARTITIONS, RACKS = "audit", 12, 3
 KEYED, KEYED_PARTITIONS = "keyed", 3
 FLOODED = {"bulk": (6, 64 << 20), "drip": (288, 2 << 20)}  # the heavy load's topics: partitions, and bytes that each keeps

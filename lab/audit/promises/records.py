@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
+from math import inf
 
 from history import PROMISED, SKEW
 from record import PARTITIONS, TOPIC
@@ -52,20 +53,32 @@ def one_copy_acknowledges_nothing(history):
 def a_lone_leader_acknowledges_nothing(history):
     """Not a broker whose own Metadata, both before and after the write, has fewer than two replicas in sync.
 
-    A follower that has just restarted confirms writes a moment before it is listed again.
+    A follower that has restarted confirms writes before it is listed again. It counts only until then, and only if its
+    disk was seen to take that very record before the answer came. It must be listed within 5 s, unless a fault is in the way.
     """
     views = {broker: [view for view in history.views if view["broker"] == broker] for broker in range(history.run["brokers"])}
+    first_synced = {(note["probe"], note["broker"]): note["at"] for note in reversed(history.notes["synced"])}
+    last_listed = defaultdict(lambda: history.run["start"])  # by partition and broker: throughout an acknowledged write
+
+    def has_confirmed(start, probe):
+        synced = first_synced.get((probe["name"].rpartition(":")[0], start["broker"]), inf)
+        skew = 0 if start["clock"] == history.run["clock"] else SKEW
+        has_restarted = last_listed[probe["partition"], start["broker"]] < start["at"] < probe["at"]
+        soon = [view["partitions"].get(f"{TOPIC}/{probe['partition']}") for view in views[probe["broker"]] if 0 <= view["at"] - probe["at"] < 5]
+        rejoins = any(state and start["broker"] in state[3] for state in soon) or history.faults_during(probe["at"], probe["at"] + 5)
+        return has_restarted and synced < probe["at"] + skew and rejoins
+
     for probe in history.counted(a_lone_leader_acknowledges_nothing, history.answered("probe")):
         own = views[probe["broker"]]
         before, after = (bisect_left(own, moment, key=lambda view: view["at"]) for moment in (probe["sent"], probe["at"]))
         states = [view["partitions"].get(f"{TOPIC}/{probe['partition']}") for view in own[max(0, before - 1):after + 1]]
-        if states and all(state and len(state[3]) < 2 for state in states):
-            faults = history.faults_during(probe["at"] - 5, probe["at"])
-            restarted = {it["broker"] for it in faults if it["kind"] in ("power", "crash", "stop") and it["at"] < probe["at"]}
-            soon = [view["partitions"].get(f"{TOPIC}/{probe['partition']}") for view in own[after:] if view["at"] < probe["at"] + 5]
-            if any(state and restarted & set(state[3]) - {probe["broker"]} for state in soon):
-                continue
+        if not states or not all(states):
+            continue
+        restarts = (start for start in history.notes["start"] if start["broker"] != probe["broker"])
+        if all(len(state[3]) < 2 for state in states) and not any(has_confirmed(start, probe) for start in restarts):
             yield f"{history.when(probe['at'])}: {probe} while only {states[0][3]} was in sync"
+        for broker in set.intersection(*(set(state[3]) for state in states)):
+            last_listed[probe["partition"], broker] = probe["sent"]
 
 
 def reads_stay(history):
