@@ -11,6 +11,6 @@ The case got there because it delayed every `pwrite` of the journal's thread by 
 
 **The fix.** Once a write is within 250 ms of failing, its leader drops a follower that is 250 ms behind, if enough others are prompt. The case now delays only syncs, as it always said.
 
-**The tests.** `stalls::a_follower_that_can_be_spared_makes_no_write_overdue`, which failed with syncs of 1 s.
+**The tests.** `stalls::a_follower_that_can_be_spared_makes_no_write_overdue`, which failed with syncs of 1 s, and the case `slow-journal-fails-no-write`, which has the old fault.
 
-**The cost.** Such a partition is short of a copy until the follower is prompt again.
+**The cost.** Such a partition is [short of a copy](slow-journal-costs-a-follower-its-place.md) until the follower is prompt again.

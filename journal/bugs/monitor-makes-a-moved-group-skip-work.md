@@ -12,6 +12,6 @@
 
 **The tests.** The case, `neither_a_monitor_nor_a_newer_copy_hides_that_a_group_has_moved` and `only_a_consumer_that_was_given_the_safe_commit_ends_it`.
 
-**The cost.** A group that did begin at its safe commit is taken for moved if it reconnects before its first commit, or if a monitor names its partitions. A forced promotion then asks that it stop, and it repeats that work.
+**The cost.** A group that did begin at its safe commit is taken for moved if it reconnects before its first commit, or if a monitor names its partitions. A forced promotion then [asks that it stop](monitor-makes-a-promotion-refuse.md), and it repeats that work.
 
 **What failed.** The lasting mark at first also voided the safe commit after a promotion by the tool of 0.3.0, which `last-releases-tool-promotes-past-the-safe-commit` caught. Only a group's own commit does that now.

@@ -33,4 +33,4 @@ The proxy already leads a dead broker's port to a live one. Its crashes, and its
 **The tests** are the cases `other-clients-wait` and `kafkajs-loses-only-its-coordinator`, and one in `api/tests/api/nudge.rs`. In the first the coordinator also leads partitions, whose move can make the consumer join again by itself.
 In the second it leads none. The consumer then joins again after 5 s, and reads after 10.
 
-`idle-kafkajs-holds-up-its-group` left to chance where the partition lay, and whether the second member had joined. It now makes sure of both, and fails only on a wait of over 15 s, which a lone member does not reach.
+`idle-kafkajs-holds-up-its-group` left to chance where the partition lay, and whether the second member had joined. It now makes sure of both, and fails on a wait of over 10 s.

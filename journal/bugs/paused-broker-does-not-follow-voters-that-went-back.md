@@ -15,4 +15,4 @@ The broker then exits and says why, and its supervisor starts it again, as one d
 
 **The tests.** `witnesses::a_run_that_has_applied_lost_decisions_raises_the_alarm_and_ends`, and the case of this name. That now starts the broker again if it has exited with those words, and then also demands every record.
 
-**The cost.** Without a supervisor, an operator must start it.
+**The cost.** Without a supervisor, an operator must start it. That exit is [an open bug](broker-exits-for-lost-decisions.md), whose case keeps the old demand.

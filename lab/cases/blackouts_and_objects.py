@@ -166,9 +166,7 @@ def clone_uploads_into_productions_store(cluster):
     return "loss alarm" in status and f"production has lost nothing, and says: {status.splitlines()[0]}"
 
 
-@case
-def paused_broker_does_not_follow_voters_that_went_back(cluster):
-    """The voters lose power and return from snapshots, while a broker without a vote is paused."""
+def voters_go_back_beside_a_paused_broker(cluster):
     cluster.grow(3), cluster.grow(4), place(cluster, "t", [4])
     assert until(20, lambda: voters(cluster, 1) == {1, 2, 3})
     time.sleep(3), take_snapshots(cluster, [1, 2, 3])
@@ -179,12 +177,23 @@ def paused_broker_does_not_follow_voters_that_went_back(cluster):
     time.sleep(8), paused.send_signal(signal.SIGCONT)
     cluster.running = {4: paused} | cluster.running
     time.sleep(3), cli_at(cluster, 1, "losses acknowledge"), place(cluster, "later", [1, 2, 3])
+    return paused
+
+
+def unless_it_rejoins(cluster, seconds):
+    if not until(seconds, lambda: "later" in cli_at(cluster, 4, "topic list").stdout and cluster.http(4, "/readyz")):
+        said = cli_at(cluster, 4, "status").stdout.splitlines()[0]
+        cluster.end(4), cluster.start(4)
+        assert until(30, lambda: len(cluster.read("t")) == 100), "a restart does not help"
+        return f"after {seconds} s, and until it is restarted, broker 4 says: {said}"
+
+
+@case
+def paused_broker_does_not_follow_voters_that_went_back(cluster):
+    """The voters lose power and return from snapshots, while a broker without a vote is paused. It has a supervisor."""
+    paused, deadline = voters_go_back_beside_a_paused_broker(cluster), time.monotonic() + 60
     if until(10, lambda: paused.poll() is not None):  # as its supervisor would
         assert paused.returncode and "the voters have lost decisions" in (cluster.folder / "4.log").read_text()
         cluster.start(4)
         assert until(30, lambda: len(cluster.read("t")) == 100), "records are lost"
-    if not until(60, lambda: "later" in cli_at(cluster, 4, "topic list").stdout and cluster.http(4, "/readyz")):
-        said = cli_at(cluster, 4, "status").stdout.splitlines()[0]
-        cluster.end(4), cluster.start(4)
-        assert until(30, lambda: len(cluster.read("t")) == 100), "a restart does not help"
-        return f"after a minute, and until it is restarted, broker 4 says: {said}"
+    return unless_it_rejoins(cluster, int(deadline - time.monotonic()))

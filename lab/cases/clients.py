@@ -93,7 +93,7 @@ def kafkajs_loses_only_its_coordinator(cluster: Cluster) -> str | bool:
 @case
 def idle_kafkajs_holds_up_its_group(cluster: Cluster) -> str | bool:
     """The same, but the group has a second member, which has no partition to fetch from."""
-    return kafkajs_waits(cluster, 2, "elsewhere", KAFKAJS_REJOINS_S)
+    return kafkajs_waits(cluster, 2, "elsewhere", TOO_LONG_S)
 
 
 def kafkajs_waits(cluster: Cluster, members: int, topic: str, too_long_s: int) -> str | bool:

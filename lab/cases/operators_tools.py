@@ -182,16 +182,23 @@ def listed_commit(settings):
     return found.offset, found.metadata
 
 
-def unless_all_is_redone_from_the_start(cluster, is_start_forced):
-    running, second = output_lags(cluster, listed_commit)
+def lose_the_site_after_a_deletion(cluster, is_start_forced, look):
+    running, second = output_lags(cluster, look)
     cluster.delete_records("t", 10)
     if is_start_forced:
         second.delete_records("t", 10)
         assert until(10, lambda: min(everything(servers(second), "t")) == (0, 10)), "the standby keeps its start"
     time.sleep(8), running.kill(), cluster.end(1, 2, 3, 4)
     FAULT or do(second, "mirror promote --force --yes")
+    return second
+
+
+def unless_all_is_redone_from_the_start(cluster, is_start_forced, look=listed_commit):
+    second = lose_the_site_after_a_deletion(cluster, is_start_forced, look)
     redone = take(moved := member(servers(second), **{"auto.offset.reset": "latest"}), 90)
-    do(second, "mirror promote --force --yes"), put(second, "t", [100])
+    if (done := second.cli("mirror promote --force --yes")).returncode:
+        return f"the group began at {redone[:1]}, and the promotion is refused: {said(done)}"
+    put(second, "t", [100])
     redone += take(moved, 101)
     return set(range(10, 101)) - set(redone) and f"90 orders have no invoice, and the group reads only {redone}"
 

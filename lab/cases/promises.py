@@ -65,19 +65,23 @@ def committed(cluster, group):
     return until(30, attempt)[0]
 
 
-@case
-def every_copy_syncs_first(cluster):
-    """P1 and P4. The syncs of one follower take 300 ms. No write is acknowledged sooner while that follower is in sync."""
+def writes_beside_a_slow_follower(cluster, sync_ms=0, **harm):
+    """For each of ten writes: its error, its wait, and whether that follower was then in sync."""
     _, _, follower = hundred_records(cluster)
     assert cluster.cli("settings set slow.broker.detection.enable=false").returncode == 0
-    cluster.sync_ms[follower] = 300
-    cluster.harm(follower), time.sleep(1)
-    waits = []
+    cluster.sync_ms[follower] = sync_ms
+    cluster.harm(follower, **harm), time.sleep(1)
     for acks in (-1, 1) * 5:
         with connect(cluster.leader("t")) as link:
             began = time.monotonic()
-            acknowledged, wait = call(link, produce(ONE, acks)).partition("h") == 0, time.monotonic() - began
-        waits += [wait] * (acknowledged and follower in in_sync("t", cluster.leader("t")))
+            error, wait = call(link, produce(ONE, acks)).partition("h"), time.monotonic() - began
+        yield error, wait, follower in in_sync("t", cluster.leader("t"))
+
+
+@case
+def every_copy_syncs_first(cluster):
+    """P1 and P4. The syncs of one follower take 300 ms. No write is acknowledged sooner while that follower is in sync."""
+    waits = [wait for error, wait, is_in_sync in writes_beside_a_slow_follower(cluster, sync_ms=300) if is_in_sync and not error]
     assert waits, "the follower left at once"
     return min(waits) < 0.3 and f"a write was acknowledged after {min(waits):.3f} s"
 
