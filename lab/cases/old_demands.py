@@ -6,7 +6,7 @@ from doors import do
 from mirrors import committed
 from operators_tools import lose_the_site_after_a_deletion, unless_all_is_redone_from_the_start
 from promises import writes_beside_a_slow_follower
-from rig import FAULT, Cluster, case, hundred_records
+from rig import FAULT, Cluster, case
 from shoal_rig.shell import until
 from transactions import servers
 
