@@ -11,7 +11,7 @@ use super::audit::read;
 use super::remains::{Remains, end_of_damage};
 use crate::promise::broken;
 use crate::world::{Drive, World};
-use crate::{ms, secs};
+use crate::{TopicPartition, ms, secs};
 
 /// Only an operator removes files with these words in their names.
 const KEPT_FOR_THE_OPERATOR: [&str; 3] = ["set-aside", ".lost", ".damaged"];
@@ -43,11 +43,13 @@ impl World {
         let served = &served_batches(&mut store, &copy, |_| 0) | &torn;
         let has_damage =
             rot.is_any() && store.partitions().any(|id| store.log(id).is_some_and(|it| it.is_damaged()));
-        // A batch does not name its partition, so in the journal's files its epoch must tell.
-        let is_damaged = |name: &str, header: BatchHeader<'_>| {
+        // A batch does not name its partition, so in the journal's files its first value must tell, or else its epoch.
+        let is_damaged = |name: &str, batch: &Batch| {
+            let (header, sent_to) = (batch.header(), self.destination_of(batch));
             let owners = store
                 .partitions()
-                .filter(|id| name.starts_with("journal-") || name.starts_with(&format!("{id}-")));
+                .filter(|id| name.starts_with("journal-") || name.starts_with(&format!("{id}-")))
+                .filter(|&id| sent_to.is_none_or(|partition| self.id_of(partition) == Some(id)));
             owners.filter(|_| has_damage).filter_map(|id| store.log(id)).any(|log| {
                 log.damage_at(header.base_offset()).is_some()
                     && log.reign_at(header.base_offset()).is_some_and(|it| it.epoch == header.leader_epoch())
@@ -65,7 +67,7 @@ impl World {
             let is_deleted = |batch: &Batch| {
                 batch.header().record_count() > 0
                     && !served.contains(&batch.header().checksum())
-                    && !is_damaged(name, batch.header())
+                    && !is_damaged(name, batch)
             };
             if let Some(batch) = batches_in(&bytes).find(is_deleted) {
                 broken!(
@@ -76,6 +78,12 @@ impl World {
             }
         }
         self.tally.add("deletion: disks searched for deleted records", 1);
+    }
+
+    /// The ledger knows no transactional record, though the value of one may look like its own.
+    fn destination_of(&self, batch: &Batch) -> Option<&TopicPartition> {
+        let mut records = Records::of(batch).ok().filter(|_| !batch.header().is_transactional())?;
+        self.checks.ledger.partition_of(records.next_record().ok()??.value?)
     }
 }
 

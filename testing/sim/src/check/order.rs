@@ -37,10 +37,6 @@ impl Order {
         *self = Self { abandoned: std::mem::take(&mut self.images), ..Self::new(self.applied.len()) };
     }
 
-    pub fn has_begun_anew(&self) -> bool {
-        !self.abandoned.is_empty()
-    }
-
     /// Whether nobody has been seen to decide anything since decisions were lost.
     pub fn is_rewound(&self) -> bool {
         self.newest.index == 0 || self.abandoned.get(&self.newest.index) == Some(&self.newest)

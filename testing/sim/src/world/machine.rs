@@ -282,7 +282,6 @@ impl World {
         let ends_for_that = outcome.is_ok() && !terminating || says("has been removed from the cluster");
         if is_forgotten && ends_for_that && self.checks.order.was_drained(broker)
             || says("put back to a snapshot") && self.may_seem_reverted(broker)
-            || says("the voters have lost decisions") && self.checks.order.has_begun_anew()
             || says("has been retired") && self.checks.order.was_without_address(broker)
         {
             // While it was silent, it was forgotten after a drain, was reverted or lost its address. Its operator or

@@ -177,6 +177,13 @@ impl Ledger {
         id.value(padding)
     }
 
+    /// Where a record with this value was sent, if one of our writers made it.
+    pub fn partition_of(&self, value: &[u8]) -> Option<&TopicPartition> {
+        let id = RecordId::of(value)?;
+        let written = self.writers.get(id.writer as usize)?.records.get(id.number as usize)?;
+        (id.value(written.padding?) == value).then_some(&written.partition)
+    }
+
     pub fn add_tombstone(&mut self, partition: &TopicPartition, id: RecordId) {
         self.add(partition, id, None);
     }
