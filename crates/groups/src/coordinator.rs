@@ -14,6 +14,7 @@ use crate::context::World;
 use crate::hosted::{FormerTerm, Hosted};
 use crate::limits::{LONGEST_ID, Room};
 use crate::offsets::Offsets;
+use crate::silence::LongSilent;
 use crate::{Asked, Doubt, Outcome, Question, Refusal, Sender, Tick, Ticket, TransactionNotice, home_of};
 
 /// Java's consumer repeats a heartbeat of the consumer protocol at once when it is told that we are loading.
@@ -22,6 +23,8 @@ const LOADING_IS_TOLD_AFTER: Duration = Duration::from_millis(100);
 /// What the shards of a broker share.
 pub struct Shared {
     pub former_terms: BTreeMap<PartitionId, FormerTerm>,
+    /// What a shard leaves to the one that replaces it within its term.
+    pub long_silent: BTreeMap<PartitionId, Vec<LongSilent>>,
     pub tick: Tick,
     /// With the connections whose clients are in doubt.
     pub doubts: Vec<(u64, Doubt)>,
@@ -49,6 +52,7 @@ impl Coordinator {
     pub fn new(seed: u64) -> Self {
         let shared = Shared {
             former_terms: BTreeMap::new(),
+            long_silent: BTreeMap::new(),
             tick: Tick::default(),
             doubts: Vec::new(),
             answers: VecDeque::new(),
@@ -222,12 +226,14 @@ impl Coordinator {
 
     pub fn handle_elected(&mut self, now: Now, image: &Image, id: PartitionId) {
         self.runtime.handle_elected(&mut self.shared, now, image, id);
+        self.shared.long_silent.remove(&id);
     }
 
     pub fn handle_deposed(&mut self, id: PartitionId) {
         if let Some(term) = self.runtime.handle_deposed(&mut self.shared, id) {
             let former = FormerTerm { epoch: term.epoch, ended: self.shared.tick.advance() };
             self.shared.former_terms.insert(id, former);
+            self.shared.long_silent.remove(&id);
         }
     }
 

@@ -15,7 +15,7 @@ use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::{Entry, Offsets};
 use crate::pending::{Pending, PendingOffset, TransactionKey};
 use crate::record::Key;
-use crate::silence::Silences;
+use crate::silence::{Session, Silences};
 use crate::since::Since;
 use crate::{
     Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Summary,
@@ -44,7 +44,7 @@ pub struct Group {
     consumer: Consumer,
     pub offsets: Offsets,
     pending: Pending,
-    silences: Silences,
+    pub silences: Silences,
     member_bytes: usize,
     pub alarm: Option<Moment>,
 }
@@ -220,6 +220,10 @@ impl Group {
             }
         }
         self.pending.drop_transaction(cx, ended);
+    }
+
+    pub fn sessions(&mut self) -> impl Iterator<Item = (&String, &mut Session)> {
+        self.classic.sessions().chain(self.consumer.sessions())
     }
 
     fn forget_ended_silences(&mut self, cx: &mut Context) {

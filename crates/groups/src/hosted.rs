@@ -21,6 +21,9 @@ pub struct FormerTerm {
 }
 
 pub struct Hosted {
+    term: Term,
+    /// When it last showed that it could answer.
+    served_at: Moment,
     /// The last term in which we led its partition before, in this run.
     former: Option<FormerTerm>,
     /// All that is being loaded had been written by then.
@@ -68,10 +71,19 @@ impl shoal_coordinator::Shard for Hosted {
     const TOPIC: &'static str = TOPIC;
     const WAITERS: u64 = 1 << 63;
 
-    fn new(shared: &mut Shared, _: Moment, term: Term) -> Self {
+    fn new(shared: &mut Shared, now: Moment, term: Term) -> Self {
         let (former, load_began) = (shared.former_terms.get(&term.id).copied(), shared.tick.advance());
         let (producers, early_commits, fenced) = Default::default();
-        Self { former, load_began, producers, shard: Shard::new(term.id, load_began), early_commits, fenced }
+        Self {
+            term,
+            served_at: now,
+            former,
+            load_began,
+            producers,
+            shard: Shard::new(term.id, load_began),
+            early_commits,
+            fenced,
+        }
     }
 
     /// What was committed after our former term is later than all that was meant for that term.
@@ -83,7 +95,8 @@ impl shoal_coordinator::Shard for Hosted {
     }
 
     fn resume(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas) {
-        self.shard.resume(&mut World::new(now, replicas, shared));
+        let long_silent = shared.long_silent.remove(&self.term.id).unwrap_or_default();
+        self.shard.resume(&mut World::new(now, replicas, shared), long_silent);
     }
 
     fn poll(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, is_resumed: bool) {
@@ -108,9 +121,12 @@ impl shoal_coordinator::Shard for Hosted {
         &mut self.shard.turn
     }
 
-    fn release(&mut self, shared: &mut Shared, _: Now, _: &Replicas, output: Output) {
+    fn release(&mut self, shared: &mut Shared, now: Now, _: &Replicas, output: Output) {
         match output {
-            Output::Answer(ticket, outcome) => shared.answers.push_back((ticket, outcome)),
+            Output::Answer(ticket, outcome) => {
+                self.served_at = now.at;
+                shared.answers.push_back((ticket, outcome));
+            }
             Output::Notice(notice) => shared.notices.push_back(notice),
         }
     }
@@ -118,6 +134,7 @@ impl shoal_coordinator::Shard for Hosted {
     fn abandon(mut self, shared: &mut Shared, was_resumed: bool, unreleased: Vec<Output>) {
         if was_resumed {
             self.shard.give_back(&mut shared.room);
+            shared.long_silent.insert(self.term.id, self.shard.long_silent_by(self.served_at));
         }
         let decided = unreleased.iter().filter_map(Output::answer).map(|(ticket, _)| ticket);
         let waiting = self.early_commits.take_all().chain(self.fenced.take_all()).map(|asked| asked.ticket);

@@ -17,6 +17,7 @@ use crate::group::Group;
 use crate::limits::{GROUP_BYTES, Room, SHARD_BYTES};
 use crate::pending::TransactionKey;
 use crate::record::Key;
+use crate::silence::LongSilent;
 use crate::since::{Clock, Since};
 use crate::{Answer, Asked, Doubt, Tick, Ticket, TransactionNotice};
 
@@ -80,12 +81,25 @@ impl Shard {
         Some(())
     }
 
-    pub fn resume(&mut self, world: &mut World) {
+    pub fn resume(&mut self, world: &mut World, long_silent: Vec<LongSilent>) {
+        for (name, member, passed) in long_silent {
+            if let Some(group) = self.groups.get_mut(&name) {
+                group.silences.recall(member, passed);
+            }
+        }
         let readings = self.groups.values().flat_map(Group::times).chain(self.saved_time);
         self.clock = Clock::going_on_from(readings.map(Since::ms).max().unwrap_or(0), world.time);
         self.bytes = self.groups.values().map(Group::bytes).sum();
         self.groups.values().for_each(|group| world.shared.room.change(group.owner, 0, group.bytes()));
         self.visit_all(world, Group::resume);
+    }
+
+    /// The members that had been silent for half a session by then, and have not spoken since.
+    pub fn long_silent_by(&mut self, at: Moment) -> Vec<LongSilent> {
+        let found = self.groups.iter_mut().flat_map(|(name, group)| {
+            group.sessions().filter_map(|(id, it)| Some((name.clone(), id.clone(), it.half_passed_by(at)?)))
+        });
+        found.collect()
     }
 
     /// Only for one that has been resumed, since the groups of one that is loading have yet to be counted.

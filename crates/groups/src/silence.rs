@@ -3,8 +3,12 @@
 //! Heartbeats are not written down, so a new coordinator must give every member a whole session. A dead member would
 //! then keep its partitions for as long as the coordinator keeps moving. So it is written down, step by step, how much of
 //! such a session has passed, and whoever coordinates next waits only for the rest.
+//!
+//! A coordinator that loads its log again within one term knows more, since no other can have heard anybody. A member that had
+//! been silent there for half a session gets only the other half.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_base::Moment;
@@ -19,16 +23,25 @@ const SHORTEST_STEP: Duration = Duration::from_secs(1);
 /// A member's time-out as it runs.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Session {
-    /// Only of a session that the member was given without asking: its whole length.
-    unasked: Option<Duration>,
+    length: Duration,
+    /// The member was given it without asking.
+    is_unasked: bool,
     pub expires: Moment,
 }
 
 impl Session {
     pub fn begin(cx: &mut Context, length: Duration) -> Self {
-        Self { unasked: None, expires: cx.wake_at(cx.now() + length) }
+        Self { length, is_unasked: false, expires: cx.wake_at(cx.now() + length) }
+    }
+
+    /// Half its length, if more than that had passed by then.
+    pub fn half_passed_by(self, at: Moment) -> Option<Duration> {
+        Some(self.length / 2).filter(|&half| self.expires < at + half)
     }
 }
+
+/// A member of a group, and how much of its session counts as passed.
+pub type LongSilent = (Arc<str>, String, Duration);
 
 /// By member, the session of which so much is on record as passed. Any other shows that the member has spoken since.
 #[derive(Default)]
@@ -41,6 +54,12 @@ impl Silences {
             .extend(passed_ms.map(|ms| (member.to_owned(), (Session::default(), Duration::from_millis(ms)))));
     }
 
+    /// What this coordinator saw pass before it loaded again, which counts as if it were on record.
+    pub fn recall(&mut self, member: String, passed: Duration) {
+        let (_, known) = self.0.entry(member).or_default();
+        *known = passed.max(*known);
+    }
+
     /// Shortens the sessions that a new coordinator has just given to the silent.
     pub fn resume<'a>(
         &mut self,
@@ -48,8 +67,8 @@ impl Silences {
         sessions: impl Iterator<Item = (&'a String, &'a mut Session)>,
     ) {
         for (member, session) in sessions {
-            let length = session.expires - cx.now();
-            session.unasked = Some(length);
+            let length = session.length;
+            session.is_unasked = true;
             if let Some((known, passed)) = self.0.get_mut(member) {
                 session.expires = cx.wake_at(cx.now() + length.saturating_sub(*passed));
                 *known = *session;
@@ -63,8 +82,9 @@ impl Silences {
         cx: &mut Context,
         sessions: impl Iterator<Item = (&'a String, &'a mut Session)>,
     ) {
-        for (member, &mut session) in sessions {
-            let Some(length) = session.unasked.filter(|_| cx.now() < session.expires) else { continue };
+        let now = cx.now();
+        for (member, &mut session) in sessions.filter(|(_, it)| it.is_unasked && now < it.expires) {
+            let length = session.length;
             let passed = length.saturating_sub(session.expires - cx.now());
             let mut unwritten = passed.saturating_sub(self.0.get(member).map_or(Duration::ZERO, |it| it.1));
             if unwritten >= step_of(length) {

@@ -5,10 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use shoal_kafka_codec::ErrorCode;
-
 use crate::check::TIME_TO_REPAIR;
-use crate::{Bookmark, Dice, Group, Member, Protocol, Sim, Task, TopicPartition, Trouble, ms, secs};
+use crate::{Bookmark, Dice, Group, Member, Protocol, Sim, Task, TopicPartition, ms, secs};
 
 /// Each seat is taken by one member after another.
 pub struct Seats {
@@ -16,8 +14,6 @@ pub struct Seats {
     /// By seat: what its member owned after its last poll, if that succeeded.
     owned: RefCell<Vec<Option<BTreeSet<TopicPartition>>>>,
     is_calm: Cell<bool>,
-    /// How often the first seat has found the coordinator loading the group, after a poll that succeeded.
-    loads: Cell<u32>,
     tasks: RefCell<Vec<Task>>,
 }
 
@@ -33,13 +29,7 @@ impl Seats {
         tracing::info!("{group:?}");
         let count = dice.between(2, 4) as usize;
         let owned = RefCell::new(vec![None; count]);
-        let seats = Rc::new(Self {
-            group,
-            owned,
-            is_calm: Cell::new(false),
-            loads: Cell::new(0),
-            tasks: RefCell::default(),
-        });
+        let seats = Rc::new(Self { group, owned, is_calm: Cell::new(false), tasks: RefCell::default() });
         for seat in 0..count {
             let same = Rc::clone(&seats);
             seats.tasks.borrow_mut().push(sim.spawn(async move |sim| same.occupy(&sim, seat).await));
@@ -58,14 +48,12 @@ impl Seats {
             taken.sort();
             owned.iter().all(Option::is_some) && taken == all
         };
-        // The time is just that of two sessions, and a coordinator that loads the group gives a dead member its second.
-        let (began, loads) = (sim.now(), self.loads.get());
-        let time = || TIME_TO_REPAIR + secs(4) * (self.loads.get() - loads).min(3);
-        while !is_shared_out() && sim.now() - began < time() {
-            sim.sleep(ms(20)).await;
-        }
-        sim.expect(ms(1), "after two sessions, the group's members own each partition once", is_shared_out)
-            .await;
+        sim.within(TIME_TO_REPAIR, "the group's members own each partition once", async {
+            while !is_shared_out() {
+                sim.sleep(ms(20)).await;
+            }
+        })
+        .await;
         self.tasks.take().into_iter().for_each(|task| sim.cancel(task));
     }
 
@@ -75,16 +63,11 @@ impl Seats {
         let instance = dice.chance(0.3).then(|| format!("seat{seat}"));
         let pace = dice.span(ms(40), self.group.rebalance_timeout / 3);
         let mut zombie: Option<Member> = None;
-        let mut was_loaded = false;
         loop {
             let mut member = sim.member(&self.group, instance.as_deref());
             let until = sim.now() + dice.span(ms(500), secs(8));
             while sim.now() < until || self.is_calm.get() {
                 let polled = member.poll().await;
-                if polled == Err(Trouble::Refused(ErrorCode::CoordinatorLoadInProgress)) && seat == 0 {
-                    self.loads.update(|loads| loads + u32::from(std::mem::take(&mut was_loaded)));
-                }
-                was_loaded |= polled.is_ok();
                 self.owned.borrow_mut()[seat] = polled.ok().map(|()| member.owned().clone());
                 // The seat's last member is back from a long pause, and commits what it had read.
                 if let Some(mut zombie) = zombie.take_if(|_| polled.is_ok() && dice.chance(0.3)) {

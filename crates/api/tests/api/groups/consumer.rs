@@ -337,6 +337,52 @@ fn coordinators_of_four_seconds_each_expel_the_dead_within_two_sessions_and_spar
     assert_eq!(shares(&mut cluster, &mut [&mut a]), [4]);
 }
 
+/// A heartbeat's answer cannot be confirmed, so the coordinator drops what it has in memory. It then stays cut off for so long.
+fn load_again(cluster: &mut Cluster, member: &Member, outage_ms: u64) {
+    let client = cluster.connect(0);
+    cluster.silent = true;
+    cluster.send(
+        client,
+        1,
+        &member.full.clone().with_member_epoch(member.epoch).with_rack_id(Some("new".into())),
+    );
+    cluster.wait(4000);
+    let answer = cluster.receive::<ConsumerGroupHeartbeatRequest>(client, 1).unwrap();
+    assert_eq!(answer.error_code, ErrorCode::NotCoordinator.code());
+    cluster.wait(outage_ms);
+    cluster.silent = false;
+    cluster.wait(2000);
+}
+
+#[test]
+fn a_coordinator_that_loads_again_gives_a_long_silent_member_just_half_a_session() {
+    for outage_ms in [0, 2 * SESSION_MS] {
+        let mut cluster = cluster(4);
+        let [mut a, mut b] = pair(&mut cluster);
+        shares(&mut cluster, &mut [&mut a, &mut b]);
+        cluster.wait(SESSION_MS - 6000);
+        assert_eq!(a.beat(&mut cluster), OK);
+        load_again(&mut cluster, &a, outage_ms);
+        cluster.wait(SESSION_MS / 2 - 2100);
+        assert_eq!(shares(&mut cluster, &mut [&mut a]), [2]);
+        cluster.wait(2200);
+        assert_eq!(shares(&mut cluster, &mut [&mut a]), [4], "a dead member has got a second session");
+    }
+}
+
+#[test]
+fn but_a_whole_one_to_a_member_that_was_silent_only_while_nobody_was_answered() {
+    let mut cluster = cluster(4);
+    let [mut a, mut b] = pair(&mut cluster);
+    shares(&mut cluster, &mut [&mut a, &mut b]);
+    cluster.wait(SESSION_MS / 2 - 1000);
+    assert_eq!(a.beat(&mut cluster), OK);
+    cluster.wait(SESSION_MS / 2 - 5000);
+    load_again(&mut cluster, &a, 0);
+    cluster.wait(SESSION_MS - 2100);
+    assert_eq!(shares(&mut cluster, &mut [&mut a, &mut b]), [2, 2]);
+}
+
 /// Like librdkafka, the member names its partitions only after an answer has changed them.
 #[test]
 fn a_partition_moves_on_from_a_member_that_never_heard_of_it() {
