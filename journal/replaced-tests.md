@@ -1186,25 +1186,28 @@ An independent check read the diff from there to `c9f946a4`. It ran no test. The
 | `an_end_that_lay_at_a_proxy_…` ([why](bugs/returning-coordinator-fails-commits-of-kafkajs.md)) | Its client, and that of its failing twin, now has the client id of Sarama. The former story stays as an expected failure, since its fix was undone. | Not yet checked |
 | Two tests of the API that expected a hang-up on Sarama ([the bug](bugs/hang-up-ends-the-admin-of-an-older-sarama.md)) | They demand an answer that cannot be decoded, and an open connection. | Not yet checked independently |
 | `but_it_first_names_the_coordinator_…` ([the bug](bugs/cut-off-broker-keeps-kafka-go-out.md)) | It demanded that only KafkaJS be answered, and never with a successor. Now all must be, before the same hang-up. | Not yet checked independently |
-| `every-copy-syncs-first` ([why](bugs/follower-with-slow-syncs-leaves-at-once.md)) | It delays each sync by 300 ms, and no longer each `pwrite` of the journal's thread. | Not yet checked |
-| `paused-broker-does-not-follow-voters-that-went-back` ([why](bugs/paused-broker-does-not-follow-voters-that-went-back.md)) | It starts the broker again if that has exited for the lost decisions. | Not yet checked |
-| `a_copy_that_cannot_catch_up_seldom_holds_up_…` | Removed. It allowed three stalls, and its twin, which allows none, now passes. | Not yet checked |
 
-## After that reading
+## What stands now
 
-- The audit of erasure excuses a damaged offset only in its own partition's files, and in the journal only for a batch of the epoch that the damaged log has there.
-- The doctor plants a vanished commit again, beside a late one.
-- **The seeds' wait for a group is 4 s longer for each time that its coordinator loads it during that wait, and 12 s at most.** Seed 1114 failed at the old limit of 90 s, which is exactly two sessions. Its slow coordinator loaded the group again 44 s into the sessions of dead members, and so gave them 45 s more, as designed. It did so once more at 89 s. With no load the limit is unchanged.
-- **`a_lone_leader_acknowledges_nothing` excuses a write** if a follower restarted in the 5 s before it, and is listed in sync in the 5 s after. It failed a second after a blackout, once CI ran it. Since Metadata leaves a restarted follower out until its leader has vouched for it, that follower confirms writes before it is listed. `one_copy_acknowledges_nothing` is unchanged.
+These rows take the place of all verdicts above on the same tests. Independent readers had found each test looser. The last column is by the author of the repair, who had written none of them, and nobody has checked it yet.
 
-Other readers judged these and the later changes:
+| Test | How it had been loosened | What it demands now |
+|---|---|---|
+| The seeds' wait for a group | After seed 1114 had failed, each load by the coordinator added 4 s, up to 12 s. | The old 90 s, word for word. [The coordinator was fixed](bugs/reload-renews-a-dead-members-session.md). |
+| `a_lone_leader_acknowledges_nothing` | It failed after a blackout, since a restarted follower confirms writes before Metadata lists it. It then excused any write between a follower's restart and its listing. | The old check was wrong. The excuse now needs proof, from a library in each broker, that this follower's disk took this record before the answer came. The follower must not have been listed since its restart, however long ago, and must be within 5 s unless a fault is in force. The doctor plants an answer that comes 1 ms before that sync, which the loosened check missed. |
+| The seeds' check of exits | Any exit for lost decisions passed, once the run had lost some. | The old check: no such exit is excused. A seed loses decisions only if no running broker has applied them, and no script needed the excuse. |
+| `paused-broker-does-not-follow-voters-that-went-back` | It accepted an exit, and allowed 100 s. | It still restarts the broker, within the old 60 s. The old demand is the expected failure [`broker-exits-for-lost-decisions`](bugs/broker-exits-for-lost-decisions.md). |
+| `idle-kafkajs-holds-up-its-group` | 15 s for 10. | 10 s. It is still expected to fail, and marked `luck`. |
+| `every-copy-syncs-first` | It delayed syncs, and no longer each `pwrite`. | Both faults have cases. Under the old one no write may fail or be answered early. Its demand that the follower stay is [an expected failure](bugs/slow-journal-costs-a-follower-its-place.md). |
+| The two `safe-commit-falls-behind-…` | Their set-up listed the group's commits, where it had named the partition. | Both old stories are back as [expected failures](bugs/monitor-makes-a-promotion-refuse.md). Two twins, which CI runs, expect the refusal, stop the group, promote, and demand that no work is skipped. |
+| The audit of erasure | In the journal, damage in one partition excused batches of others with the same epoch and offset. | A batch that begins with a record of the ledger is excused only by damage in its own partition. |
+| The scheduler's test driver | Any connection could be closed for want of memory. | Only one that its test has marked as a hoarder. That had been mended already. |
 
-| Test | Verdict |
-|---|---|
-| The seeds' wait for a group | **Looser,** by up to 12 s. That is justified, but nothing objects to needless loads. |
-| `a_lone_leader_acknowledges_nothing` | **Looser than it need be.** It would also excuse a truly lone acknowledgement just before a restarted follower rejoins. |
-| `an_end_that_lay_at_a_proxy_…` | **Narrower:** it covers only Sarama's client id. The old story is an expected failure. |
-| The audit of erasure | Stricter than it was. In the journal it still pools partitions with the same epoch and offset. |
-| The three API tests of 460438ff | As strict, though `is_told` checks only a length. |
+The doctor also plants a vanished commit again, beside a late one. The three API tests of 460438ff are as strict, by an independent reading, though `is_told` checks only a length.
 
-The two cases `safe-commit-falls-behind-…` now check their set-up by listing all of the group's commits. They had named the partition, which [since a fix](bugs/monitor-makes-a-moved-group-skip-work.md) makes a forced promotion ask that the group stop. Their faults and demands are unchanged.
+### Still looser or narrower
+
+- The audit of erasure still pools, by epoch and offset, the journal's batches of transactions and coordinators, and those that begin with a tombstone.
+- After a story that waives every topic, the seeds' `is_waived` relaxes the checks of all transactions, whichever logs were harmed. They hold in full again only for new ids and topics.
+- `an_end_that_lay_at_a_proxy_…` covers only Sarama's client id. The old story is an expected failure.
+- The successor of `cut_off_broker_keeps_acls`, and the storm's drills, stand as [judged above](#looser).
