@@ -173,6 +173,8 @@ fn go_back(state: &mut State) {
                 *now = Broker { run: now.run, ..then };
             }
             (0..BROKERS).for_each(|it| state.restart(it));
+            // The present epoch ends even if the backup names no leader whose restart would end it.
+            state.begin_epoch(None);
             state.metadata.replica_states[2] = ReplicaState::Behind;
         }
         Snapshot::NotTaken | Snapshot::Spent => unreachable!("there is nothing to go back to"),
