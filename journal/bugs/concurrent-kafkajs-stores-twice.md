@@ -14,7 +14,7 @@
 
 **The cause.** A batch was stored and its answer lost. KafkaJS wound back, and another send took its sequence. Its retry then came under the next free sequence, and was compared with nothing.
 
-**The fix.** A leader that stores a batch out of sequence remembers, for two minutes, the last batch that each recent leader took from that producer. The first batch that repeats one of them fails with UNKNOWN_SERVER_ERROR (`replication/src/leader/overtaken.rs`). It is only in that leader's memory. Split sends are exempt, since each refusal would have their other parts overtaken.
+**The fix.** A leader that stores a batch out of sequence remembers, for two minutes, the last batch that each recent leader took from that producer. A batch that repeats one of them fails with UNKNOWN_SERVER_ERROR, [until that answer has got through](lost-refusal-lets-kafkajs-store-twice.md) (`replication/src/leader/overtaken.rs`). It is only in that leader's memory. Split sends are exempt, since each refusal would have their other parts overtaken.
 
 | Option that lost, on reasoning | Why |
 |---|---|

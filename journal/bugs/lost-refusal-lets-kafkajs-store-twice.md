@@ -1,15 +1,24 @@
 # lost-refusal-lets-kafkajs-store-twice
 
-**Status:** open, no time. **Kind:** B.
+**Status:** partly fixed. **Kind:** B.
 
-**What is left:** If two answers in a row are lost, an idempotent KafkaJS with concurrent sends can store a record twice.
+**What is left:** If two answers in a row are lost, an idempotent KafkaJS with concurrent sends can store a record twice, if its `requestTimeout` is under 10 s or its retries take over two minutes.
 
 **Met:** in rare faults.
 
-**Test:** `lost-refusal-lets-kafkajs-store-twice`.
+**Test:** `late-refusal-lets-a-hasty-kafkajs-store-twice`.
 
 **Found by:** an independent check of the fixes.
 
-**The cause.** The retry of an [overtaken batch](concurrent-kafkajs-stores-twice.md) is refused only once. If that refusal is lost, the next retry is compared with nothing.
+**How it showed.** Two sends were confirmed, and the log held three records.
 
-**A fix to try:** Forget the batch only once that connection has sent its next write.
+**The cause.** The retry of an [overtaken batch](concurrent-kafkajs-stores-twice.md) was refused only once. If that refusal was lost, the next retry was compared with nothing.
+
+**The fix.** The leader forgets the batch only if the producer writes again within 10 s of the refusal, over a connection that has carried one (`replication/src/leader/overtaken.rs`).
+The connection alone was not enough: KafkaJS keeps it open after a time-out, and still stored the record twice.
+
+**Why the rest stays.** A retry after a quick time-out has the same bytes as a new send of the same record. To refuse both would fail, for two minutes, an application that repeats a failed send or often sends equal records.
+
+**The tests.** `an_overtaken_batch_is_refused_again_if_its_refusal_may_have_been_lost`. The cases `lost-refusal-lets-kafkajs-store-twice` and `late-refusal-lets-kafkajs-store-twice` hold now.
+
+**The cost.** An application that connects anew, or waits 10 s, before it repeats such a failed send is refused again, for up to two minutes. Its records are in the log.

@@ -20,7 +20,7 @@ from shoal_rig.codec import array, batch_of, pack, string
 from shoal_rig.shell import sh, until
 
 STEPS = """const [brokers, options] = process.argv.slice(1)
-const producer = new (require('kafkajs').Kafka)({ brokers: brokers.split(','), logLevel: 0 }).producer(JSON.parse(options))
+const producer = new (require('kafkajs').Kafka)({ brokers: brokers.split(','), logLevel: 0, ...JSON.parse(options).client }).producer(JSON.parse(options))
 const to = (topic, name, ...partitions) => ({ topic, messages: partitions.map(partition => ({ partition, value: `${name}${partition}` })) })
 producer.connect().then(async () => {
   for await (const line of require('readline').createInterface({ input: process.stdin }))

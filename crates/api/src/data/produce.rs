@@ -445,8 +445,11 @@ impl Entry {
             Some(log) => writers.shown(id, sequence, to.connection, log),
             None => Shown::None,
         };
-        let given_up =
-            connections.given_up(to.connection).filter(|it| it.is_replaced_by(id, sequence, first_record));
+        let given_up = connections.given_up(to.connection).filter(|it| it.has(id, sequence.producer));
+        if given_up.is_some() {
+            replicas.handle_delivered_refusal(now, id, sequence.producer);
+        }
+        let given_up = given_up.filter(|it| it.is_replaced_by(id, sequence, first_record));
         let shown = match shown {
             Shown::None if given_up.is_some() => Shown::Replacement,
             Shown::None if self.winds_back => Shown::WindsBack,

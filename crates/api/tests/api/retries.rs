@@ -7,7 +7,7 @@ use shoal_metadata::{Record, TopicConfig};
 use shoal_records::{BatchBuilder, Codec};
 use shoal_storage::Limits;
 
-use crate::cluster::{Cluster, partition};
+use crate::cluster::{Client, Cluster, partition};
 use crate::requests::{batch, produce, small};
 
 /// Two records, of which only the second tells one batch from another.
@@ -19,7 +19,12 @@ fn pair(first: i32, value: &str, time: i64, codec: Codec) -> NewBatch {
 }
 
 fn write(cluster: &mut Cluster, broker: usize, batch: &NewBatch) -> Result<i64, i16> {
-    let response = cluster.ask(broker, 9, &produce(&[(0, batch)]));
+    let client = cluster.connect(broker);
+    write_over(cluster, client, batch)
+}
+
+fn write_over(cluster: &mut Cluster, client: Client, batch: &NewBatch) -> Result<i64, i16> {
+    let response = cluster.call(client, 9, &produce(&[(0, batch)]));
     let answer = &response.responses[0].partition_responses[0];
     if answer.error_code == 0 { Ok(answer.base_offset) } else { Err(answer.error_code) }
 }
@@ -122,11 +127,27 @@ fn retry_after_the_deletion(before: &[(&str, &str)], after: &[(&str, &str)]) {
 #[test]
 fn an_overtaken_batch_that_comes_again_under_a_later_sequence_is_refused_once() {
     let mut cluster = Cluster::new(1);
+    let client = cluster.connect(0);
     let sent = [(0, "a"), (0, "b"), (2, "c"), (4, "a"), (4, "d"), (6, "a")];
     assert_eq!(
-        sent.map(|(first, value)| write(&mut cluster, 0, &pair(first, value, 1, Codec::None))),
+        sent.map(|(first, value)| write_over(&mut cluster, client, &pair(first, value, 1, Codec::None))),
         [Ok(0), Ok(2), Ok(4), Err(ErrorCode::UnknownServerError.code()), Ok(6), Ok(8)]
     );
+}
+
+#[test]
+fn an_overtaken_batch_is_refused_again_if_its_refusal_may_have_been_lost() {
+    let (mut cluster, refused) = (Cluster::new(1), Err(ErrorCode::UnknownServerError.code()));
+    let sent = [(0, "a"), (0, "b"), (2, "a"), (2, "a"), (2, "c"), (4, "a")];
+    assert_eq!(
+        sent.map(|(first, value)| write(&mut cluster, 0, &pair(first, value, 1, Codec::None))),
+        [Ok(0), Ok(2), refused, refused, Ok(4), refused]
+    );
+    let (client, again) = (cluster.connect(0), pair(4, "a", 1, Codec::None));
+    assert_eq!(write_over(&mut cluster, client, &again), refused);
+    cluster.wait(30_000);
+    assert_eq!(write_over(&mut cluster, client, &again), refused, "it may have timed out");
+    assert_eq!(write_over(&mut cluster, client, &again), Ok(6), "its application may send it anew");
 }
 
 /// A known bug: `journal/bugs/concurrent-kafkajs-stores-twice.md`.

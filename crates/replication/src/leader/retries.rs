@@ -19,7 +19,7 @@
 //! | Used by the last batch | None | Other keys or values | New |
 //! | Used by an earlier one | None | Other keys or values | `OutOfOrder` |
 //!
-//! What would be new is `Unknowable`, once, if it repeats an [overtaken](super::overtaken) batch.
+//! What would be new is `Unknowable` if it repeats an [overtaken](super::overtaken) batch, until that refusal has got through.
 //!
 //! Nearly every retry is its original byte for byte, which the checksum shows. Some clients date a retry anew, so if the
 //! checksums differ, the original is read and the records are compared. A write that is no retry pays for none of this.
@@ -29,7 +29,7 @@ use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 
-use shoal_base::{Batch, BrokerId, NewBatch, Offset, PartitionId, Sequence, Version};
+use shoal_base::{Batch, BrokerId, Moment, NewBatch, Offset, PartitionId, Sequence, Version};
 use shoal_records::{Likeness, has_same_bytes, likeness};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
@@ -79,6 +79,10 @@ impl Leader {
         Ok(())
     }
 
+    pub fn handle_delivered_refusal(&mut self, now: Moment, producer: i64) {
+        self.writes.overtaken.iter_mut().for_each(|it| it.settle_last_refused(now, producer));
+    }
+
     /// `None` while an original is read from the disk.
     fn heed_overtaken(
         &mut self,
@@ -107,7 +111,7 @@ impl Leader {
             // One that has been deleted or compacted is too old to be awaited.
             if likeness.is_some_and(|it| it < Likeness::OtherHeaders) {
                 cx.may_take(self.id, batch.len())?;
-                overtaken.settle(producer, original.base_offset);
+                overtaken.note_refusal(now, producer, original.base_offset);
                 return Ok(Some(SequenceCheck::Unknowable));
             }
         }
