@@ -46,19 +46,22 @@ def waiting_audit_lines_end_with_their_broker(cluster):
 
 @case
 def stalled_audit_lines_end_with_their_broker(cluster):
-    """A group is deleted while the reader of the broker's log stands still. The broker is killed, the reader goes on, and
-    the broker starts. In the control the reader goes on before the kill."""
+    """A group's deletion is asked for while the reader of the broker's log stands still. The broker is killed, the reader
+    goes on, and the broker starts. In the control the reader goes on before the kill."""
     os.mkfifo(pipe := cluster.folder / "1.log")
     with open(log := cluster.folder / "read", "w") as file:
         reader = subprocess.Popen(["cat"], stdin=os.open(pipe, os.O_RDWR), stdout=file)
     locked(cluster), commit(servers(cluster) | as_user("admin"), 0)
     assert is_told(log, 'create topic "t"'), "there is no audit log"
     reader.send_signal(signal.SIGSTOP), time.sleep(1), fill_up(pipe), pipe.unlink()
-    do(cluster, "group delete g")
+    cluster.cli("group delete g", seconds=7)
     FAULT and cluster.end(1)
     reader.send_signal(signal.SIGCONT), time.sleep(3)
     FAULT or cluster.end(1)
     cluster.start(1)
-    assert cluster.healthy() and "g" not in do(cluster, "group list").split()
+    assert cluster.healthy()
+    if "g" in do(cluster, "group list").split():
+        do(cluster, "group delete g")
+    assert "g" not in do(cluster, "group list").split()
     sh(f"cat {cluster.folder}/1.log >> {log}")
     return not is_told(log, '"g"') and "no audit line tells who deleted the group"

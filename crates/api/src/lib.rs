@@ -52,7 +52,7 @@ use crate::data::{
     Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends,
 };
 use crate::fence::{Point, Probe};
-use crate::groups::{Arrivals, Groups, PastEnds, Referrals};
+use crate::groups::{Arrivals, Groups, PastEnds, Referrals, Unlogged};
 use crate::handler::{Call, Handler};
 use crate::lists::Lists;
 use crate::security::{Lease, Logins, Rights};
@@ -148,6 +148,7 @@ pub struct Api {
     arrivals: Arrivals,
     past_ends: PastEnds,
     referrals: Referrals,
+    unlogged: Unlogged,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -184,6 +185,7 @@ impl Api {
             arrivals: Arrivals::default(),
             past_ends: PastEnds::new(seed),
             referrals: Referrals::default(),
+            unlogged: Unlogged::default(),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }
@@ -206,6 +208,7 @@ impl Api {
         self.split_sends.forget(connection);
         self.arrivals.forget(connection);
         self.past_ends.forget(connection);
+        self.unlogged.forget(connection);
         self.transactions.hang_ups.forget(connection);
         self.referrals.forget(connection);
         self.probed.remove(&connection);
@@ -222,6 +225,7 @@ impl Api {
         self.connections.give_up(connection);
         self.arrivals.forget(connection);
         self.past_ends.forget(connection);
+        self.unlogged.forget(connection);
         self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
@@ -459,6 +463,7 @@ impl Api {
         self.poll_participant(now, replicas);
         self.poll_arrivals(now, replicas);
         self.poll_past_ends(now, replicas);
+        self.poll_unlogged(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -513,6 +518,7 @@ impl Api {
             self.arrivals.deadline(),
             self.past_ends.deadline(),
             self.referrals.deadline(),
+            self.unlogged.deadline(),
             self.transactions.deadline(),
             self.offset_permits.deadline(),
         ])

@@ -29,8 +29,6 @@ const MAX_STEPS: usize = 250_000;
 const MAX_MEMORY: usize = 64 << 20;
 /// Topics being created on first use, at one time.
 const MAX_FIRST_USES: usize = 256;
-const PATIENCE_WITH_THE_LOG: Duration = Duration::from_secs(5);
-const LOOK_AT_THE_LOG: Duration = Duration::from_millis(1);
 
 /// What became of each step of a forwarded request, in order.
 pub(crate) struct Outcomes {
@@ -321,16 +319,16 @@ impl ForwardedRequests {
             let told = numbered(&steps)
                 .map(|(token, admin)| format!("({}) {}", token - change + 1, audit::describe(image, admin)));
             rights.audit(|| format!("asks, in change {change}, to {}", Vec::from_iter(told).join("; ")));
-            self.unlogged.push_back((self.audit.end(), now + PATIENCE_WITH_THE_LOG, steps));
+            self.unlogged.push_back((self.audit.end(), now + AuditProgress::PATIENCE, steps));
         }
         while let Some((.., steps)) = self.unlogged.pop_front_if(|(end, ..)| !self.audit.holds_back(*end)) {
             self.unsent.extend(steps);
         }
         while let Some((.., steps)) = self.unlogged.pop_front_if(|(_, until, _)| *until <= now) {
-            let refusal = Refusal::untried("Nothing reads this broker's audit log");
+            let refusal = Refusal::untried(AuditProgress::UNREAD);
             numbered(&steps).for_each(|(token, _)| self.handle_reply(token, Err(refusal.clone())));
         }
-        self.look_at_log = self.unlogged.front().map(|_| now + LOOK_AT_THE_LOG);
+        self.look_at_log = self.unlogged.front().map(|_| now + AuditProgress::LOOK_AGAIN);
     }
 
     pub fn poll(

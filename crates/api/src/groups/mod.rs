@@ -14,6 +14,7 @@ mod offset_fetch;
 mod past_ends;
 mod questions;
 mod referrals;
+mod unlogged;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -35,6 +36,7 @@ pub(crate) use offset_commit::position;
 pub(crate) use past_ends::{Held, PastEnds};
 pub(crate) use questions::{Groups, partition_code};
 pub(crate) use referrals::Referrals;
+pub(crate) use unlogged::Unlogged;
 
 /// A request along with its client's name for itself.
 pub(crate) struct Signed<R> {

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 /// While more waits to be written, nothing is done that would add to it.
 const MOST_WAITING_BYTES: u64 = 16 << 20;
@@ -17,6 +18,10 @@ pub struct AuditProgress {
 impl AuditProgress {
     /// Of the events that make the audit log.
     pub const TARGET: &str = "audit";
+    /// How long a change waits for its line, how often it looks, and why it is then refused.
+    pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+    pub(crate) const LOOK_AGAIN: Duration = Duration::from_millis(1);
+    pub(crate) const UNREAD: &str = "Nothing reads this broker's audit log";
 
     /// To be called before the event returns.
     pub fn note_queued(&self, bytes: usize) {

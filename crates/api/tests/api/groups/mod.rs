@@ -21,7 +21,7 @@ use crate::cluster::{Cluster, TOPIC};
 
 const OK: i16 = 0;
 
-fn group() -> GroupId {
+pub fn group() -> GroupId {
     GroupId("dispatch".into())
 }
 
