@@ -1,18 +1,29 @@
 # consumer-stands-still-after-a-whole-restart
 
-**Status:** open, no time. **Kind:** C.
+**Status:** partly fixed. **Kind:** C.
 
-**What is left:** After all brokers are stopped and started, a consumer of librdkafka can read nothing for over a minute while the cluster is Healthy.
+**What is left:** If brokers are stopped a few hundredths of a second apart, a consumer of librdkafka can deadlock, and reads nothing once they are back. Restart a consumer that sends no statistics.
 
 **Met:** in one fault.
 
-**Test:** `clean-stop-lists-no-brokers`.
+**Test:** `consumer-stands-still-after-a-whole-restart`, `clean-stop-lists-no-brokers`.
 
 **Found by:** a run of all the cases.
 
-On a busy machine the case failed in four of six runs, and in three of six on 0.3.0. No client was told of no brokers, which is the bug that the case was written for.
+**How it showed.** On a busy machine `clean-stop-lists-no-brokers` failed in four of six runs, and in three of six on 0.3.0. No client was told of no brokers, which is the bug that the case was written for.
 
-**The cause,** from the client's own log in two runs, is [its deadlock](librdkafka-deadlock.md). As the brokers stop, leaders change, and the consumer asks where an epoch ended. It then finds all brokers down, and retires their handles in order to bootstrap again.
-The last line of its main thread was the failure of that question, both times. No stack was taken.
+**The cause** is [the client's deadlock](librdkafka-deadlock.md). The first broker handed its partitions to others, which stopped a few milliseconds later. The consumer asked those where an epoch ended, and then retired their handles.
+In two consumers' stacks, the main thread waited in `rd_kafka_toppar_handle_OffsetForLeaderEpoch` for the client's lock, and a broker's thread in `rd_kafka_broker_fail` for the partition's.
 
-**A fix to try.** Brokers that all stop together need hand nothing over, and would then begin no epoch.
+**The fix.** A hand-over waits up to 20 ms for company, as routine requests do (`controller/src/inbox.rs`). Brokers that stop together are then taken out in one decision, and none leads in between.
+
+| | Before | After |
+|---|--:|--:|
+| Deadlocked, of 20 slowed consumers in six restarts, with signals 5 ms apart | 10 | 0, 0 |
+| The same, 25, 40 and 70 ms apart | not run | 7, 6, 8 |
+
+**Why the rest stays.** A successor can be told to stop just after any wait. Any urgent request also ends the wait early. The consumers escaped while [stopped brokers were still listed](only-the-last-broker-is-listed.md), but that broke other requests.
+
+**The tests.** `brokers_that_stop_together_do_not_succeed_each_other`, and the case `brokers-that-stop-together-succeed-each-other`, which failed before.
+
+**The cost.** A clean stop takes up to 20 ms longer. The broker serves meanwhile.

@@ -19,3 +19,7 @@ A group of Java's consumer protocol waited 93 s, and a classic one of librdkafka
 
 No group or producer stopped for good. The 36 s were traced in the client's log. The group had its coordinator, and did not rebalance. But the member had sent both its fetch and its request for metadata to the broker without power, and waited out its own 30 s.
 By then the next broker was paused, and the wait ended with that pause. So [the clients' time-outs](stock-clients-wait-a-minute.md) add up when silent brokers follow each other. Three of Java's would make 93 s, and one of librdkafka's 61 s, but that is a guess.
+
+**A second attempt, at kafka-python alone.** Ten untuned producers went through 36 kills and wipes of one broker after another. Six more went through 27, with half of them paused meanwhile and 30 resets of connections after each. All went on every time.
+
+One way to stand for good was found: [it never goes back to its seeds](only-the-last-broker-is-listed.md), so it needs one of the brokers that it was last told of. Whether that is what was seen is not known.

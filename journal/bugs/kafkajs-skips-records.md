@@ -19,4 +19,4 @@ One partition for each call lost nothing in eleven soaks.
 **The fix.** A surviving broker [refuses the metadata that the retry needs](../split-sends.md), so the send fails. The tests are the case of this name, `split-sends-lose-records-in-crashes` and `crates/api/tests/api/split_sends.rs`.
 
 **Why the rest stays.** No broker can see [a thin split](kafkajs-loses-records-in-a-rolling-restart.md). After a time-out, as when a machine loses power, the client retries without asking anybody.
-Records without keys are also at risk in a retry that no move has caused, as after NOT_ENOUGH_REPLICAS. No fix of that was tried.
+Records without keys are also at risk in a retry that no move has caused, as after NOT_ENOUGH_REPLICAS. No fix of that was built. To fail such sends too would turn each passing refusal into an error, also for producers with keys, which lose nothing there.

@@ -60,7 +60,9 @@ impl Inbox {
                     continue;
                 }
             }
-            self.routine += usize::from(self.routine == self.requests.len() && request.is_routine(image));
+            // A broker serves until it has handed over, and those that stop together should not succeed each other.
+            let can_wait = request.is_routine(image) || request == Request::HandOver;
+            self.routine += usize::from(self.routine == self.requests.len() && can_wait);
             self.requests.push((from, request));
         }
         if self.requests.is_empty() {
