@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. **Kind:** C.
 
-**What is left:** If brokers are stopped a few hundredths of a second apart, a consumer of librdkafka can deadlock, and reads nothing once they are back. Restart a consumer that sends no statistics.
+**What is left:** If a broker is stopped just as it takes over from another, a consumer of librdkafka can deadlock, and reads nothing once they are back. Restart a consumer that sends no statistics.
 
 **Met:** in one fault.
 
@@ -15,15 +15,16 @@
 **The cause** is [the client's deadlock](librdkafka-deadlock.md). The first broker handed its partitions to others, which stopped a few milliseconds later. The consumer asked those where an epoch ended, and then retired their handles.
 In two consumers' stacks, the main thread waited in `rd_kafka_toppar_handle_OffsetForLeaderEpoch` for the client's lock, and a broker's thread in `rd_kafka_broker_fail` for the partition's.
 
-**The fix.** A hand-over waits up to 20 ms for company, as routine requests do (`controller/src/inbox.rs`). Brokers that stop together are then taken out in one decision, and none leads in between.
+**The fix.** The controller gathers hand-overs for 50 ms (`controller/src/inbox.rs`). Brokers that stop together are then taken out in one decision, and none leads in between.
 
-| | Before | After |
+| Deadlocked, of 20 slowed consumers in six restarts | Signals 5 ms apart | 70 ms apart |
 |---|--:|--:|
-| Deadlocked, of 20 slowed consumers in six restarts, with signals 5 ms apart | 10 | 0, 0 |
-| The same, 25, 40 and 70 ms apart | not run | 7, 6, 8 |
+| Before | 10 | not run |
+| Waiting as a routine request, for up to 20 ms, which any other decision cuts short. Not kept. | 0, 0, 7 | 8 |
+| Now | 0, 0, 0 | 10 |
 
-**Why the rest stays.** A successor can be told to stop just after any wait. Any urgent request also ends the wait early. The consumers escaped while [stopped brokers were still listed](only-the-last-broker-is-listed.md), but that broke other requests.
+**Why the rest stays.** A successor can be told to stop just after any wait. The consumers escaped while [stopped brokers were still listed](only-the-last-broker-is-listed.md), but that broke other requests.
 
 **The tests.** `brokers_that_stop_together_do_not_succeed_each_other`, and the case `brokers-that-stop-together-succeed-each-other`, which failed before.
 
-**The cost.** A clean stop takes up to 20 ms longer. The broker serves meanwhile.
+**The cost.** A clean stop takes 50 ms longer. The broker serves meanwhile.

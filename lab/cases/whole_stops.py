@@ -68,8 +68,8 @@ def brokers_that_stop_together_succeed_each_other(cluster):
 
 @case
 def consumer_stands_still_after_a_whole_restart(cluster):
-    """The same, 40 ms apart."""
-    return restart_all(cluster, 0.04)
+    """The same, 70 ms apart."""
+    return restart_all(cluster, 0.07)
 
 
 @case
