@@ -42,7 +42,9 @@ def restart_all(cluster, seconds_apart):
     assert writes(Producer({"bootstrap.servers": SEEDS}), 60)
     sh(f"cc -shared -fPIC -o {cluster.folder}/slow_lock.so {HERE}/slow_lock.c -ldl")
     slowed, pipe = {**os.environ, "LD_PRELOAD": f"{cluster.folder}/slow_lock.so"}, subprocess.PIPE
-    consumers = subprocess.Popen([sys.executable, "-c", CONSUMERS, SEEDS], env=slowed, stdin=pipe, stdout=pipe, text=True)
+    consumers = subprocess.Popen(
+        [sys.executable, "-c", CONSUMERS, SEEDS], env=slowed, stdin=pipe, stdout=pipe, text=True
+    )
 
     def served_and_stopped():
         print(file=consumers.stdin, flush=True)
