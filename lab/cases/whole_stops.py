@@ -63,15 +63,9 @@ def restart_all(cluster, seconds_apart):
 
 
 @case
-def brokers_that_stop_together_succeed_each_other(cluster):
+def consumer_stands_still_after_a_whole_restart(cluster):
     """All brokers stop and start again. Two get SIGTERM 5 ms apart. The control sends SIGKILL."""
     return restart_all(cluster, 0.005)
-
-
-@case
-def consumer_stands_still_after_a_whole_restart(cluster):
-    """The same, 70 ms apart."""
-    return restart_all(cluster, 0.07)
 
 
 @case

@@ -17,8 +17,6 @@ const MOST_VERDICTS: usize = 1024;
 /// Counted in partitions named. Beyond it requests are dropped, and their senders repeat them.
 const MOST_REQUESTED: Threshold<usize> =
     threshold!("controller: partitions named by waiting requests", 1_000_000, 4);
-/// Brokers that stop together should not succeed each other. They serve meanwhile.
-const HAND_OVER_WAIT: Duration = Duration::from_millis(50);
 const MOST_ADMINS: usize = 250_000;
 /// A backlog of costly admin requests is turned away after this long, when their senders have given up.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(8);
@@ -32,9 +30,6 @@ pub struct Inbox {
     routine: usize,
     /// When the oldest request has waited long enough.
     deadline: Option<Moment>,
-    /// The brokers that want to stop. They join the requests together, whatever else is decided before.
-    stopping: Vec<Sender>,
-    hand_over_at: Option<Moment>,
     pub proposals: RoutineProposals,
     admins: Queue,
     /// When the admin requests were first postponed, if some have waited ever since.
@@ -46,9 +41,6 @@ pub struct Inbox {
 impl Inbox {
     /// Whether there is something to decide now. Routine requests first wait a little for company.
     pub fn is_ripe(&mut self, now: Moment, image: &Image) -> bool {
-        if self.hand_over_at.take_if(|at| *at <= now).is_some() {
-            self.requests.extend(self.stopping.drain(..).map(|from| (from, Request::HandOver)));
-        }
         self.sort_requests(now, image);
         self.postponed_until.take_if(|until| *until <= now);
         self.routine < self.requests.len()
@@ -77,7 +69,7 @@ impl Inbox {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.deadline, self.hand_over_at, self.proposals.deadline(), self.postponed_until])
+        earliest([self.deadline, self.proposals.deadline(), self.postponed_until])
     }
 
     pub fn add_verdict(&mut self, now: Moment, verdict: Verdict) {
@@ -95,11 +87,6 @@ impl Inbox {
         mark!("controller: a request finds the inbox full", if self.requested >= MOST_REQUESTED.get());
         if self.requested >= MOST_REQUESTED.get() {
             return;
-        }
-        if request == Request::HandOver {
-            self.hand_over_at.get_or_insert(now + HAND_OVER_WAIT);
-            self.stopping.retain(|&it| it != from);
-            return self.stopping.push(from);
         }
         self.requested += 1 + match &request {
             Request::ChangeInSync(proposals) => proposals.len(),

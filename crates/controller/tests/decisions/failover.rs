@@ -104,7 +104,7 @@ fn a_restart_ends_the_epoch_and_a_late_registration_changes_nothing() {
         );
     }
     world.controller.handle_request(world.now, old.sender(), Request::HandOver);
-    world.wait(50);
+    world.commit();
     assert_eq!(world.image, before);
 }
 
@@ -453,21 +453,9 @@ fn damage_always_ends_the_epoch_unless_that_copy_has_just_ended_it() {
 fn a_broker_that_handed_over_needs_a_new_registration() {
     let mut world = world();
     world.send(1, Request::HandOver);
-    world.wait(50);
     world.send(1, Request::Return);
     assert_eq!(world.show(), "1- 2* 3");
     assert_eq!(world.image.broker(BrokerId(1)).unwrap().health.broker_state, BrokerState::Stopped);
-}
-
-#[test]
-fn brokers_that_stop_together_do_not_succeed_each_other() {
-    let mut world = world();
-    world.send(1, Request::HandOver);
-    world.send(3, Request::Return);
-    world.wait(40);
-    world.send(2, Request::HandOver);
-    world.wait(10);
-    assert_eq!((world.p().leader, world.p().epoch.0), (Some(BrokerId(3)), 1));
 }
 
 #[test]
