@@ -1,6 +1,7 @@
 //! Whether a batch that a producer sends holds the records of one in the log, however it is dated or compressed.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use shoal_base::{Batch, BatchHeader, NewBatch};
 
@@ -34,9 +35,7 @@ pub fn likeness(
     most_bytes: usize,
     inflated: &mut usize,
 ) -> Result<Likeness, RecordError> {
-    let open = |batch| Records::within(batch, Allowance::of(most_bytes));
-    let (mut new, mut old) = (open(sent)?, open(stored)?);
-    let mut compare = || {
+    with_records(sent, stored, most_bytes, inflated, |new, old| {
         let (mut next, mut farthest) = (stored.header().base_offset(), Likeness::Same);
         while farthest != Likeness::Other
             && let Some(kept) = old.next_record()?
@@ -48,8 +47,41 @@ pub fn likeness(
             farthest = farthest.max(new.next_record()?.map_or(Likeness::Other, |it| of_records(it, kept)));
         }
         Ok(farthest)
-    };
-    let outcome = compare();
+    })
+}
+
+/// False only if no record that is left in `stored` has the key and the value of any in `sent`. The limit is as for [`likeness`].
+pub fn may_share_a_record(
+    sent: &NewBatch,
+    stored: &Batch,
+    most_bytes: usize,
+    inflated: &mut usize,
+) -> Result<bool, RecordError> {
+    let hash = |it: Record<'_>| BuildHasherDefault::<DefaultHasher>::new().hash_one((it.key, it.value));
+    with_records(sent, stored, most_bytes, inflated, |new, old| {
+        let mut kept = BTreeSet::new();
+        while let Some(record) = old.next_record()? {
+            kept.insert(hash(record));
+        }
+        while let Some(record) = new.next_record()? {
+            if kept.contains(&hash(record)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    })
+}
+
+fn with_records<T>(
+    sent: &NewBatch,
+    stored: &Batch,
+    most_bytes: usize,
+    inflated: &mut usize,
+    compare: impl FnOnce(&mut Records<'_>, &mut Records<'_>) -> Result<T, RecordError>,
+) -> Result<T, RecordError> {
+    let open = |batch| Records::within(batch, Allowance::of(most_bytes));
+    let (mut new, mut old) = (open(sent)?, open(stored)?);
+    let outcome = compare(&mut new, &mut old);
     *inflated += new.inflated() + old.inflated();
     outcome
 }

@@ -66,8 +66,12 @@ pub enum Shown {
     NewEpoch,
     /// It begins a transaction. A request with its sequence failed for good, and its producer has aborted since.
     Redone,
-    /// Its producer takes back the sequence of a send that has failed, even if its batch was stored.
-    WindsBack,
+    /// Its producer looks like one that takes back the sequence of a send that has failed, even if its batch was stored.
+    /// That is a guess, and never shows that a batch is new.
+    WindsBack {
+        /// This connection's last batch here began with the same sequence and was stored, but its request failed for good.
+        has_given_up: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -78,8 +78,8 @@ struct Entry {
     bytes: u32,
     /// In its topic's codec it would be too large.
     has_outgrown: bool,
-    /// See [`Shown::WindsBack`].
-    winds_back: bool,
+    /// [`Shown::WindsBack`], if it may be a part of a split send.
+    guessed: Shown,
 }
 
 enum Stage {
@@ -145,7 +145,7 @@ impl Produce {
                     stage,
                     bytes: records.len() as u32,
                     has_outgrown: false,
-                    winds_back: false,
+                    guessed: Shown::None,
                 });
             }
             body.skip_tags()?;
@@ -164,7 +164,15 @@ impl Produce {
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
             self.refuse_as_misdirected();
         }
-        self.entries.iter_mut().for_each(|it| it.winds_back = self.may_be_split);
+        if !self.may_be_split || api.connections.is_of_sarama(connection) {
+            return;
+        }
+        for entry in &mut self.entries {
+            let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
+            if let Some((id, batch)) = id.ok().zip(entry.sequence) {
+                entry.guessed = api.split_sends.note_batch(connection, id, batch);
+            }
+        }
     }
 
     fn refuse_as_misdirected(&mut self) {
@@ -449,7 +457,7 @@ impl Entry {
             connections.given_up(to.connection).filter(|it| it.is_replaced_by(id, sequence, first_record));
         let shown = match shown {
             Shown::None if given_up.is_some() => Shown::Replacement,
-            Shown::None if self.winds_back => Shown::WindsBack,
+            Shown::None => self.guessed,
             shown => shown,
         };
         // One that is turned away at once has replaced nothing yet.
@@ -632,6 +640,10 @@ impl Produce {
                 let note = |log| api.participant.writers.note_failure(id, batch, to.connection, log);
                 replicas.log(id).into_iter().for_each(note);
             }
+        }
+        if self.may_be_split && refused > 0 && errors().all(|it| !it.is_retriable()) {
+            let stored = self.entries.iter().filter(|it| it.error().is_none());
+            api.split_sends.note_failure(to.connection, stored.filter_map(|it| it.id.zip(it.sequence)));
         }
         let connections = &mut api.connections;
         if refused > 0 && !self.note_owed(&to, connections) {

@@ -1,13 +1,15 @@
 //! Sends of KafkaJS that are split among brokers, when a leader moves.
 
-use shoal_base::Sequence;
+use shoal_base::{NewBatch, Sequence};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::*;
-use shoal_records::Codec;
+use shoal_metadata::{Record, TopicConfig};
+use shoal_records::{BatchBuilder, Codec};
+use shoal_storage::Limits;
 
-use crate::cluster::{Client, Cluster};
+use crate::cluster::{Client, Cluster, partition};
 use crate::produce::outcomes;
-use crate::requests::{batch, produce, topic};
+use crate::requests::{batch, produce, small, topic};
 use crate::samples::{add, of};
 
 const WITHOUT_ID: Sequence = Sequence { producer: -1, epoch: 0, first: 0, last: 0 };
@@ -29,18 +31,27 @@ fn write_sized(
     sequence: Sequence,
     value_size: usize,
 ) -> Option<Vec<(i16, i64)>> {
-    let mut bytes = batch(
+    let batch = batch(
         &vec![1; (sequence.last - sequence.first) as usize + 1],
         value_size,
         Codec::None,
         Some(sequence),
-    )
-    .to_vec();
-    bytes[12..16].fill(0); // the leader's epoch
+    );
+    write_batches(cluster, client, indexes.iter().map(|&index| (index, batch.clone())))
+}
+
+fn write_batches(
+    cluster: &mut Cluster,
+    client: Client,
+    batches: impl IntoIterator<Item = (i32, NewBatch)>,
+) -> Option<Vec<(i16, i64)>> {
+    let mut batches = Vec::from_iter(batches.into_iter().map(|(index, it)| (index, it.to_vec())));
+    batches.iter_mut().for_each(|(_, bytes)| bytes[12..16].fill(0)); // the leader's epoch
     cluster.send(
         client,
         7,
-        &produce(&Vec::from_iter(indexes.iter().map(|&index| (index, &*bytes)))).with_timeout_ms(30_000),
+        &produce(&Vec::from_iter(batches.iter().map(|(index, bytes)| (*index, &**bytes))))
+            .with_timeout_ms(30_000),
     );
     cluster.receive::<ProduceRequest>(client, 7).map(|answer| outcomes(&answer))
 }
@@ -94,13 +105,80 @@ fn more_records_under_the_sequence_of_a_failed_send_are_stored_once() {
     let client = cluster.connect(0);
     for (last, offset) in [(0, 0), (2, 1), (2, 1)] {
         let sequence = Sequence { producer: 5, last, ..WITHOUT_ID };
-        assert_eq!(write(&mut cluster, client, &[0, 1], sequence), Some(vec![(0, offset); 2]));
+        assert_eq!(
+            write_sized(&mut cluster, client, &[0, 1], sequence, 5 + last as usize),
+            Some(vec![(0, offset); 2])
+        );
     }
 }
 
-/// A known bug: `journal/bugs/concurrent-kafkajs-stores-twice.md`.
+/// A record for each letter.
+fn letters(first: i32, values: &str) -> NewBatch {
+    let mut builder = BatchBuilder::default();
+    values.bytes().for_each(|it| builder.push(1, None, Some(&[it])));
+    builder.finish(
+        Codec::Gzip,
+        Some(Sequence { producer: 5, epoch: 0, first, last: first + values.len() as i32 - 1 }),
+    )
+}
+
+/// In partitions 0 and 1, or -1 for a refusal.
+fn offsets_of(cluster: &mut Cluster, client: Client, batches: [NewBatch; 2]) -> [i64; 2] {
+    let answers = write_batches(cluster, client, (0..).zip(batches)).unwrap();
+    [answers[0].1, answers[1].1]
+}
+
 #[test]
-#[should_panic(expected = "it is stored twice")]
+fn a_batch_that_shares_a_record_with_one_that_it_overlaps_is_refused_however_it_is_cut() {
+    let mut cluster = Cluster::new(2);
+    let client = cluster.connect(0);
+    let sent =
+        [("abc", 0), ("abcd", -1), ("a", -1), ("xc", -1), ("de", 3), ("a", -1), ("dex", -1), ("fgh", 5)];
+    for (values, offset) in sent {
+        assert_eq!(
+            offsets_of(&mut cluster, client, [values; 2].map(|it| letters(0, it))),
+            [offset; 2],
+            "{values}"
+        );
+    }
+    let f_with_a_header = [22, 0, 0, 0, 1, 2, b'f', 2, 2, b't', 2, 1];
+    let traced = NewBatch::wrap(&f_with_a_header, 1, 1, Some(Sequence { producer: 5, ..WITHOUT_ID }));
+    let answers = write_batches(&mut cluster, client, [(0, traced)]);
+    assert_eq!(answers, Some(vec![(ErrorCode::RequestTimedOut.code(), -1)]));
+}
+
+#[test]
+fn a_batch_that_overlaps_a_deleted_one_is_refused() {
+    let mut cluster = Cluster::with_limits(2, Limits::tiny);
+    let settings = ["retention.bytes", "segment.bytes"].map(|name| (name.into(), "4096".into()));
+    let config = TopicConfig::parse(settings.into_iter().collect()).unwrap();
+    cluster.commit([Record::TopicConfigured(partition(0).topic, Box::new(config))]);
+    let write = |cluster: &mut Cluster, values| {
+        let client = cluster.connect(0);
+        offsets_of(cluster, client, [values; 2].map(|it| letters(0, it)))
+    };
+    assert_eq!(write(&mut cluster, "a"), [0, 0]);
+    (0..1000).for_each(|_| _ = cluster.write(0, &small()));
+    cluster.wait(60_000);
+    assert_eq!(write(&mut cluster, "bc"), [-1, 1]);
+}
+
+#[test]
+fn the_refusal_of_one_part_leads_to_none_of_the_others() {
+    let mut cluster = Cluster::new(2);
+    let client = cluster.connect(0);
+    for (sent, offsets) in [
+        ([(0, "a"), (0, "v")], [0, 0]),
+        ([(0, "b"), (0, "w")], [1, 1]),
+        ([(1, "a"), (1, "x")], [-1, 2]),
+        ([(1, "c"), (1, "y")], [2, 3]),
+        ([(2, "d"), (2, "x")], [3, 4]),
+    ] {
+        assert_eq!(offsets_of(&mut cluster, client, sent.map(|(first, it)| letters(first, it))), offsets);
+    }
+}
+
+#[test]
 fn an_overtaken_batch_of_a_split_send_is_not_stored_again() {
     let mut cluster = Cluster::new(2);
     let client = cluster.connect(0);

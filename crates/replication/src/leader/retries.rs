@@ -11,13 +11,16 @@
 //! | Perhaps used, by an evicted producer | | | `Unknowable`, or new as a [`Shown::Replacement`], [`Shown::NewEpoch`] or [`Shown::Redone`] |
 //! | Used | Has no batch here yet | | `Reused`, or new as a [`Shown::Redone`] |
 //! | Used, but not by one batch since the last marker | Open | | `Reused` |
-//! | Used, but not by one remembered batch | None | | `OutOfOrder`, or new as a [`Shown::WindsBack`] if the last began with it |
+//! | Used, but not by one remembered batch | None | | `OutOfOrder`, or new as a [`Shown::WindsBack`] if it is *apart* |
 //! | Used | | The same, or with headers repeated | A retry |
 //! | Used, and its checksum is lost, before version 11 | | The same date, and the same as far as any is left | A retry |
 //! | Used | | Other headers, or too little left to compare | `Unknowable`, or new as a [`Shown::Replacement`] |
 //! | Used | Open | Other keys or values | `Reused`: either batch may be a late one of an aborted transaction |
 //! | Used by the last batch | None | Other keys or values | New |
-//! | Used by an earlier one | None | Other keys or values | `OutOfOrder` |
+//! | Used by an earlier one | None | Other keys or values | `OutOfOrder`, or new as a [`Shown::WindsBack`] if it is *apart* |
+//!
+//! A batch is *apart* if it begins as the last one did, and is seen to share no record with any that it overlaps. Sarama
+//! can look like KafkaJS, and cuts its batches anew for a retry.
 //!
 //! What would be new is `Unknowable`, once, if it repeats an [overtaken](super::overtaken) batch.
 //!
@@ -30,7 +33,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use shoal_base::{Batch, BrokerId, NewBatch, Offset, PartitionId, Sequence, Version};
-use shoal_records::{Likeness, has_same_bytes, likeness};
+use shoal_records::{Likeness, RecordError, has_same_bytes, likeness, may_share_a_record};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
 use super::Leader;
@@ -60,12 +63,10 @@ impl Leader {
         waiter: Waiter,
     ) -> Result<(), Refusal> {
         let mut check = self.decide(cx, &batch, shown)?;
-        // To refuse a part of a split send would have the other parts overtaken in turn.
         if let Some((decided, sequence)) = check.zip(batch.header().sequence())
-            && shown != Shown::WindsBack
             && !batch.header().is_transactional()
         {
-            check = self.heed_overtaken(cx, &batch, sequence, decided)?;
+            check = self.heed_overtaken(cx, &batch, shown, sequence, decided)?;
         }
         // After an error that it retries, librdkafka takes the next batch's success for this one's too.
         if check != Some(SequenceCheck::Reused) {
@@ -84,12 +85,15 @@ impl Leader {
         &mut self,
         cx: &mut Context,
         batch: &NewBatch,
+        shown: Shown,
         sequence: Sequence,
         check: SequenceCheck,
     ) -> Result<Option<SequenceCheck>, Refusal> {
         let (now, log, producer) = (cx.now.at, cx.log(self.id), sequence.producer);
         let is_new = check == SequenceCheck::Next;
-        if is_new && log.check_sequence(sequence) != SequenceCheck::Next {
+        // Or else each refusal of one part of a request would have its other parts awaited, and perhaps refused in turn.
+        let is_awaited = shown != Shown::WindsBack { has_given_up: true };
+        if is_new && is_awaited && log.check_sequence(sequence) != SequenceCheck::Next {
             self.writes.overtaken.get_or_insert_default().note(
                 now,
                 producer,
@@ -130,14 +134,14 @@ impl Leader {
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
         let is_used = header.is_transactional() && log.has_used(sequence);
-        let is_wound_back = shown == Shown::WindsBack && log.begins_as_last(sequence);
+        let may_be_wound_back = matches!(shown, Shown::WindsBack { .. }) && log.begins_as_last(sequence);
         let settled = match (check, shown) {
             (_, Shown::Redone) if is_used && began.is_none() => Some(Next),
             (Duplicate { .. }, _) if began.is_some() || !header.is_transactional() => None,
             (Duplicate { .. }, _) => Some(Reused),
             _ if is_used => Some(Reused),
             (OutOfOrder, Shown::First) | (Unknowable, Shown::Redone) => Some(Next),
-            (OutOfOrder, _) if is_wound_back => Some(Next),
+            (OutOfOrder, _) if may_be_wound_back => return self.next_if_apart(cx, batch, sequence),
             (Unknowable, Shown::NewEpoch) if sequence.first == 0 => Some(Next),
             _ => Some(check),
         };
@@ -152,9 +156,29 @@ impl Leader {
             Verdict::Retry(original) => original.into(),
             Verdict::Unknowable if shown != Shown::Replacement => Unknowable,
             Verdict::OtherRecords if header.is_transactional() => Reused,
-            _ if is_last || is_wound_back => Next,
+            _ if is_last => Next,
+            _ if may_be_wound_back => return self.next_if_apart(cx, batch, sequence),
             _ => OutOfOrder,
         }))
+    }
+
+    /// `None` while an original is read from the disk.
+    fn next_if_apart(
+        &self,
+        cx: &mut Context,
+        batch: &NewBatch,
+        sequence: Sequence,
+    ) -> Result<Option<SequenceCheck>, Refusal> {
+        for original in Vec::from_iter(cx.log(self.id).reaching(sequence)) {
+            let Poll::Ready(stored) = read(cx, self.id, &original) else { return Ok(None) };
+            let count = original.end_offset - original.base_offset;
+            let whole = stored.filter(|it| count == Offset::from(it.header().record_count()));
+            let shares = whole.map(|it| within_budget(cx, batch, &it, may_share_a_record)).transpose()?;
+            if shares.flatten() != Some(false) {
+                return Ok(Some(SequenceCheck::OutOfOrder));
+            }
+        }
+        Ok(Some(SequenceCheck::Next))
     }
 
     /// A read of this log has ended.
@@ -243,12 +267,22 @@ fn compare(cx: &mut Context, batch: &NewBatch, stored: &Batch) -> Result<Option<
     if has_same_bytes(batch, stored) {
         return Ok(Some(Likeness::Same));
     }
+    let is_whole = stored.header().record_count() == batch.header().record_count();
+    Ok(within_budget(cx, batch, stored, likeness)?.filter(|&it| it >= Likeness::OtherHeaders || is_whole))
+}
+
+/// `None` if they are too large to compare.
+fn within_budget<T>(
+    cx: &mut Context,
+    batch: &NewBatch,
+    stored: &Batch,
+    comparison: impl FnOnce(&NewBatch, &Batch, usize, &mut usize) -> Result<T, RecordError>,
+) -> Result<Option<T>, Refusal> {
     if !cx.comparisons.debt(cx.now.at).is_zero() {
         return Err(Refusal::Overdue);
     }
     let mut bytes = batch.len() + stored.len();
-    let found = likeness(batch, stored, COMPARED_BYTES_A_SECOND, &mut bytes).ok();
+    let found = comparison(batch, stored, COMPARED_BYTES_A_SECOND, &mut bytes).ok();
     cx.comparisons.take(cx.now.at, Duration::from_secs_f64(bytes as f64 / COMPARED_BYTES_A_SECOND as f64));
-    let is_whole = stored.header().record_count() == batch.header().record_count();
-    Ok(found.filter(|&it| it >= Likeness::OtherHeaders || is_whole))
+    Ok(found)
 }

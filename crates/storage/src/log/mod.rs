@@ -257,6 +257,11 @@ impl Log {
         self.state.producers.last_at_each_leader(sequence)
     }
 
+    /// The remembered batches of its producer and epoch that have its first sequence or a later one, newest first.
+    pub fn reaching(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
+        self.state.producers.reaching(sequence)
+    }
+
     /// Whether its producer's last batch had the same first sequence.
     pub fn begins_as_last(&self, sequence: Sequence) -> bool {
         self.state.producers.begins_as_last(sequence)

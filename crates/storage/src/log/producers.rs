@@ -190,6 +190,11 @@ impl Sent {
         last.map_or(self.first == 0, |last| [last.next_sequence(), last.first].contains(&self.first))
     }
 
+    /// Whether it ends with that sequence or a later one. Sequences wrap, so half of them count as later.
+    fn reaches(&self, sequence: i32) -> bool {
+        (1..1 << 30).contains(&(self.next_sequence().wrapping_sub(sequence) & i32::MAX))
+    }
+
     fn next_sequence(&self) -> i32 {
         self.first.wrapping_add_unsigned(self.count) & i32::MAX
     }
@@ -390,13 +395,10 @@ impl Producers {
         self.originals(sequence).next().map_or(SequenceCheck::OutOfOrder, SequenceCheck::from)
     }
 
-    /// Whether its producer has written this far in this epoch. Sequences wrap, so half of them count as used.
+    /// Whether its producer has written this far in this epoch.
     pub fn has_used(&self, sequence: Sequence) -> bool {
         let newest = self.known.get(sequence.producer).and_then(|producer| producer.sent.last());
-        newest.is_some_and(|newest| {
-            let behind = newest.next_sequence().wrapping_sub(sequence.first) & i32::MAX;
-            newest.epoch == sequence.epoch && (1..1 << 30).contains(&behind)
-        })
+        newest.is_some_and(|newest| newest.epoch == sequence.epoch && newest.reaches(sequence.first))
     }
 
     pub fn begins_as_last(&self, sequence: Sequence) -> bool {
@@ -410,6 +412,10 @@ impl Producers {
         self.awaited_in_epoch(sequence)
             .filter(move |it| (it.first, it.next_sequence()) == asked)
             .map(Sent::original)
+    }
+
+    pub fn reaching(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
+        self.awaited_in_epoch(sequence).filter(move |it| it.reaches(sequence.first)).map(Sent::original)
     }
 
     pub fn last_at_each_leader(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
