@@ -1208,3 +1208,5 @@ Other readers judged these and the later changes:
 | The three API tests of 460438ff | As strict, though `is_told` checks only a length. |
 
 The two cases `safe-commit-falls-behind-…` now check their set-up by listing all of the group's commits. They had named the partition, which [since a fix](bugs/monitor-makes-a-moved-group-skip-work.md) makes a forced promotion ask that the group stop. Their faults and demands are unchanged.
+
+`more_records_under_the_sequence_of_a_failed_send_are_stored_once` now sends other values in its longer batch. With the same values it had demanded [the bug](bugs/wide-sarama-stores-twice.md), and a new test demands their refusal.
