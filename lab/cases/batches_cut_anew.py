@@ -56,7 +56,11 @@ func main() {
 
 def judge(cluster, fault, client_id="billing"):
     (source := cluster.folder / "main.go").write_text(SARAMA)
-    subprocess.run(["go", "build", "-o", program := cluster.folder / "sarama", source], cwd=HERE / "programs/stock/traced", check=True)
+    subprocess.run(
+        ["go", "build", "-o", program := cluster.folder / "sarama", source],
+        cwd=HERE / "programs/stock/traced",
+        check=True,
+    )
     cluster.sync_ms = dict.fromkeys((1, 2, 3), 30)
     cluster.grow(3), cluster.create("t", "--partitions 9")
     said, errors = cluster.folder / "confirmed", cluster.folder / "errors"
@@ -79,7 +83,9 @@ def with_epochs(cluster):
     for (topic, index), it in view(ask(2, *METADATA).data).partitions.items():
         offset, batches = 0, topic == "t"
         while batches:
-            reply = ask(it.leader, 1, 4, pack("iiiib", -1, 300, 1, 1 << 24, 0) + about("t", pack("qi", offset, 1 << 24), index))
+            reply = ask(
+                it.leader, 1, 4, pack("iiiib", -1, 300, 1, 1 << 24, 0) + about("t", pack("qi", offset, 1 << 24), index)
+            )
             assert reply.take("i") == reply.partition("hqqi")[0] == 0
             for batch in (batches := list(Reply(reply.blob()).batches())):
                 offset = batch.last_offset + 1
