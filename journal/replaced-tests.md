@@ -1205,6 +1205,8 @@ These rows take the place of all verdicts above on the same tests. Independent r
 
 The doctor also plants a vanished commit again, beside a late one. The three API tests of 460438ff are as strict, by an independent reading, though `is_told` checks only a length.
 
+`more_records_under_the_sequence_of_a_failed_send_are_stored_once` now sends other values in its longer batch. With the same values it had demanded [the bug](bugs/wide-sarama-stores-twice.md), and a new test demands their refusal.
+
 ### Still looser or narrower
 
 - The audit of erasure still pools, by epoch and offset, the journal's batches of transactions and coordinators, and those that begin with a tombstone.
