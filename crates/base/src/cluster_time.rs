@@ -29,8 +29,8 @@ pub struct Date {
     pub possible_ms: RangeInclusive<i64>,
     /// The broker has only just asked the others, so for a moment this is its own clock and nothing more.
     pub pending: bool,
-    /// No date has been agreed in this run, and the estimate is merely the latest that any clock has shown.
-    pub by_fastest_clock: bool,
+    /// No majority has lately stood behind the estimate. It is an old agreement, or the latest that any clock has shown.
+    pub unsupported: bool,
 }
 
 impl Date {
@@ -46,7 +46,7 @@ impl Date {
             agreed: false,
             possible_ms: now.unix_ms..=now.unix_ms,
             pending: false,
-            by_fastest_clock: false,
+            unsupported: false,
         }
     }
 }
@@ -152,10 +152,10 @@ impl Timekeeper {
         date_ms.saturating_add(self.date.as_ref().map_or(0, |date| date.lag_ms))
     }
 
-    /// What certificates and tokens are judged by. Only a majority overrules our own clock.
+    /// What certificates and tokens are judged by. Only a majority that was lately heard overrules our own clock.
     pub fn date_for_logins(&self, now: Now) -> i64 {
         match &self.date {
-            Some(date) if date.by_fastest_clock => now.unix_ms,
+            Some(date) if date.unsupported => now.unix_ms,
             _ => self.timestamp(now),
         }
     }

@@ -31,6 +31,9 @@ const PENDING_FOR: Duration = ms(3000);
 const PAUSE_PER_BROKER: Duration = ms(100);
 /// An answer counts for this many pauses, so that a lost datagram or two change nothing.
 const PAUSES_AN_ANSWER_LASTS: u32 = 3;
+/// For so long logins go by a date that is no longer agreed. A leap of our own clock voids all answers, and must not count
+/// before the next are in.
+const AGREEMENT_OVERRULES_FOR: Duration = ms(6000);
 /// A cluster with fewer voters also asks other brokers.
 const FEWEST_ASKED: usize = 3;
 /// For so long brokers tell those that start of a setback of the clocks. It may as well have been their correction.
@@ -213,7 +216,8 @@ impl Clocks {
             (2, None) if readings.len() == 2 => (None, known),
             (_, None) => (None, i64::MIN..=i64::MAX),
         };
-        let (unix_ms, by_fastest_clock) = (estimate.unwrap_or(fastest), estimate.is_none());
+        let has_lapsed = self.last_agreed.is_some_and(|(_, at)| now.at - at > AGREEMENT_OVERRULES_FOR);
+        let (unix_ms, unsupported) = (estimate.unwrap_or(fastest), estimate.is_none() || has_lapsed);
         Date {
             as_of: now,
             unix_ms,
@@ -221,7 +225,7 @@ impl Clocks {
             agreed: false,
             possible_ms,
             pending,
-            by_fastest_clock,
+            unsupported,
         }
     }
 
@@ -422,6 +426,22 @@ mod tests {
             keeper.set_date(date.clone());
             assert_eq!(keeper.date_for_logins(date.as_of), TRUE_MS, "{panel:?}");
         }
+    }
+
+    #[test]
+    fn a_majority_that_has_gone_soon_overrules_no_clock_for_logins() {
+        let after =
+            |passed_ms: i64| Now { at: Moment::START + ms(passed_ms as u64), unix_ms: TRUE_MS + passed_ms };
+        let mut clocks = Clocks { panel: (0..3).map(sender).collect(), ..Clocks::new(sender(0), after(0)) };
+        for id in [1, 2] {
+            clocks.handle_answer(after(0), sender(id).id, Moment::START, TRUE_MS + WEEK_MS);
+        }
+        let errors_ms = [0, 6000, 12_000, 13_000].map(after).map(|now| {
+            let mut keeper = Timekeeper::default();
+            keeper.set_date(clocks.compare(now, None).date);
+            keeper.date_for_logins(now) - now.unix_ms
+        });
+        assert_eq!(errors_ms, [WEEK_MS, WEEK_MS, WEEK_MS, 0]);
     }
 
     #[test]
