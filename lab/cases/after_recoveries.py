@@ -30,7 +30,7 @@ def segments_with(cluster, broker, text):
 
 
 def sealed(records, file_number, position):
-    reversed_number = int(f"{file_number:032b}"[::-1], 2)
+    reversed_number = int(f"{file_number % 2**32:032b}"[::-1], 2)
     return struct.pack("<I", crc32c(records[:SEALED]) ^ position ^ reversed_number) + records
 
 
@@ -203,12 +203,25 @@ def unreadable_coordinator_is_not_told(cluster):
 def seal_can_be_forged(cluster):
     """P11. A topic's first record holds batches that are sealed for the first 16 files. The header around them is damaged.
     In the control their seals are wrong."""
-    cluster.grow(1), cluster.create("t", "--partitions 1 --set unclean.record.skip.enable=true")
+    cluster.grow(1)
+    return forge_seals(cluster, 0)
+
+
+@case
+def seal_of_a_known_file_can_be_forged(cluster):
+    """P11. The same, by a writer who knows the number of the broker's latest segment."""
+    cluster.grow(1), cluster.create("earlier", "--partitions 1"), push_out_of_memory(cluster, "earlier")
+    files = cluster.data(1).glob("logs/*.log")
+    return forge_seals(cluster, max(int(file.stem.rsplit("-", 1)[1]) for file in files))
+
+
+def forge_seals(cluster, least_number):
+    cluster.create("t", "--partitions 1 --set unclean.record.skip.enable=true")
     inner = bytearray(batch(b"k", b"forged"))
     inner[:8], inner[12:16] = pack("q", 1), pack("i", 0)  # the offset and the leader epoch
     size = SEAL + len(inner)
     first = SEAL + batch(b"k", b"?" * 16 * size).index(b"?" * size) + (not FAULT)
-    value = b"".join(sealed(inner, number, first + number * size) for number in range(16))
+    value = b"".join(sealed(inner, least_number + number, first + number * size) for number in range(16))
     assert cluster.write("t", batch_of([(b"k", value), (b"k", b"true")])) and cluster.write("t", batch(b"k", b"later"))
     push_out_of_memory(cluster, "t"), time.sleep(17), cluster.stop(1)  # after a checkpoint
     (file,) = segments_with(cluster, 1, b"forged")

@@ -164,7 +164,8 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
     let with_memos = [metadata.clone(), logs.clone()];
     let data_thread = move || {
         // The control thread goes on meanwhile, so a voter that waits here still votes.
-        let recover = || DataPlane::recover(&node, &*logs, Default::default()).map_err(Error::Logs);
+        let storage = shoal_node::storage::Limits::default().with_secret_file_numbers(clock::random() as u32);
+        let recover = || DataPlane::recover(&node, &*logs, storage).map_err(Error::Logs);
         let result = folder::once_there_is_room(recover).and_then(|plane| {
             DataLoop::new(plane, data_reactor, control.clone(), logs, ports, certificates, limits)
                 .with_floating_port(floating_port.map(|port| (port, first_terms)))

@@ -54,6 +54,8 @@ pub struct Limits {
     pub(crate) scrub_step: u64,
     /// Free space, beyond what the store has reserved or may yet write, below which the disk counts as full.
     pub(crate) margin: u64,
+    /// A folder whose files have small numbers goes on from this one.
+    pub(crate) first_file: u64,
 }
 
 impl Default for Limits {
@@ -83,11 +85,18 @@ impl Default for Limits {
             scrub_pause: Duration::from_secs(3600),
             scrub_step: MB,
             margin: 8 * MB,
+            first_file: 0,
         }
     }
 }
 
 impl Limits {
+    /// A batch's seal depends on the low half of its file's number. A writer who could guess that could hide a sealed
+    /// batch in a record, where a search past damage would find it.
+    pub fn with_secret_file_numbers(self, random: u32) -> Self {
+        Self { first_file: 1 << 32 | u64::from(random), ..self }
+    }
+
     /// So small that a few dozen records meet segments, indexes, checkpoints and cold reads. For tests.
     pub fn tiny() -> Self {
         Self {
@@ -115,6 +124,7 @@ impl Limits {
             scrub_pause: Duration::from_secs(8),
             scrub_step: KB,
             margin: 32 * KB,
+            first_file: 0,
         }
     }
 

@@ -119,7 +119,7 @@ impl Store {
             tails: Tails::default(),
             checkpoints: Checkpoints::default(),
             erasures: Erasures::new(unerased_since_ms),
-            upkeep: Upkeep::default(),
+            upkeep: Upkeep::new(limits.first_file),
             room,
             sweep: Sweep::default(),
             sharing: Sharing {

@@ -17,19 +17,28 @@ const MEASURE_DELAY: Duration = Duration::from_secs(1);
 /// Freeing a file's blocks can take milliseconds, and flushes wait behind it.
 const REMOVALS_A_ROUND: Threshold<usize> = threshold!("storage: removals in a round", 16, 1);
 
-#[derive(Default)]
 pub(super) struct Upkeep {
     /// Files that can go once the WAL is synced this far.
     garbage: VecDeque<(Lsn, Garbage)>,
     pub next_file: u64,
+    /// See [`crate::Limits::with_secret_file_numbers`].
+    first_file: u64,
 }
 
 impl Upkeep {
+    pub fn new(first_file: u64) -> Self {
+        Self { garbage: VecDeque::new(), next_file: 0, first_file }
+    }
+
     pub fn has_garbage(&self) -> bool {
         !self.garbage.is_empty()
     }
 
     pub fn new_file(&mut self, partition: PartitionId) -> FileId {
+        // A folder leaps only once, since the greatest of many draws would be easier to guess.
+        if u32::try_from(self.next_file).is_ok() {
+            self.next_file = self.next_file.max(self.first_file);
+        }
         self.next_file += 1;
         FileId { partition, number: self.next_file }
     }
