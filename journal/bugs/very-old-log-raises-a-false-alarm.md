@@ -15,3 +15,8 @@
 **Cause:** A leader [remembers 1,000 reigns](../histories.md) whose records are deleted. For an older log only the metadata can say that nothing was lost, and after a take-over it cannot.
 
 The case at first held in one run of two, probably because the leader's restart had brought the reigns back. It now deletes once more after that restart, and failed in five runs of five.
+
+**What would not do,** by reasoning only. To excuse records below the partition's floor would hide real losses: the forgotten decisions may include an override, after which those offsets were given to other records, and only those were deleted.
+The leader's state is the same either way. To remember more reigns only moves the limit.
+
+**A fix to try:** Keep the reign in which each absent replica left, however old. Histories would then have gaps, which their stored form cannot express.

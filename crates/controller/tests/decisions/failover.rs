@@ -538,6 +538,24 @@ fn a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm() {
     assert_eq!((world.image.losses().raised, world.image.lost_offsets(P).count()), (1, 0));
 }
 
+/// `journal/bugs/other-false-alarms.md`
+#[test]
+#[should_panic(expected = "a new controller believes an old report")]
+fn an_overtaken_report_of_unreadable_records_raises_no_alarm_at_a_new_controller() {
+    let mut world = world();
+    let report = |world: &mut World, found, second| {
+        world.send(1, Request::ReportUnreadable { found, as_of: Duration::from_secs(second) });
+        world.wait(1000);
+    };
+    let damaged = Unreadable { copies: 1, caught_up: Vec::new(), lost: vec![(P, 3..5)] };
+    report(&mut world, damaged.clone(), 1);
+    report(&mut world, Unreadable::default(), 2);
+    assert_eq!(world.image.losses().raised, 1);
+    world.replace_controller();
+    report(&mut world, damaged, 1);
+    assert_eq!(world.image.losses().raised, 1, "a new controller believes an old report");
+}
+
 /// `journal/bugs/override-brings-deleted-keys-back.md`
 #[test]
 fn a_forced_leader_is_bound_by_what_the_others_have_deleted_and_promised() {
