@@ -1208,3 +1208,10 @@ Other readers judged these and the later changes:
 | The three API tests of 460438ff | As strict, though `is_told` checks only a length. |
 
 The two cases `safe-commit-falls-behind-…` now check their set-up by listing all of the group's commits. They had named the partition, which [since a fix](bugs/monitor-makes-a-moved-group-skip-work.md) makes a forced promotion ask that the group stop. Their faults and demands are unchanged.
+
+## Three seeds from 910000000
+
+| Test | Change | Strictness |
+|---|---|---|
+| The seeds' consumer of a mirrored topic | OFFSET_OUT_OF_RANGE is excused for an offset that was uploaded before all metadata went back, while the topic is not tiered again. | **Looser** by just that [documented case](bugs/rare-seeds-stall.md). |
+| `producer_ids_never_repeat_and_transactions_are_refused` | Before cluster version 10 it expects NOT_COORDINATOR of InitProducerId, in place of UNSUPPORTED_VERSION. | As strict: the answer has changed. |

@@ -218,15 +218,7 @@ impl Clocks {
         };
         let has_lapsed = self.last_agreed.is_some_and(|(_, at)| now.at - at > AGREEMENT_OVERRULES_FOR);
         let (unix_ms, unsupported) = (estimate.unwrap_or(fastest), estimate.is_none() || has_lapsed);
-        Date {
-            as_of: now,
-            unix_ms,
-            lag_ms: self.lag_ms,
-            agreed: false,
-            possible_ms,
-            pending,
-            unsupported,
-        }
+        Date { as_of: now, unix_ms, lag_ms: self.lag_ms, agreed: false, possible_ms, pending, unsupported }
     }
 
     /// We carry an answer forward by our own two clocks, so it is worth nothing once those have parted.

@@ -452,6 +452,18 @@ impl Sim {
         self.waive_lost_decisions();
     }
 
+    /// Whether the record was uploaded before all metadata went back, to when its topic was not tiered.
+    pub fn has_forgotten_upload(
+        &self,
+        partition: &crate::TopicPartition,
+        offset: shoal_base::Offset,
+    ) -> bool {
+        let (image, world) = (self.image(), self.world());
+        let id = world.id_of(partition).filter(|id| !image.is_tiered(id.topic));
+        id.and_then(|id| world.checks.forgotten_tiers.get(id))
+            .is_some_and(|it| it.offsets().contains(&offset))
+    }
+
     /// Kills the broker, and empties these of its disks.
     pub fn wipe(&self, broker: BrokerId, drives: &[Drive]) {
         info!("* b{broker} is killed, and its {drives:?} wiped");

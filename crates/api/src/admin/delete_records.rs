@@ -93,7 +93,7 @@ fn plan(
     let partition = topics::partition_of(topic, asked.partition_index)?;
     let leading = replicas.leading(partition)?;
     // A compacted topic may begin anywhere, and so must its copy.
-    if !topic.config.retention.delete && !topic.is_mirrored() {
+    if topic.config.retention.compact && !topic.config.retention.delete && !topic.is_mirrored() {
         return Err(ErrorCode::PolicyViolation.into());
     }
     let before = match asked.offset {

@@ -171,7 +171,7 @@ fn producer_ids_never_repeat_and_transactions_are_refused() {
     assert!(run > 1 << 18, "earlier releases have used the lower ones");
     assert_eq!(ids, [run << 32 | 1, run << 32 | 2, (run + 1) << 32 | 1]);
     let transactional = request.clone().with_transactional_id(Some(TransactionalId("t".into())));
-    assert_eq!(cluster.ask(0, 5, &transactional).error_code, ErrorCode::UnsupportedVersion.code());
+    assert_eq!(cluster.ask(0, 5, &transactional).error_code, ErrorCode::NotCoordinator.code());
 
     // A process whose id another has taken must not count under its successor's ordinal.
     let successor = Registration { incarnation: shoal_base::Incarnation(99), ..registration(2) };

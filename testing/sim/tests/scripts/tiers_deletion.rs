@@ -145,3 +145,17 @@ fn erasures_amid_failovers_and_a_troubled_store_cost_no_record_and_raise_no_alar
         });
     }
 }
+
+/// Seed 910008733 of c9f946a4.
+#[test]
+fn records_of_a_topic_with_an_empty_cleanup_policy_can_be_deleted_and_leave_their_objects() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        sim.configure_cluster(&[("erasure.deadline.ms", "6000".to_owned())]).await;
+        sim.configure_topic("t", &[("cleanup.policy", String::new())]).await;
+        write_and_trim(sim, &partition, &mut producer, 20).await;
+        sim.delete_records(A, &partition, 5).await.unwrap();
+        assert_eq!(sim.earliest_offset(A, &partition).await.unwrap(), 5);
+        sim.expect(secs(60), "they are erased", || record_counts(sim).iter().sum::<Offset>() == 15).await;
+    });
+}
