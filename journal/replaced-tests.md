@@ -1213,5 +1213,5 @@ The two cases `safe-commit-falls-behind-…` now check their set-up by listing a
 
 | Test | Change | Strictness |
 |---|---|---|
-| The seeds' consumer of a mirrored topic | OFFSET_OUT_OF_RANGE is excused for an offset that was uploaded before all metadata went back, while the topic is not tiered again. | **Looser** by just that [documented case](bugs/rare-seeds-stall.md). |
+| The seeds' consumer of a mirrored topic | OFFSET_OUT_OF_RANGE is excused for an offset that was uploaded before all metadata went back, while the metadata has no object of that partition. | **Looser** by just that [documented case](bugs/rare-seeds-stall.md). |
 | `producer_ids_never_repeat_and_transactions_are_refused` | Before cluster version 10 it expects NOT_COORDINATOR of InitProducerId, in place of UNSUPPORTED_VERSION. | As strict: the answer has changed. |
