@@ -452,18 +452,6 @@ impl Sim {
         self.waive_lost_decisions();
     }
 
-    /// Whether the record was uploaded before all metadata went back, and no object has been found again.
-    pub fn has_forgotten_upload(
-        &self,
-        partition: &crate::TopicPartition,
-        offset: shoal_base::Offset,
-    ) -> bool {
-        let (image, world) = (self.image(), self.world());
-        let id = world.id_of(partition).filter(|&id| image.tiers.get(id).is_none_or(|it| it.end == 0));
-        id.and_then(|id| world.checks.forgotten_tiers.get(id))
-            .is_some_and(|it| it.offsets().contains(&offset))
-    }
-
     /// Kills the broker, and empties these of its disks.
     pub fn wipe(&self, broker: BrokerId, drives: &[Drive]) {
         info!("* b{broker} is killed, and its {drives:?} wiped");

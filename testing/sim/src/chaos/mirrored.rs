@@ -207,7 +207,6 @@ impl Story {
             sim.sleep(dice.up_to(ms(200))).await;
             let from = dice.pick(&self.source).header().base_offset();
             let connection = route.connection().await;
-            let is_forgotten = sim.has_forgotten_upload(&self.partition, from);
             let read = match connection.end_of_epoch(&self.partition, LeaderEpoch(0)).await {
                 Ok(end) if end < from && !self.is_promotion_asked.get() => {
                     broken!(Offsets, "a consumer at {from} of a mirrored topic is sent back to {end}")
@@ -218,9 +217,7 @@ impl Story {
             };
             match read {
                 Ok(batches) => _ = self.check(from, &batches),
-                Err(Trouble::Refused(OffsetOutOfRange))
-                    if !self.is_promotion_asked.get() && !is_forgotten =>
-                {
+                Err(Trouble::Refused(OffsetOutOfRange)) if !self.is_promotion_asked.get() => {
                     broken!(
                         Offsets,
                         "a consumer at {from} of a mirrored topic is told that it is out of range"

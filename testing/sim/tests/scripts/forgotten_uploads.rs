@@ -113,14 +113,9 @@ fn metadata_that_forgets_the_tiering_of_a_topic_raises_an_alarm_and_all_is_serve
         sim.expect(secs(30), "an alarm is raised", || sim.image().losses().open() > 0).await;
         sim.sleep(secs(10)).await;
         assert_eq!(sim.image().losses().raised, 1);
-        // Seed 910006749 of c9f946a4. The check of mirrored topics excuses just the records that are not served.
-        let excused = || (0..20).filter(|&it| sim.has_forgotten_upload(&partition, it)).count();
-        let start = sim.earliest_offset(sim.leader_of(&partition).unwrap(), &partition).await.unwrap();
-        assert_eq!((start, excused()), (10, 10));
 
         sim.configure_topic("t", &config).await;
         sim.sleep(secs(3)).await;
-        assert_eq!(excused(), 0);
         assert_eq!(sim.within(secs(10), "a replay", sim.fetch_remote_batches(&partition)).await.len(), 10);
     });
 }
