@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::LeaderEpoch;
+
 const FOR_EVER: Duration = Duration::from_millis(i64::MAX as u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +31,8 @@ pub struct Retention {
     pub segment_age: Duration,
     /// The date of a forced promotion that left groups with records to read. Those age from then, and have no weight.
     pub renewed_unix_ms: Option<i64>,
+    /// Their last epoch. It tells them apart where they share a segment, an object or a time of arrival with later ones.
+    pub renewed_epoch: Option<LeaderEpoch>,
 }
 
 impl Retention {
@@ -71,6 +75,7 @@ impl Default for Retention {
             segment_bytes: 1 << 30,
             segment_age: 7 * DAY,
             renewed_unix_ms: None,
+            renewed_epoch: None,
         }
     }
 }

@@ -169,7 +169,8 @@ impl Group {
             }
             Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
                 self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
-                self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
+                let consumer = self.fence_of(&caller).map(|it| it.joined_over());
+                self.pending.add(cx, producer, number, consumer, positions).map(|()| Answer::Done)
             }
             Question::SafeOffsets(caller, wanted, viewer) => {
                 let reader = wanted.is_some().then_some(sender);
@@ -215,8 +216,8 @@ impl Group {
     pub fn end_transaction(&mut self, cx: &mut Context, ended: TransactionKey, commits: bool) {
         if commits {
             self.pending.drop_superseded_by(cx, ended);
-            for (id, position, fence) in self.pending.offsets_of(ended) {
-                self.offsets.commit_pending(cx, id, position, fence);
+            for (consumer, id, position, fence) in self.pending.offsets_of(ended) {
+                self.offsets.commit_pending(cx, consumer, id, position, fence);
             }
         }
         self.pending.drop_transaction(cx, ended);

@@ -11,7 +11,7 @@ use crate::fence::Fence;
 use crate::limits::OFFSET_BYTES;
 use crate::record::Key;
 use crate::since::Since;
-use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender};
+use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender, Tick};
 
 pub struct Entry {
     position: Position,
@@ -109,27 +109,34 @@ impl Offsets {
                 Some(old) => old.fence.after_commit(sender, is_member),
                 None => cx.fence_of_absent.after_first_commit(sender, is_member),
             };
-            self.save(cx, Some(sender), id, position, fence);
+            self.save(cx, Some(sender.opened), id, position, fence);
         }
         Ok(())
     }
 
     /// One of a transaction, which had room while it was pending. It keeps the fence that it got then, since the marker may
     /// come after the transaction's answer, and so after a plain commit that follows it.
-    pub fn commit_pending(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
+    pub fn commit_pending(
+        &mut self,
+        cx: &mut Context,
+        consumer: Option<Tick>,
+        id: PartitionId,
+        position: Position,
+        fence: Fence,
+    ) {
         let fence = self.entries.get(&id).map_or(fence, |old| old.fence.along_with(fence).by_transaction());
-        self.save(cx, None, id, position, fence);
+        self.save(cx, consumer, id, position, fence);
     }
 
     fn save(
         &mut self,
         cx: &mut Context,
-        sender: Option<Sender>,
+        consumer: Option<Tick>,
         id: PartitionId,
         position: Position,
         fence: Fence,
     ) {
-        let moved = self.entries.get(&id).filter(|old| !old.is_redone_by(sender, position.offset));
+        let moved = self.entries.get(&id).filter(|old| !old.is_redone_by(consumer, position.offset));
         let safe = moved.and_then(|old| old.safe_in(cx, id)).filter(|&safe| safe < position.offset);
         self.save_with(cx, id, position, safe, fence);
     }

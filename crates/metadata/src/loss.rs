@@ -97,8 +97,14 @@ impl Image {
     pub fn retention_of(&self, topic: &Topic) -> Retention {
         let renewal = topic.mirror.as_ref().and_then(|_| self.copy_note(topic.uuid, CopyNote::UNREAD));
         let renewed_unix_ms = renewal.and_then(|date| date.parse().ok());
-        let retention =
-            Retention { grace: self.settings().retention_grace, renewed_unix_ms, ..topic.config.retention };
+        let promoted = renewed_unix_ms.and(topic.mirror.as_ref());
+        let renewed_epoch = promoted.map(|it| shoal_base::LeaderEpoch(it.first_epoch.0 - 1));
+        let retention = Retention {
+            grace: self.settings().retention_grace,
+            renewed_unix_ms,
+            renewed_epoch,
+            ..topic.config.retention
+        };
         // Nobody can configure the brokers' own topics.
         match self.holds_expiry() && !Topic::is_internal(&topic.name) {
             true => retention.suspended(),

@@ -37,6 +37,11 @@ impl Tier {
         self.start == self.end
     }
 
+    /// Until anything is known of the store: where a leader's log began when the topic was tiered, or 0.
+    pub fn untiered_start(&self) -> Option<Offset> {
+        (self.end == 0).then_some(self.local_before)
+    }
+
     /// What two tiers of one history say together, in whichever order they were made.
     pub fn merged(self, other: Self) -> Self {
         Self {

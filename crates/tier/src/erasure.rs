@@ -4,6 +4,7 @@
 //! there, and goes once the new one has been read back.
 
 use std::cmp::Reverse;
+use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use shoal_records::retain;
 use shoal_storage::History;
 
 use crate::job::{Failure, Outcome, Place};
-use crate::listing::PAGE;
+use crate::listing::{Listing, PAGE, Past};
 use crate::name::{Name, key_after};
 use crate::object::{Contents, Index, open, past_in};
 
@@ -24,7 +25,8 @@ impl Place<'_> {
         Range { start, end }: Range<Offset>,
         attempt: (LeaderEpoch, u64),
     ) -> Result<Outcome, Failure> {
-        let page = self.list(history, start, PAGE.get())?;
+        let mut page = self.list(history, start, PAGE.get())?;
+        page.overhanging = self.overhanging(&page, start)?;
         let names = || page.having(start).map(|it| it.name);
         // A later leader's may be garbled, and would outrank ours.
         if names().any(|it| it.rewrite > Some(attempt)) {
@@ -59,6 +61,24 @@ impl Place<'_> {
             return Ok(Outcome::Unfinished);
         }
         Ok(Outcome::Finished)
+    }
+
+    /// The objects that are named by the start, though their first batch may have records before it. One that tells its
+    /// past, or that an erasure has made, was [thinned](thin).
+    pub fn overhanging(&self, page: &Listing, start: Offset) -> io::Result<Vec<Name>> {
+        let mut found = Vec::new();
+        for name in page.having(start).filter(|it| start > 0 && it.has_its_size).map(|it| it.name) {
+            if name.base == start
+                && name.rewrite.is_none()
+                && let Some(first) =
+                    self.get_if_there(&name.key(self.folder), Some(0..size_of::<Offset>() as u64))?
+                && first.first_chunk().is_some_and(|&it| Offset::from_be_bytes(it) < start)
+                && matches!(self.read_past(&name)?, Past::Untold)
+            {
+                found.push(name);
+            }
+        }
+        Ok(found)
     }
 
     fn is_sound(&self, name: &Name) -> Result<bool, Failure> {

@@ -298,7 +298,7 @@ impl Place<'_> {
         self.read(name, name.bytes..name.bytes.saturating_add(name.index_bytes.into()))
     }
 
-    fn read_past(&self, name: &Name) -> io::Result<Past> {
+    pub fn read_past(&self, name: &Name) -> io::Result<Past> {
         let index = self.bytes_of_index(name)?.filter(|it| Index::read(name, it).is_some());
         Ok(index.map_or(Past::Unreadable, |it| past_in(&it).map_or(Past::Untold, Past::Told)))
     }
@@ -432,8 +432,12 @@ impl Place<'_> {
             self.store.delete(&dead)?;
         }
         self.store.discard_unfinished(self.folder, Some(&key_after(self.folder, start)))?;
-        let has_enough = page.is_enough_for(PAGE.get());
-        Ok(if has_enough { Outcome::Listing(Listing { after: start, ..page }) } else { Outcome::Unfinished })
+        if !page.is_enough_for(PAGE.get()) {
+            return Ok(Outcome::Unfinished);
+        }
+        // An object that cannot be read must still expire. The next sweep looks again.
+        let overhanging = self.overhanging(&page, start).unwrap_or_default();
+        Ok(Outcome::Listing(Listing { after: start, overhanging, ..page }))
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Listing {
     pub is_whole: bool,
     /// The log's history, if the objects have added to it.
     pub traced: Option<History>,
+    /// Those that were found to have records before their base, as release 0.3.0 uploaded them.
+    pub overhanging: Vec<Name>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -143,8 +145,9 @@ impl Listing {
         let is_repeated = move |name: &Name| {
             self.having(start).any(|it| it.name.is_form_of(name) && name.rewrite < it.name.rewrite)
         };
+        let is_cut = move |name: &Name| name.base < start || self.overhanging.contains(name);
         self.having(start)
-            .filter(move |it| (it.name.base < start || is_repeated(&it.name)) && it.until == it.name.end)
+            .filter(move |it| (is_cut(&it.name) || is_repeated(&it.name)) && it.until == it.name.end)
             .map(|it| it.name)
     }
 

@@ -58,9 +58,9 @@ impl Name {
         (self.bytes_before.saturating_add(self.bytes), self.max_timestamp_before.max(self.vintage.timestamp))
     }
 
-    /// Of two objects with one offset, the greater counts.
+    /// Of two objects with one offset, the greater counts. An erasure may keep the base, and its object is unchecked at first.
     pub fn rank(&self) -> impl Ord + use<> {
-        (self.upload, -self.base, self.rewrite)
+        (self.upload, -self.base, self.rewrite.is_none(), self.rewrite)
     }
 
     /// Whether both come from one upload.

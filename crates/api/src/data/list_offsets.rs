@@ -7,6 +7,7 @@
 //! had its share of a poll, since every partition may have a large batch to decompress, and during the pauses of [`SearchTime`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -225,7 +226,7 @@ impl Lookups {
                     is_postponed = after >= SEARCH_BYTES_A_POLL;
                     found
                 }
-                (_, Wanted::EndOfEpoch(asked)) => question.end_of_epoch(asked, replicas),
+                (_, Wanted::EndOfEpoch(asked)) => question.end_of_epoch(asked, reader, replicas),
                 (_, Wanted::WholeLog) => Ok(Some(NOTHING)),
             };
             match (answer.transpose(), question.id) {
@@ -299,6 +300,8 @@ pub(super) struct Question {
     epoch: i32,
     wanted: Wanted,
     search: Option<Search>,
+    /// The offsets among which the promotion is still being looked for.
+    bisected: Option<Range<Offset>>,
 }
 
 #[derive(Clone, Copy)]
@@ -318,7 +321,7 @@ impl Question {
         epoch: i32,
         wanted: Wanted,
     ) -> Self {
-        Self { topic, index, id, epoch, wanted, search: None }
+        Self { topic, index, id, epoch, wanted, search: None, bisected: None }
     }
 
     fn first_read(&self, reader: Reader) -> Option<Read> {
@@ -369,7 +372,12 @@ impl Question {
     }
 
     /// To hear that its epoch never was, or ended before what it has read, makes a consumer skip or repeat records.
-    fn end_of_epoch(&self, asked: i32, replicas: &Replicas) -> Result<Option<Found>, ErrorCode> {
+    fn end_of_epoch(
+        &mut self,
+        asked: i32,
+        reader: Reader,
+        replicas: &mut Replicas,
+    ) -> Result<Option<Found>, ErrorCode> {
         let Leading { epoch, epoch_start, high_watermark, log, .. } =
             leading_in(replicas, self.id?, self.epoch)?;
         let (id, image) = (self.id?, replicas.image());
@@ -383,7 +391,13 @@ impl Question {
                 // A log that begins behind the object store's records may know nothing of their epochs.
                 let forgotten = topic.filter(|_| log.end_of_epoch(last).is_none());
                 let noted = forgotten.and_then(|it| image.noted_end(CopyNote::ENDS, it.uuid, id.index));
-                (asked, log.first_batch_after(last).min(noted.unwrap_or(Offset::MAX)).max(log.kept_from()))
+                let (start, most) = (log.kept_from(), log.first_batch_after(last));
+                if forgotten.is_some() && noted.is_none() && start < most && most <= log.start() {
+                    let offsets = self.bisected.get_or_insert(start..most);
+                    let end = end_of_epoch_in_store(replicas, reader, id, last, offsets)?;
+                    return Ok(end.map(|it| Found { offset: it.max(start), time: -1, epoch: asked }));
+                }
+                (asked, most.min(noted.unwrap_or(Offset::MAX)).max(start))
             }
             // A successor may lack what is not committed, and no consumer has read that.
             _ if asked == epoch.0 => (asked, high_watermark.max(epoch_start)),
@@ -460,6 +474,28 @@ fn knows_end_of(leading: &Leading<'_>, epoch: i32) -> bool {
     epoch < 0 || leading.log.first_batch_after(LeaderEpoch(epoch)) < leading.high_watermark
 }
 
+/// By the batches themselves. The end lies within these offsets or just behind them, and each read halves them.
+fn end_of_epoch_in_store(
+    replicas: &mut Replicas,
+    reader: Reader,
+    id: PartitionId,
+    epoch: LeaderEpoch,
+    offsets: &mut Range<Offset>,
+) -> Result<Option<Offset>, ErrorCode> {
+    while offsets.start < offsets.end {
+        let middle = offsets.start.midpoint(offsets.end);
+        let read = Read { reader, ..Read::by_broker(id, middle, 1) };
+        let Poll::Ready(span) = replicas.read(read).map_err(code_of)? else { return Ok(None) };
+        let header =
+            span.pieces.iter().flat_map(|it| it.headers()).next().ok_or(ErrorCode::KafkaStorageError)?;
+        match header.leader_epoch() <= epoch {
+            true => offsets.start = header.end_offset().max(middle + 1),
+            false => offsets.end = header.base_offset().min(middle),
+        }
+    }
+    Ok(Some(offsets.end))
+}
+
 /// For the first record at or after a time.
 struct Search {
     reader: Reader,
@@ -478,7 +514,7 @@ impl Search {
         &mut self,
         replicas: &mut Replicas,
         id: PartitionId,
-        readable: std::ops::Range<Offset>,
+        readable: Range<Offset>,
         searched_bytes: &mut usize,
     ) -> Result<Option<Found>, ErrorCode> {
         while *searched_bytes < SEARCH_BYTES_A_POLL {

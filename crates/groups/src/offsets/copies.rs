@@ -8,15 +8,15 @@ use shoal_metadata::{CommitCopy, Mirror, Topic};
 use super::{Entry, Offsets};
 use crate::context::Context;
 use crate::record::Key;
-use crate::{Committed, Position, Refusal, Sender, Viewer};
+use crate::{Committed, Position, Refusal, Sender, Tick, Viewer};
 
 /// What readers have been told of a copied commit that is not safe yet. Any of them may be a monitor.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Given {
     /// The furthest offset beyond the safe one.
     pub newest: Option<NonZeroI64>,
-    /// The last connection that got the safe one.
-    safe_to: Option<u64>,
+    /// When the last connection that got the safe one was opened.
+    safe_to: Option<Tick>,
 }
 
 impl Entry {
@@ -31,10 +31,10 @@ impl Entry {
     }
 
     /// Whether the group's first own commit is seen to have begun at the safe offset. Any other may have skipped work.
-    /// A transaction has no sender, since it does not come over its consumer's connection.
-    pub(super) fn is_redone_by(&self, sender: Option<Sender>, offset: Offset) -> bool {
+    /// `consumer` tells the connection of the consumer whose work it is, if that is known.
+    pub(super) fn is_redone_by(&self, consumer: Option<Tick>, offset: Offset) -> bool {
         self.is_copied()
-            && self.given.safe_to.is_some_and(|reader| sender.is_none_or(|it| it.connection == reader))
+            && self.given.safe_to.is_some_and(|reader| consumer == Some(reader))
             && self.newest_given().is_none_or(|newest| offset < newest)
     }
 
@@ -105,7 +105,7 @@ impl Offsets {
                 }
                 Viewer::Consumer(_) => {
                     *position = entry.taken_back_to(safe);
-                    entry.given.safe_to = reader.map(|it| it.connection).or(entry.given.safe_to);
+                    entry.given.safe_to = reader.map(|it| it.opened).or(entry.given.safe_to);
                 }
             }
         }

@@ -51,6 +51,7 @@ impl TopicConfig {
             segment_age: segment_age.map_or(total.segment_age, |it| it.min(total.segment_age)),
             segment_bytes: segment_bytes.map_or(total.segment_bytes, |it| it.min(total.segment_bytes)),
             renewed_unix_ms: None,
+            renewed_epoch: None,
             ..total
         }
     }

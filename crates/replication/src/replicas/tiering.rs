@@ -32,7 +32,10 @@ impl Replicas {
         if remote.is_some() != cx.log(id).remote().is_some() {
             cx.expiries.call_off(id);
         }
-        if cx.store.set_remote(id, remote) {
+        let untiered_start = tier.and_then(|it| it.untiered_start());
+        if cx.store.set_remote(id, remote)
+            | untiered_start.is_some_and(|it| cx.store.learn_untiered_start(id, it))
+        {
             cx.notices.push_back(Notice::Readable(id));
         }
         let shortfall =

@@ -128,11 +128,13 @@ impl Log {
             return (start, None);
         }
         let mut bytes = retention.max_bytes.map_or(0, |_| self.least_committed_bytes());
-        let is_renewed = |it: &Vintage| Some(it.arrived.unix_ms) < retention.renewed_unix_ms;
+        let renewed_end = retention.renewed_epoch.map_or(0, |it| self.first_batch_after(it));
         let mut weightless_until = 0;
-        for (end, size, _) in
-            self.expiring_parts().take_while(|it| retention.max_bytes.is_some() && is_renewed(&it.2))
-        {
+        for (end, size, vintage) in self.expiring_parts().take_while(|_| retention.max_bytes.is_some()) {
+            let is_later = retention.renewed_unix_ms <= Some(vintage.arrived.unix_ms);
+            if is_later && renewed_end <= weightless_until.max(start) {
+                break;
+            }
             (weightless_until, bytes) = (end, bytes.saturating_sub(size));
         }
         for (end, size, vintage) in self.expiring_parts().take_while(|it| it.0 <= limit) {

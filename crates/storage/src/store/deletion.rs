@@ -56,6 +56,12 @@ impl Store {
         has_changed
     }
 
+    /// Another replica began here when the topic was tiered. Returns whether this log is now known to be newly tiered too.
+    pub fn learn_untiered_start(&mut self, id: PartitionId, start: Offset) -> bool {
+        let log = self.logs.get_mut(&id).expect("the log is open");
+        log.start() == start && log.untiered_start.replace(start) != Some(start) && log.is_newly_tiered()
+    }
+
     /// The producer's open transaction is no longer [spared](crate::Log::spared_from).
     pub fn stop_sparing(&mut self, id: PartitionId, producer: i64) {
         self.logs.get_mut(&id).into_iter().for_each(|log| log.stop_sparing(producer));

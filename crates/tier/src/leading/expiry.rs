@@ -40,7 +40,9 @@ pub struct Expiry {
     /// The tier's end, and when this leader first saw it there. Every object is older.
     newest: Option<(Offset, ClusterTime)>,
     /// An offset, and the most of the tier's bytes that can lie before it.
-    pub counted: Option<Count>,
+    counted: Option<Count>,
+    /// Likewise, where the records end that a forced promotion has renewed. They have no weight.
+    renewed: Option<Count>,
     /// A new start, and the uptime at which it was found.
     found: Option<(Offset, i64)>,
 }
@@ -48,6 +50,10 @@ pub struct Expiry {
 impl Expiry {
     pub fn call_off(&mut self) {
         self.found = None;
+    }
+
+    pub fn forget_counts(&mut self) {
+        (self.counted, self.renewed) = (None, None);
     }
 
     pub fn sweep_again(&mut self) {
@@ -128,17 +134,38 @@ impl Led {
         }
     }
 
-    /// Whether the limit is reached without so many of the tier's bytes.
+    /// Where the renewed records end, while any are kept, and their count if there is one.
+    fn renewed(&self, log: &Log) -> Option<(Offset, Option<u64>)> {
+        let end = Some(log.first_batch_after(self.retention.renewed_epoch?))
+            .filter(|&it| self.wanted.start < it)?;
+        Some((end, self.expiry.renewed.filter(|it| it.0 == end).map(|it| it.1)))
+    }
+
+    pub(super) fn handle_count(&mut self, log: &Log, count: Count) {
+        self.expiry.counted = Some(count);
+        if self.renewed(log).is_some_and(|it| it.0 == count.0) {
+            self.expiry.renewed = Some(count);
+        }
+    }
+
+    /// Whether the limit is reached without so many of the tier's bytes, and without any renewed records.
     fn can_spare(&self, log: &Log, bytes: u64) -> bool {
-        let later =
-            || self.wanted.bytes.saturating_sub(bytes) + log.least_committed_bytes_after(self.wanted.end);
+        let later = || {
+            let (end, renewed) = self.renewed(log).unwrap_or((0, Some(0)));
+            renewed.map_or(0, |it| self.wanted.bytes.saturating_sub(bytes.max(it)))
+                + log.least_committed_bytes_after(self.wanted.end.max(end))
+        };
         self.limits().and_then(|it| it.max_bytes).is_some_and(|most| later() >= most)
     }
 
-    /// The end of the oldest object, if only its own name says that it is too much.
+    /// The end of the renewed records, or of the oldest object if only its own name says that it is too much.
     pub(super) fn offset_to_count_from(&self, log: &Log) -> Option<Offset> {
         let oldest =
             self.expiry.oldest.filter(|it| self.wanted.start < it.until && !self.expiry.is_found())?;
+        self.limits()?.max_bytes?;
+        if let Some((end, None)) = self.renewed(log).filter(|it| it.0 < self.wanted.end) {
+            return Some(end);
+        }
         let is_unsure = count_past(self.expiry.counted, &oldest).is_none();
         (is_unsure && self.can_spare(log, oldest.name.totals().0)).then_some(oldest.until)
     }

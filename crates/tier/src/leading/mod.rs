@@ -329,6 +329,13 @@ impl Leading {
                     led.review_expiry(log, time);
                     self.unconfirmed.extend(led.expiry.is_found().then_some(id));
                 }
+                if log.is_newly_tiered()
+                    && image.version >= Version::THIRD
+                    && led.wanted.untiered_start().is_some_and(|it| it < log.start())
+                {
+                    led.wanted.local_before = log.start();
+                    changed.push(id);
+                }
                 rest = REVIEW;
                 continue;
             }
@@ -381,12 +388,12 @@ impl Leading {
                 self.to_list.extend(led.offset_to_count_from(log).map(|_| id));
             }
             (Purpose::Count(from, total), Some(Outcome::Bytes(bytes))) => {
-                led.expiry.counted = Some((from, total.saturating_sub(bytes)));
+                led.handle_count(log, (from, total.saturating_sub(bytes)));
                 self.to_list.insert(id);
             }
             (Purpose::Gap(local_start), Some(Outcome::Listing(listing))) => {
                 led.close_gap(log, local_start, &listing);
-                led.expiry.counted = None;
+                led.expiry.forget_counts();
                 self.note_change(id, time);
             }
             (Purpose::Erasure, Some(Outcome::Finished)) => {

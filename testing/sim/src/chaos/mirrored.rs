@@ -300,9 +300,6 @@ impl Story {
         let state = || sim.state_of(partition).expect("it exists");
         sim.expect(TIME_TO_REPAIR, "a move that has just begun ends", || !state().is_moving()).await;
         let state = state();
-        // A blank leader of a tiered topic knows only that its own epoch begins where the objects end.
-        let local_start = state.leader.and_then(|it| sim.log_of(it, partition)).map(|log| log.start);
-        let has_lost_its_epochs = may_have_lost && Some(of_source) <= local_start;
         let mut holders = vec![(CONSUMER.to_owned(), 0, served)];
         for broker in state.in_sync() {
             let id = sim.world().id_of(partition).expect("it exists");
@@ -327,9 +324,7 @@ impl Story {
                     self.acknowledged.get()
                 );
             }
-            if of_source != copied && !(has_lost_its_epochs && copied < of_source)
-                || state.epoch <= self.source_epoch.get()
-            {
+            if of_source != copied || state.epoch <= self.source_epoch.get() {
                 broken!(
                     Offsets,
                     "the source's epochs are said to end at {of_source}, and not {copied}, in {}",

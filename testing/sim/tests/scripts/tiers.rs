@@ -625,3 +625,18 @@ fn the_next_leader_of_a_newly_tiered_topic_needs_no_store() {
 fn a_restarted_leader_of_a_newly_tiered_topic_needs_no_store() {
     expect_start_of_newly_tiered_topic_at(A);
 }
+
+#[test]
+fn a_late_replica_of_a_newly_tiered_topic_needs_no_store() {
+    apart_on(with_store(8), async move |sim| {
+        let partition = tier_while_the_store_is_away(sim).await;
+        sim.wipe(B, &[Drive::Logs]);
+        sim.start(B);
+        sim.sleep(secs(60)).await;
+        sim.cut_power(A);
+        sim.sleep(secs(30)).await;
+        assert_eq!(sim.leader_of(&partition), Some(B));
+        assert_eq!(sim.earliest_offset(B, &partition).await.ok(), Some(10), "the start waits for the store");
+        sim.heal_store();
+    });
+}
