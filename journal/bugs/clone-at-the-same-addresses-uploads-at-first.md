@@ -1,17 +1,15 @@
 # clone-at-the-same-addresses-uploads-at-first
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A clone with its original's addresses can upload to the original's store for its first 8 s. The original then raises a false loss alarm.
-
-**Met:** in rare faults.
-
-**Test:** `clone-at-the-same-addresses-uploads-at-first`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** reading [the fix for other addresses](clone-uploads-into-productions-store.md).
 
-**How it showed.** A clone in a network of its own took 50 records just after its start. Its original had lost nothing, and later raised a loss alarm. If the clone was written to 30 s later, there was none.
+**How it showed.** A clone in a network of its own took 50 records just after its start. Its original had lost nothing, and later raised a loss alarm.
 
-**Cause:** Until the pulse beats again, the clone looks like the original after a blackout.
+**The cause.** Until the pulse beat again, the clone looked like the original after a blackout, and uploaded.
 
-**A fix to try:** Uploads wait until the run holds the store, as deletions do. That delays them by 15 s after every blackout.
+**The fix.** Uploads wait until the run holds the store, as deletions do.
+
+**The tests.** The case.
+
+**The cost.** After a restart of all brokers, uploads begin 15 s later. No write or read waits for them.

@@ -1,15 +1,15 @@
 # early-promotion-has-no-noted-end
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A tiered partition that was promoted before cluster version 11, and has lost every disk, tells too high an end for its source's epochs, so a consumer that was ahead is not told.
-
-**Met:** in rare faults.
-
-**Test:** `early-promotion-has-no-noted-end`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** reasoning, while [its sibling](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md) was fixed.
 
-**How it showed.** An upgraded standby was forced at offset 10, and its version was then raised. After it had lost every disk, it said that the source's epoch had ended at 109. If the version was raised before the promotion, it said 10.
+**How it showed.** An upgraded standby was forced at offset 10, and its version was then raised. After it had lost every disk, it said that the source's epoch had ended at 109.
 
-Such a promotion has noted no end. Nor does the simulator's, so the seeds still excuse this for such a partition.
+**The cause.** A promotion before cluster version 11 notes no end, and a blank leader has no history.
+
+**The fix.** Each batch in the store has its epoch. A leader that has neither a note nor a history bisects them.
+
+**The tests.** The case. The seeds no longer excuse such an answer.
+
+**The cost.** In such a partition that question takes a few dozen reads at most. While the store is away, or lacks an object that is needed, it gets an error that clients retry.

@@ -8,7 +8,7 @@
 
 **The cause.** A group's first own commit ended its safe one unless the group was marked as moved. Any reader that was given the safe commit cleared that mark, and so did a newer copied commit. A group that never asked for its commit never got it.
 
-**The fix.** The burden of proof is reversed. The safe commit stays unless the committer's own connection was given it, and the commit lies before any newer offset that a reader was given. The mark lasts until that offset is safe. A listing of all commits changes nothing. A transaction's commit comes over another connection, so for it any reader of that partition counts.
+**The fix.** The burden of proof is reversed. The safe commit stays unless the committer's own connection was given it, and the commit lies before any newer offset that a reader was given. The mark lasts until that offset is safe. A listing of all commits changes nothing. A transaction's commit comes over another connection, so for it [its member's counts](monitor-hides-a-moved-transactional-group.md).
 
 **The tests.** The case, `neither_a_monitor_nor_a_newer_copy_hides_that_a_group_has_moved` and `only_a_consumer_that_was_given_the_safe_commit_ends_it`.
 

@@ -8,7 +8,7 @@
 
 **The cause.** A new leader could not tell deleted records from uploads that the metadata has forgotten.
 
-**The fix.** Every replica remembers where its log started when the topic was tiered, and settles that start as it would have before. From cluster version 11 it keeps that on its disk, until the tier meets the log. [A replica that never saw the topic untiered](late-replica-of-a-newly-tiered-topic-needs-the-store.md) still waits.
+**The fix.** Every replica remembers where its log started when the topic was tiered, and settles that start as it would have before. From cluster version 11 it keeps that on its disk, until the tier meets the log. [A replica that never saw the topic untiered](late-replica-of-a-newly-tiered-topic-needs-the-store.md) was mended later.
 
 Two ways without new bytes were rejected. A log's tier start is recalled to the metadata, which would delete forgotten uploads. And a floor may stem from local trimming, so it does not show a deletion.
 

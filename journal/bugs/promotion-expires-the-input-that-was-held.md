@@ -8,7 +8,7 @@
 
 **The cause.** The promotion turned retention on, and the held records were overdue at once.
 
-**The fix.** From cluster version 11 on, a forced promotion notes its date in each topic where a group has records left to read. Those records age from that date, and do not count towards `retention.bytes`. Compaction waits for `delete.retention.ms`, or for an hour if that is less. [A tiered topic's limit of size](promotion-trims-a-held-tiered-input.md) is a matter of its own.
+**The fix.** From cluster version 11 on, a forced promotion notes its date in each topic where a group has records left to read. Those records age from that date, and do not count towards `retention.bytes`. Compaction waits for `delete.retention.ms`, or for an hour if that is less. [A tiered topic's limit of size](promotion-trims-a-held-tiered-input.md) was a matter of its own.
 
 **The tests.** The case, and `overdue_records_outlast_a_forced_promotion_but_not_for_good`.
 

@@ -1,13 +1,15 @@
 # promotion-trims-a-held-tiered-input
 
-**Status:** open, not reproduced. **Kind:** A.
+**Status:** fixed. **Kind:** A.
 
-**What is left:** After a forced promotion, `retention.bytes` of a tiered topic applies at once to input that the standby had held for a group. Raise it before you promote.
+**Found by:** reading, while [its sibling](promotion-expires-the-input-that-was-held.md) was fixed.
 
-**Met:** in rare faults.
+**How it showed.** A group had 100 records left at a forced promotion, and 20 more were written. `retention.bytes` left 47 of them. The control, which is not tiered, kept only 37.
 
-**Found by:** reading, while [its sibling](promotion-expires-the-input-that-was-held.md) was fixed. No test shows this yet.
+**The cause.** The tier counted its objects' bytes without regard for the promotion. A local log told the held records by their time of arrival, which is that of the newest record beside them.
 
-**Cause:** The tier counts its objects' bytes without regard for the date of the promotion.
+**The fix.** Both go by the epochs. The tier counts the objects behind the promotion once, and only those have weight. A segment or an object with any held record has none.
 
-**A fix to try:** Note the tier's count of bytes at the promotion, and count from there.
+**The tests.** The case, which also checks that the limit applies again.
+
+**The cost.** One more listing for each leader of such a partition, and room for one more segment.

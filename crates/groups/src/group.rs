@@ -140,7 +140,7 @@ impl Group {
             Question::Leave(callers) if !self.consumer.is_empty() => Ok(self.consumer.remove(cx, &callers)),
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
-            Question::Beat(beat) => self.consumer.beat(cx, beat),
+            Question::Beat(beat) => self.consumer.beat(cx, sender, beat),
             Question::Copy(copies) => self.offsets.copy(cx, sender, copies).map(|()| Answer::Done),
             // It was let in before a promotion closed the topic, which may since have had its last look at the offsets.
             Question::Commit(_, positions) | Question::CommitInTransaction(_, positions, _)
@@ -169,7 +169,8 @@ impl Group {
             }
             Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
                 self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
-                let consumer = self.fence_of(&caller).map(|it| it.joined_over());
+                let classic = self.classic.fence_of(&caller).map(|it| it.joined_over());
+                let consumer = classic.or_else(|| self.consumer.connection_of(&caller.member));
                 self.pending.add(cx, producer, number, consumer, positions).map(|()| Answer::Done)
             }
             Question::SafeOffsets(caller, wanted, viewer) => {
