@@ -140,7 +140,7 @@ impl Group {
             Question::Leave(callers) if !self.consumer.is_empty() => Ok(self.consumer.remove(cx, &callers)),
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
-            Question::Beat(beat) => self.consumer.beat(cx, beat),
+            Question::Beat(beat) => self.consumer.beat(cx, sender, beat),
             Question::Copy(copies) => self.offsets.copy(cx, sender, copies).map(|()| Answer::Done),
             // It was let in before a promotion closed the topic, which may since have had its last look at the offsets.
             Question::Commit(_, positions) | Question::CommitInTransaction(_, positions, _)
@@ -169,7 +169,9 @@ impl Group {
             }
             Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
                 self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
-                self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
+                let classic = self.classic.fence_of(&caller).map(|it| it.joined_over());
+                let consumer = classic.or_else(|| self.consumer.connection_of(&caller.member));
+                self.pending.add(cx, producer, number, consumer, positions).map(|()| Answer::Done)
             }
             Question::SafeOffsets(caller, wanted, viewer) => {
                 let reader = wanted.is_some().then_some(sender);
@@ -215,8 +217,8 @@ impl Group {
     pub fn end_transaction(&mut self, cx: &mut Context, ended: TransactionKey, commits: bool) {
         if commits {
             self.pending.drop_superseded_by(cx, ended);
-            for (id, position, fence) in self.pending.offsets_of(ended) {
-                self.offsets.commit_pending(cx, id, position, fence);
+            for (consumer, id, position, fence) in self.pending.offsets_of(ended) {
+                self.offsets.commit_pending(cx, consumer, id, position, fence);
             }
         }
         self.pending.drop_transaction(cx, ended);
