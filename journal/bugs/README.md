@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (636)
+## Fixed (649)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -58,6 +58,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
   [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
+  [monitor-hides-a-moved-transactional-group](monitor-hides-a-moved-transactional-group.md),
   [monitor-makes-a-moved-group-skip-work](monitor-makes-a-moved-group-skip-work.md),
   [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
   [needless-refusal-tears-a-transaction-of-kafkajs](needless-refusal-tears-a-transaction-of-kafkajs.md),
@@ -75,7 +76,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
   [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
-  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
+  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
+  [read-errors-for-a-moment](read-errors-for-a-moment.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md), [recreated-topic](recreated-topic.md),
   [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
   [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
@@ -85,7 +87,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
   [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [safe-commit-falls-behind-the-start](safe-commit-falls-behind-the-start.md),
-  [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md),
+  [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md), [seal-can-be-forged](seal-can-be-forged.md),
+  [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md),
   [send-after-a-refusal-commits-half-a-transaction](send-after-a-refusal-commits-half-a-transaction.md),
   [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
   [single-copy-deletes-input-whose-output-it-lacks](single-copy-deletes-input-whose-output-it-lacks.md), [single-copy-unmounted](single-copy-unmounted.md),
@@ -112,9 +115,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Wrong answers:** [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
   [alarm-before-the-next-read](alarm-before-the-next-read.md),
   [another-brokers-fast-clock-refuses-certificates](another-brokers-fast-clock-refuses-certificates.md),
-  [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
-  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md),
-  [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
+  [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
+  [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
+  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
+  [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
   [closed-source-commits-a-transactions-offsets](closed-source-commits-a-transactions-offsets.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
@@ -129,11 +133,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
   [deposed-leader-takes-a-commit-back](deposed-leader-takes-a-commit-back.md), [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md),
   [drain-overlooks-set-aside-records](drain-overlooks-set-aside-records.md), [drained-too-soon](drained-too-soon.md),
-  [empty-answer-before-the-end](empty-answer-before-the-end.md), [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md),
-  [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md), [evicted-retry-stored-twice](evicted-retry-stored-twice.md),
-  [eviction-without-evicting](eviction-without-evicting.md), [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md),
-  [false-truncation](false-truncation.md), [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md),
-  [follow-new-partition](follow-new-partition.md), [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
+  [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md), [empty-answer-before-the-end](empty-answer-before-the-end.md),
+  [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md), [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md),
+  [evicted-retry-stored-twice](evicted-retry-stored-twice.md), [eviction-without-evicting](eviction-without-evicting.md),
+  [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
+  [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
+  [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
   [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md), [force-acts-on-old-risk](force-acts-on-old-risk.md),
   [force-understates-loss](force-understates-loss.md),
   [forced-tier-tells-a-wrong-end-of-the-sources-epoch](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md),
@@ -196,7 +201,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md),
   [verify-passes-a-group-that-went-back-to-the-source](verify-passes-a-group-that-went-back-to-the-source.md),
   [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md),
-  [whole-restore-after-one-topic-drops-access](whole-restore-after-one-topic-drops-access.md), [wiped-seeds-found-again](wiped-seeds-found-again.md).
+  [whole-restore-after-one-topic-drops-access](whole-restore-after-one-topic-drops-access.md), [wide-sarama-stores-twice](wide-sarama-stores-twice.md),
+  [wiped-seeds-found-again](wiped-seeds-found-again.md).
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md),
   [abort-after-a-lost-request-ends-librdkafka](abort-after-a-lost-request-ends-librdkafka.md),
   [abort-of-librdkafka-stalls-the-next-transaction](abort-of-librdkafka-stalls-the-next-transaction.md),
@@ -232,6 +238,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [killed-follower-strands-kafkajs](killed-follower-strands-kafkajs.md),
   [last-records-wait-for-each-open-transaction](last-records-wait-for-each-open-transaction.md),
   [late-heartbeat-undoes-a-later-subscription](late-heartbeat-undoes-a-later-subscription.md),
+  [late-replica-of-a-newly-tiered-topic-needs-the-store](late-replica-of-a-newly-tiered-topic-needs-the-store.md),
   [leader-of-two-copies-stalls-again-and-again](leader-of-two-copies-stalls-again-and-again.md), [leftovers-hide-an-object](leftovers-hide-an-object.md),
   [librdkafka-hangs-after-a-blackout](librdkafka-hangs-after-a-blackout.md), [lone-successor-never-compacts](lone-successor-never-compacts.md),
   [lone-successor-stalls-java-consumer](lone-successor-stalls-java-consumer.md), [lone-survivor-cannot-use-its-deed](lone-survivor-cannot-use-its-deed.md),
@@ -318,8 +325,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md),
   [doubt-of-a-deleted-topic-fails-every-backup](doubt-of-a-deleted-topic-fails-every-backup.md), [drained-broker-rejoins](drained-broker-rejoins.md),
   [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
-  [emptied-log-stays-cramped](emptied-log-stays-cramped.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
-  [erasure-skips-objects](erasure-skips-objects.md), [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
+  [emptied-log-stays-cramped](emptied-log-stays-cramped.md), [empty-policy-refuses-delete-records](empty-policy-refuses-delete-records.md),
+  [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md), [erasure-skips-objects](erasure-skips-objects.md),
+  [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
   [fatal-error-is-no-json](fatal-error-is-no-json.md), [follower-with-slow-syncs-leaves-at-once](follower-with-slow-syncs-leaves-at-once.md),
@@ -349,15 +357,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
   [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md),
   [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md),
-  [overloaded-proxy](overloaded-proxy.md), [pattern-dialect](pattern-dialect.md), [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md),
-  [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md),
-  [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md),
-  [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md), [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
-  [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
+  [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md), [overloaded-proxy](overloaded-proxy.md),
+  [pattern-dialect](pattern-dialect.md), [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md),
+  [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md),
+  [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
+  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
   [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
   [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
-  [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
-  [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
+  [reload-renews-a-dead-members-session](reload-renews-a-dead-members-session.md), [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md),
+  [repeated-damage-voids-election](repeated-damage-voids-election.md), [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md),
+  [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [retired-address-admitted](retired-address-admitted.md),
@@ -372,8 +381,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
   [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
   [standby-beside-long-transactions-gets-no-backup](standby-beside-long-transactions-gets-no-backup.md), [start-blames-the-write](start-blames-the-write.md),
-  [starved-controller](starved-controller.md), [take-over-declined](take-over-declined.md), [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md),
-  [tickles-starve](tickles-starve.md), [tls-alert-drops-unawaited-writes](tls-alert-drops-unawaited-writes.md),
+  [starved-controller](starved-controller.md), [stopped-brokers-fast-clocks-refuse-certificates](stopped-brokers-fast-clocks-refuse-certificates.md),
+  [take-over-declined](take-over-declined.md), [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md), [tickles-starve](tickles-starve.md),
+  [tls-alert-drops-unawaited-writes](tls-alert-drops-unawaited-writes.md),
   [transactional-offsets-are-not-compacted-for-a-day](transactional-offsets-are-not-compacted-for-a-day.md), [two-clean-stops](two-clean-stops.md),
   [two-spells-demote](two-spells-demote.md), [two-waits-add-up](two-waits-add-up.md), [udp-blocked](udp-blocked.md),
   [unopenable-segment-counts-as-full](unopenable-segment-counts-as-full.md), [upgrade-ends-anonymous-producers](upgrade-ends-anonymous-producers.md),
@@ -381,7 +391,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (49)
+## Partly fixed (51)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -395,6 +405,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
   [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md), [given-up-transaction-state](given-up-transaction-state.md),
   [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md),
+  [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md),
   [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
   [second-given-up-offsets-count](second-given-up-offsets-count.md),
   [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
@@ -406,17 +417,25 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [uncommitted-kafkajs-keeps-a-dead-follower](uncommitted-kafkajs-keeps-a-dead-follower.md).
 - **Security holes:** [bounds-can-be-passed](bounds-can-be-passed.md), [forged-producers](forged-producers.md), [guessing-not-slowed](guessing-not-slowed.md),
   [many-users-stop-writes](many-users-stop-writes.md), [nobody-locks-out](nobody-locks-out.md), [old-password-after-a-crash](old-password-after-a-crash.md),
-  [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md).
+  [peer-flood-replaces-controller](peer-flood-replaces-controller.md), [shared-limits-used-up](shared-limits-used-up.md),
+  [waiting-audit-lines-end-with-their-broker](waiting-audit-lines-end-with-their-broker.md).
 - **Other broken promises:** [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md), [flood-refuses-writes](flood-refuses-writes.md),
   [other-clients-wait](other-clients-wait.md), [proposed-without-controller](proposed-without-controller.md),
   [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md),
   [sometimes-in-time](sometimes-in-time.md), [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (4)
+## Tried without success (12)
 
-- **Lost data:** [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
-- **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md).
+- **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
+  [seal-of-a-known-file-can-be-forged](seal-of-a-known-file-can-be-forged.md), [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
+  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md),
+  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
+- **Wrong answers:** [backup-of-an-unsure-standby-only-warns](backup-of-an-unsure-standby-only-warns.md),
+  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md).
+- **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
+  [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
+  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
 - **Other broken promises:** [coarsened-ids-refuse-newcomers](coarsened-ids-refuse-newcomers.md),
   [damage-stops-a-new-partition-of-two-copies](damage-stops-a-new-partition-of-two-copies.md).
 
@@ -426,41 +445,27 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (31)
+## There was no time for these (23)
 
-- **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
-  [seal-can-be-forged](seal-can-be-forged.md), [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md),
-  [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
-  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md).
-- **Wrong answers:** [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
-  [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
-  [early-promotion-has-no-noted-end](early-promotion-has-no-noted-end.md),
-  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
-  [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md),
+- **Lost data:** [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md).
+- **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
+  [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md), [other-false-alarms](other-false-alarms.md),
   [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [very-old-log-raises-a-false-alarm](very-old-log-raises-a-false-alarm.md).
-- **Crashes and hangs:** [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
+- **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
   [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
-- **Security holes:** [waiting-audit-lines-end-with-their-broker](waiting-audit-lines-end-with-their-broker.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
   [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
-  [stopped-brokers-fast-clocks-refuse-certificates](stopped-brokers-fast-clocks-refuse-certificates.md).
+  [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md).
 
-## No test shows these yet (12)
+## No test shows these yet (6)
 
-- **Lost data:** [monitor-hides-a-moved-transactional-group](monitor-hides-a-moved-transactional-group.md),
-  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md).
-- **Wrong answers:** [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md), [other-false-alarms](other-false-alarms.md).
-- **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
-  [late-replica-of-a-newly-tiered-topic-needs-the-store](late-replica-of-a-newly-tiered-topic-needs-the-store.md),
-  [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md), [starved-writes-expire](starved-writes-expire.md).
+- **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [starved-writes-expire](starved-writes-expire.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [rare-seeds-stall](rare-seeds-stall.md).
