@@ -87,3 +87,22 @@ fn the_promises_name_only_cases_that_exist() {
         assert!(sources.contains(&format!("@case\ndef {}(", case.replace('-', "_"))), "no case is {case}");
     }
 }
+
+/// The promises that the first column of these tables names, in order.
+fn promises_in(tables: &str) -> Vec<&str> {
+    let cells = tables.lines().filter_map(|line| line.strip_prefix('|')?.split('|').next());
+    let is_promise =
+        |word: &&str| word.strip_prefix(char::is_uppercase).is_some_and(|it| it.parse::<u8>().is_ok());
+    let mut promises = Vec::from_iter(cells.flat_map(|cell| cell.split([' ', ','])).filter(is_promise));
+    promises.sort_unstable();
+    promises
+}
+
+#[test]
+fn every_promise_has_one_verdict() {
+    let read = |page: &str| fs::read_to_string(root().join("docs").join(page)).unwrap();
+    let (promises, verdicts) =
+        (read("promises.md") + &read("detailed-promises.md"), read("promise-verdicts.md"));
+    let (verdicts, _) = verdicts.split_once("\n## Narrowed for safety").unwrap();
+    assert_eq!(promises_in(verdicts), promises_in(&promises));
+}

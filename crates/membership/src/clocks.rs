@@ -31,8 +31,8 @@ const PENDING_FOR: Duration = ms(3000);
 const PAUSE_PER_BROKER: Duration = ms(100);
 /// An answer counts for this many pauses, so that a lost datagram or two change nothing.
 const PAUSES_AN_ANSWER_LASTS: u32 = 3;
-/// For so long logins go by a date that is no longer agreed. A leap of our own clock voids all answers, and must not count
-/// before the next are in.
+/// For so long logins go by a date that is no longer agreed, even if most clocks in hand side with ours. A leap of our own
+/// clock voids all answers, and must not count before the next are in.
 const AGREEMENT_OVERRULES_FOR: Duration = ms(6000);
 /// A cluster with fewer voters also asks other brokers.
 const FEWEST_ASKED: usize = 3;
@@ -216,7 +216,10 @@ impl Clocks {
             (2, None) if readings.len() == 2 => (None, known),
             (_, None) => (None, i64::MIN..=i64::MAX),
         };
-        let has_lapsed = self.last_agreed.is_some_and(|(_, at)| now.at - at > AGREEMENT_OVERRULES_FOR);
+        let sides_with_us =
+            |it: &&i64| carried.is_some_and(|date| it.abs_diff(now.unix_ms) < it.abs_diff(date));
+        let has_lapsed = self.last_agreed.is_some_and(|(_, at)| now.at - at > AGREEMENT_OVERRULES_FOR)
+            && 2 * readings.iter().filter(sides_with_us).count() > readings.len();
         let (unix_ms, unsupported) = (estimate.unwrap_or(fastest), estimate.is_none() || has_lapsed);
         Date { as_of: now, unix_ms, lag_ms: self.lag_ms, agreed: false, possible_ms, pending, unsupported }
     }
@@ -434,6 +437,22 @@ mod tests {
             keeper.date_for_logins(now) - now.unix_ms
         });
         assert_eq!(errors_ms, [WEEK_MS, WEEK_MS, WEEK_MS, 0]);
+    }
+
+    #[test]
+    fn but_it_does_while_one_of_its_clocks_answers() {
+        let after = |passed_ms: i64| Now {
+            at: Moment::START + ms(passed_ms as u64),
+            unix_ms: TRUE_MS - WEEK_MS + passed_ms,
+        };
+        let mut clocks = Clocks { panel: (0..3).map(sender).collect(), ..Clocks::new(sender(0), after(0)) };
+        clocks.handle_answer(after(0), sender(2).id, Moment::START, TRUE_MS);
+        for passed_ms in [0, 13_000, 60_000] {
+            let (now, mut keeper) = (after(passed_ms), Timekeeper::default());
+            clocks.handle_answer(now, sender(1).id, now.at, TRUE_MS + passed_ms);
+            keeper.set_date(clocks.compare(now, None).date);
+            assert_eq!(keeper.date_for_logins(now), TRUE_MS + passed_ms);
+        }
     }
 
     #[test]
