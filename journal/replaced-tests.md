@@ -1213,3 +1213,5 @@ The doctor also plants a vanished commit again, beside a late one. The three API
 - After a story that waives every topic, the seeds' `is_waived` relaxes the checks of all transactions, whichever logs were harmed. They hold in full again only for new ids and topics.
 - `an_end_that_lay_at_a_proxy_…` covers only Sarama's client id. The old story is an expected failure.
 - The successor of `cut_off_broker_keeps_acls`, and the storm's drills, stand as [judged above](#looser).
+
+`a_batch_that_overlaps_a_deleted_one_is_refused` now writes twice on each connection, since [the first wound-back request is refused](bugs/keyless-kafkajs-stores-twice.md). The second must get the answer that the only one had to.

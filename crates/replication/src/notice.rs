@@ -71,6 +71,8 @@ pub enum Shown {
     WindsBack {
         /// This connection's last batch here began with the same sequence and was stored, but its request failed for good.
         has_given_up: bool,
+        /// It is in its connection's first request, so it may be a retry whose records have been dealt out anew.
+        is_first: bool,
     },
 }
 

@@ -523,7 +523,7 @@ impl Api {
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
         let Produce { entries, quota, transactional_id, .. } = &mut *waiting.request;
-        let Entry { topic, index, id, sequence, stage, bytes, .. } = &mut entries[position];
+        let Entry { topic, index, id, sequence, stage, bytes, guessed, .. } = &mut entries[position];
         let Stage::Appended { broker_time, records, first_record } = *stage else {
             unreachable!("an append has one outcome")
         };
@@ -533,7 +533,10 @@ impl Api {
         {
             quota.refund(&mut self.connections, *bytes as usize);
         }
-        if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome) {
+        // As a replacement, a wound-back batch of another length would be out of order, and its retry would lose records.
+        if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome)
+            && !matches!(guessed, Shown::WindsBack { is_first: true, .. })
+        {
             let given_up = self.connections.given_up(waiting.to.connection);
             given_up.into_iter().for_each(|it| it.note(id, batch, first_record));
         }

@@ -60,6 +60,8 @@ struct Sender {
     /// Since its last refusal.
     has_written: bool,
     refusals: u8,
+    /// Since its first to several partitions, and with that one.
+    writes: u8,
     /// Its last batch for a partition, if that was stored in a request that failed for good.
     given_up: FxHashMap<PartitionId, Sequence>,
 }
@@ -91,10 +93,14 @@ impl SplitSends {
                 told,
                 has_written: true,
                 refusals: 0,
+                writes: 0,
                 given_up: FxHashMap::default(),
             });
         }
-        self.senders.get_mut(&connection).map(|sender| sender.has_written = true).is_some()
+        self.senders
+            .get_mut(&connection)
+            .map(|it| (it.has_written, it.writes) = (true, it.writes.saturating_add(1)))
+            .is_some()
     }
 
     /// These batches are stored, but their request has failed for good.
@@ -111,7 +117,10 @@ impl SplitSends {
     /// Takes each batch of a connection that splits sends.
     pub(super) fn note_batch(&mut self, connection: ConnectionId, id: PartitionId, batch: Sequence) -> Shown {
         let last = self.senders.get_mut(&connection).and_then(|it| it.given_up.remove(&id));
-        Shown::WindsBack { has_given_up: last.is_some_and(|it| Sequence { last: batch.last, ..it } == batch) }
+        Shown::WindsBack {
+            is_first: self.senders.get(&connection).is_some_and(|it| it.writes == 1),
+            has_given_up: last.is_some_and(|it| Sequence { last: batch.last, ..it } == batch),
+        }
     }
 
     /// We have taken a partition over. A send may have had its part for us in another topic.

@@ -153,14 +153,29 @@ fn a_batch_that_overlaps_a_deleted_one_is_refused() {
     let settings = ["retention.bytes", "segment.bytes"].map(|name| (name.into(), "4096".into()));
     let config = TopicConfig::parse(settings.into_iter().collect()).unwrap();
     cluster.commit([Record::TopicConfigured(partition(0).topic, Box::new(config))]);
-    let write = |cluster: &mut Cluster, values| {
+    let write_twice = |cluster: &mut Cluster, values| {
         let client = cluster.connect(0);
-        offsets_of(cluster, client, [values; 2].map(|it| letters(0, it)))
+        [(); 2].map(|()| offsets_of(cluster, client, [values; 2].map(|it| letters(0, it))))
     };
-    assert_eq!(write(&mut cluster, "a"), [0, 0]);
+    assert_eq!(write_twice(&mut cluster, "a"), [[0, 0]; 2]);
     (0..1000).for_each(|_| _ = cluster.write(0, &small()));
     cluster.wait(60_000);
-    assert_eq!(write(&mut cluster, "bc"), [-1, 1]);
+    assert_eq!(write_twice(&mut cluster, "bc"), [[-1, -1], [-1, 1]]);
+}
+
+#[test]
+fn a_retry_that_is_dealt_out_anew_fails_for_good_and_the_next_send_is_stored() {
+    let mut cluster = Cluster::new(2);
+    let clients = [(); 3].map(|()| cluster.connect(0));
+    for (client, sent, answers) in [
+        (0, ["ac", "b"], [(0, 0); 2]),
+        (1, ["ac", "b"], [(0, 0); 2]),
+        (2, ["b", "ac"], [(ErrorCode::UnknownServerError.code(), -1); 2]),
+        (2, ["e", "df"], [(0, 2), (0, 1)]),
+    ] {
+        let batches = (0..).zip(sent.map(|it| letters(0, it)));
+        assert_eq!(write_batches(&mut cluster, clients[client], batches).unwrap(), answers);
+    }
 }
 
 #[test]

@@ -23,6 +23,7 @@
 //! can look like KafkaJS, and cuts its batches anew for a retry.
 //!
 //! What would be new is `Unknowable` if it repeats an [overtaken](super::overtaken) batch, until that refusal has got through.
+//! So is one that is wound back in its connection's first request: KafkaJS deals out records without keys anew for a retry.
 //!
 //! Nearly every retry is its original byte for byte, which the checksum shows. Some clients date a retry anew, so if the
 //! checksums differ, the original is read and the records are compared. A write that is no retry pays for none of this.
@@ -95,8 +96,12 @@ impl Leader {
     ) -> Result<Option<SequenceCheck>, Refusal> {
         let (now, log, producer) = (cx.now.at, cx.log(self.id), sequence.producer);
         let is_new = check == SequenceCheck::Next;
+        if is_new && matches!(shown, Shown::WindsBack { is_first: true, .. }) && log.begins_as_last(sequence)
+        {
+            return Ok(Some(SequenceCheck::Unknowable));
+        }
         // Or else each refusal of one part of a request would have its other parts awaited, and perhaps refused in turn.
-        let is_awaited = shown != Shown::WindsBack { has_given_up: true };
+        let is_awaited = !matches!(shown, Shown::WindsBack { has_given_up: true, .. });
         if is_new && is_awaited && log.check_sequence(sequence) != SequenceCheck::Next {
             self.writes.overtaken.get_or_insert_default().note(
                 now,
