@@ -87,4 +87,7 @@ def kafka_go_reaches_an_end_of_markers(cluster):
     program, producer = build(cluster, DRAINER), transactional(cluster)
     producer.begin_transaction(), producer.produce("t", "a"), producer.commit_transaction()
     time.sleep(1)
-    return subprocess.run(["timeout", "13", program, f"{host(1)}:9092"]).returncode != 0 and "after 13 s its lag is not zero"
+    return (
+        subprocess.run(["timeout", "13", program, f"{host(1)}:9092"]).returncode != 0
+        and "after 13 s its lag is not zero"
+    )

@@ -26,13 +26,17 @@ def judge(cluster, fault):
     cluster.sync_ms = dict.fromkeys((1, 2, 3), 30)
     cluster.grow(3), cluster.create("t", "--partitions 9")
     command, said = ["node", "-e", SENDER, f"{host(2)}:9092", "none" if FAULT else "keys"], cluster.folder / "said"
-    sender = subprocess.Popen(command, env=os.environ | {"NODE_PATH": f"{TARGET}/node-client/node_modules"}, stdout=said.open("w"))
+    sender = subprocess.Popen(
+        command, env=os.environ | {"NODE_PATH": f"{TARGET}/node-client/node_modules"}, stdout=said.open("w")
+    )
     time.sleep(3), fault(), time.sleep(20), sender.kill()
     stored, told = Counter(cluster.read("t")), Counter(said.read_text().split()[:-1])
     failed = told.pop("failed", 0)
     assert told, "nothing was confirmed"
     lost, twice = set(told) - set(stored), [it for it in told if stored[it] > 1]
-    return (lost or twice) and f"of {len(told)} confirmed records {len(lost)} are lost, and {len(twice)} stored twice; {failed} sends failed"
+    return (
+        lost or twice
+    ) and f"of {len(told)} confirmed records {len(lost)} are lost, and {len(twice)} stored twice; {failed} sends failed"
 
 
 def reset():
