@@ -51,6 +51,8 @@ pub struct Trailing<'a> {
     seen: (Groups, Instant),
     /// When every partition that is needed was last seen to be followed.
     all_copied: Instant,
+    /// What the names of topics mean in the commits that wait or are safe.
+    keys: Vec<Key>,
     waiting: Option<Waiting>,
     safe: Groups,
     /// Those that are safe.
@@ -116,6 +118,7 @@ impl<'a> Trailing<'a> {
             whole,
             seen: (Groups::new(), Instant::now()),
             all_copied: Instant::now(),
+            keys: Vec::new(),
             waiting,
             safe,
             deletions,
@@ -159,6 +162,7 @@ impl<'a> Trailing<'a> {
         let (has_doubts, mirrored) = self.whole.look_for_doubts(keys).await?;
         // The source's are read last, so that they are the newer.
         let (present, listed) = (target.groups().await?, source.groups().await?);
+        self.forget_outdated(keys, &listed);
         // Commits name their topics, and those names may be other topics' by now, or another cluster's.
         let outline = source.outline(self.selection).await?;
         // Or the source may have lost records, and given out their offsets again.
@@ -238,6 +242,27 @@ impl<'a> Trailing<'a> {
         Ok(warnings)
     }
 
+    /// A commit vouches for nothing once it is deleted, its group has gone back, or its topic's name is another's.
+    fn forget_outdated(&mut self, keys: &[Key], listed: &Groups) {
+        let earlier = std::mem::replace(&mut self.keys, keys.to_vec());
+        let (kept, gone): (Vec<_>, Vec<_>) =
+            earlier.into_iter().partition(|key| keys.binary_search(key).is_ok());
+        let kept = without_ends(&kept);
+        let if_valid = |name: &str, topic: &str, index, commit: &Commit| {
+            let newest = end_in(&kept, topic, index).and(find(listed, name, topic, index))?;
+            (commit.offset <= newest.offset).then(|| commit.clone())
+        };
+        self.safe = select(&self.safe, if_valid);
+        if let Some(waiting) = &mut self.waiting {
+            waiting.groups = select(&waiting.groups, if_valid);
+            // A deleted copy is made again, unless the source has lost that topic too.
+            for key in gone {
+                let partitions = waiting.missing.0.entry(key.topic.source_id).or_default();
+                *partitions = (key.index + 1).max(*partitions);
+            }
+        }
+    }
+
     async fn compacted_ends_if_due(&self, followed: &Followed) -> Option<Vec<CopyNote>> {
         let is_due = self.waiting.is_none() && self.allowed.1.elapsed() > BETWEEN_COMPACTIONS;
         (is_due && followed.keeps_both && !followed.compacted.is_empty()).then_some(())?;
@@ -272,8 +297,11 @@ impl<'a> Trailing<'a> {
             let safe = find(&self.safe, name, topic, index);
             // Where only one is kept, a group that has stopped may be about to move, and any other needs the safe one.
             let commit = if followed.keeps_both || stopped.contains(name) { newest } else { safe? };
+            // The target would keep its old safe commit, and nobody knows how far back the group has been.
+            let has_gone_back =
+                find(present, name, topic, index).is_some_and(|it| it.is_copied && commit.offset < it.offset);
+            let safe = safe.map(|it| it.offset).or(has_gone_back.then_some(0));
             // A consumer that is sent before the log's start may skip all.
-            let safe = safe.map(|it| it.offset);
             let start = end_in(&starts, topic, index).filter(|_| safe < Some(commit.offset)).unwrap_or(0);
             Some(Commit { how: Some(CommitCopy::Newest { safe, start }), ..commit.clone() })
         });
