@@ -420,7 +420,11 @@ impl Image {
             }
             Record::ClockCompared(id, clock) => self.edit_broker(id, |broker| broker.clock = clock),
             Record::DateRenewed(_) => {}
-            Record::VersionRaised(version) => self.version = version,
+            Record::VersionRaised(version) => {
+                self.version = version;
+                // What a replica may compact, and what it notes of its tier, depend on it.
+                delta.topics.extend(self.topics.keys());
+            }
             Record::ListenersReported(id, listeners) => self.edit_broker(id, |it| it.listeners = listeners),
             Record::VersionsReported(id, versions) => self.edit_broker(id, |it| it.versions = versions),
             Record::EpochsUsedBefore(epoch) => self.first_epochs.unused = epoch,

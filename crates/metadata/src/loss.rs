@@ -180,6 +180,13 @@ mod tests {
     }
 
     #[test]
+    fn a_raise_of_the_version_concerns_every_topic() {
+        let mut delta = Delta::default();
+        with_a_topic().apply(Record::VersionRaised(Version::THIRD), &mut delta);
+        assert_eq!(delta.topics, [TopicId(0)]);
+    }
+
+    #[test]
     fn a_forgotten_topic_keeps_its_id_and_does_not_pass_for_deleted() {
         let mut image = with_a_topic();
         image.version = Version::THIRD;
