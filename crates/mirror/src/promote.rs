@@ -341,7 +341,7 @@ impl Cluster {
     }
 
     /// What has been held for a group may be long overdue, and would go as soon as its topic is promoted.
-    async fn note_unread(&self, keys: &[Key]) -> Result<()> {
+    pub(crate) async fn note_unread(&self, keys: &[Key]) -> Result<()> {
         let (groups, ends) = (self.safe_groups().await?, self.ends(keys).await?);
         let ends = ends_of(keys, ends);
         let commits = groups.values().flat_map(|group| group.all());

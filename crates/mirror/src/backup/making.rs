@@ -98,6 +98,7 @@ impl<R: FnMut(News)> Making<'_, R> {
         let mirrored = &source.standby_topics().await? & &catalog.outline().0.into_keys().collect();
         let mut flaws = source.flaws_of(&mirrored).await?;
         let lacks_ties = !mirrored.is_empty() && !source.notes().await?.are_kept;
+        let holding = source.holding_topics().await?;
         let stable = Stable::read(source, self.backup, &keys).await?;
         let cutting = Instant::now();
         let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
@@ -143,6 +144,7 @@ impl<R: FnMut(News)> Making<'_, R> {
                 || !self.doubted.is_empty()
                 || !manifest.flaws.is_empty();
             manifest.groups = groups;
+            manifest.holding = holding.into_iter().filter(|it| catalog.topics.contains_key(it)).collect();
             if is_last || !manifest.may_be_torn {
                 return Ok(true);
             }

@@ -5,7 +5,7 @@
 //! records/NAME/N       batches of many partitions, as their leaders gave them. Later backups may use them too.
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,9 @@ pub struct Manifest {
     /// Why a mirrored transaction may be there in part. It fails no backup, since a busy standby may never be without one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,
+    /// The topics that may keep overdue records for a group, as a standby's do, even after a forced promotion.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub holding: BTreeSet<String>,
     /// By topic, and in the order of the partitions.
     pub logs: BTreeMap<String, Vec<Log>>,
 }

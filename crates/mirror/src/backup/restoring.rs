@@ -135,6 +135,8 @@ impl Store {
         // A consumer may have committed its place in the deleted topic before the brokers knew these ends.
         if notes.are_kept {
             target.commit(&commits::taken_back(&target.groups().await?, &restored), true).await?;
+            let holding = keys.iter().filter(|key| manifest.holding.contains(&key.topic.text));
+            target.note_unread(&Vec::from_iter(holding.cloned())).await?;
         }
 
         // They come late, so that they do not slow the restore.

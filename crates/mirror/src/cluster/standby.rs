@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use shoal_metadata::CopyNote;
 use uuid::Uuid;
 
 use super::{Cluster, DOUBTS, TEARS};
@@ -30,6 +31,16 @@ impl Cluster {
     /// The ids of the topics that are still mirrored into it.
     pub(crate) async fn standby_topics(&self) -> Result<BTreeSet<Uuid>> {
         Ok(self.mirrors_if_any().await?.iter().filter(|it| !it.mirror.is_promoted).map(|it| it.id).collect())
+    }
+
+    /// The names of the topics that may keep records for a group which their configs would let go.
+    pub(crate) async fn holding_topics(&self) -> Result<Vec<String>> {
+        let mut mirrors = self.mirrors_if_any().await?;
+        if mirrors.iter().any(|it| it.mirror.is_promoted) {
+            let notes = self.notes().await?;
+            mirrors.retain(|it| !it.mirror.is_promoted || notes.has(Some(it.id), CopyNote::UNREAD));
+        }
+        Ok(mirrors.into_iter().map(|it| it.name).collect())
     }
 
     pub(crate) async fn flaws_of(&self, mirrored: &BTreeSet<Uuid>) -> Result<Flaws> {
