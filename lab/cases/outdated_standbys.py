@@ -109,7 +109,8 @@ def lag(far):
 def safe_commit_of_a_deleted_group(cluster):
     """M6. While all is well, a group is deleted so that it begins again. The control restarts the mirror then."""
     running, second, far = safe_at_500(cluster)
-    (admin := AdminClient(servers(cluster))).delete_consumer_groups(["g"])["g"].result()
+    admin = AdminClient(servers(cluster))
+    admin.delete_consumer_groups(["g"])["g"].result()
     time.sleep(5)
     if not FAULT:
         running.kill()
