@@ -140,8 +140,15 @@ pub struct Piece {
     pub from: Offset,
     /// At least one.
     pub batches: Batches,
-    /// Compaction has been here first, and may have removed the tombstone of a value that the sink has.
+    /// Compaction has been here first. What has replaced those records may lie beyond the piece.
     pub is_thinned: bool,
+}
+
+impl Piece {
+    /// Whether compaction may have removed the tombstone of a value that the sink has.
+    pub fn may_lack_a_tombstone(&self) -> bool {
+        self.is_thinned && self.from > 0
+    }
 }
 
 /// A transaction without a marker.

@@ -170,6 +170,7 @@ impl Mirror {
     ) -> Result<(Vec<Offset>, WholeFlow)> {
         let (flow, mut first_end) = (WholeFlow::start(self.source.clone(), self.target.clone()), None);
         flow.orphans.replace(self.orphans.clone());
+        let mut may_repeat = true;
         loop {
             let (began, seen) = (Instant::now(), self.source.deletions(keys).await?);
             let is_needed =
@@ -182,6 +183,10 @@ impl Mirror {
             if !overtaking.go_beyond(&seen) && !overtaking.go_beyond(&flow.flow.repeated_deletions()) {
                 if are_all {
                     flow.settle_doubts(keys, began, Instant::now()).await?;
+                    // Only a pass that begins after a gap was read settles its doubt.
+                    if std::mem::take(&mut may_repeat) && flow.may_lack_successors(keys).await? {
+                        continue;
+                    }
                 }
                 return Ok((ends, flow));
             }

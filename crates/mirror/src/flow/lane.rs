@@ -138,8 +138,7 @@ impl Track {
             }
             return Ok(None);
         };
-        let is_thinned =
-            self.end > 0 && batches.has_gaps(self.read_at) && !batches.headers().all(Skip::is_placeholder);
+        let is_thinned = batches.has_gaps(self.read_at) && !batches.headers().all(Skip::is_placeholder);
         self.read_at = end;
         Ok(Some(Piece {
             key: self.partition.key.clone(),

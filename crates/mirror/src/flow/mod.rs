@@ -107,7 +107,7 @@ struct State {
     /// The source has deleted records before this that the sink never got.
     hole_end: Offset,
     missed: u64,
-    /// Where the source ended when the sink first got a [thinned](Piece::is_thinned) piece.
+    /// Where the source ended when the sink first got a piece that [may lack a tombstone](Piece::may_lack_a_tombstone).
     doubted_until: Option<Offset>,
     copying: Attempts,
     is_raising_start: bool,
@@ -386,7 +386,7 @@ fn join(partition: &Partition, tail: Tail, located: Located) -> Outcome<(Tail, L
 
 impl State {
     fn note_written(&mut self, piece: &Piece, outcome: Outcome<()>) {
-        if piece.is_thinned {
+        if piece.may_lack_a_tombstone() {
             self.doubted_until.get_or_insert(self.source.end);
         }
         if let (Ok(()), Some(copied), Some(end)) = (&outcome, &mut self.copied, piece.batches.end()) {

@@ -66,6 +66,21 @@ impl Gate {
         Ok(mirrored)
     }
 
+    /// Before they count as read, since that lets the markers of other partitions through.
+    async fn note_gaps(&self, pieces: &[Piece]) -> Result<()> {
+        let thinned = pieces.iter().filter(|it| it.is_thinned).map(|Piece { key: Key { topic, .. }, .. }| {
+            let words = format!(
+                "{} may lack keys and parts of transactions, since the source had compacted records whose successors \
+                 were yet to be copied",
+                topic.text
+            );
+            (topic.copy_id, words)
+        });
+        self.passing.note(&self.target, Doubt::Replaced, thinned.collect()).await?;
+        let unchecked = Vec::from_iter(pieces.iter().filter(|it| it.may_lack_a_tombstone()));
+        self.unchecked.note(&self.target, &unchecked).await
+    }
+
     pub fn held(&self) -> MutexGuard<'_, Held> {
         self.held.lock().expect("nobody panics with the lock")
     }
@@ -186,11 +201,8 @@ impl Sink for Gate {
     }
 
     async fn write(&self, pieces: &[Piece]) -> Vec<Outcome<()>> {
-        let thinned = Vec::from_iter(pieces.iter().filter(|it| it.is_thinned));
         let keys = Vec::from_iter(pieces.iter().map(|it| it.key.clone()));
-        if let Err(error) =
-            self.unchecked.note(&self.target, &thinned).await.and(self.inherit_flaws(&keys).await)
-        {
+        if let Err(error) = self.note_gaps(pieces).await.and(self.inherit_flaws(&keys).await) {
             return vec![Err(format!("{error:#}")); pieces.len()];
         }
         let give_up = Instant::now() + DRAINING;

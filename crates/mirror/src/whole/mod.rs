@@ -185,9 +185,15 @@ impl WholeFlow {
         let mirrored = self.gate.inherit_flaws(keys).await?;
         let (Gate { passing, target, .. }, topics) = (&*self.gate, copies_of(keys));
         let with_orphans = &topics | &self.orphans.borrow();
-        let holes = passing.words(target, &[Doubt::Hole], &with_orphans).await?;
+        let holes = passing.words(target, &[Doubt::Hole, Doubt::Replaced], &with_orphans).await?;
         let inherited = passing.words(target, &Doubt::INHERITED, &topics).await?;
         Ok((!holes.is_empty() || !inherited.is_empty(), mirrored))
+    }
+
+    /// Whether any of these may lack the records for which the source has compacted others.
+    pub async fn may_lack_successors(&self, keys: &[Key]) -> Result<bool> {
+        let Gate { passing, target, .. } = &*self.gate;
+        Ok(!passing.words(target, &[Doubt::Replaced], &copies_of(keys)).await?.is_empty())
     }
 
     /// The copy has all that its source had after a [look](Self::look_for_doubts) that began at `looked`. And it has
@@ -199,6 +205,7 @@ impl WholeFlow {
             passing.settle(target, doubt, &topics, looked).await?;
         }
         let with_orphans = &topics | &self.orphans.borrow();
+        passing.settle(target, Doubt::Replaced, &with_orphans, looked).await?;
         passing.settle(target, Doubt::Hole, &with_orphans, overtaken).await
     }
 

@@ -15,6 +15,8 @@ use crate::cluster::{Cluster, DOUBTS, TEARS};
 pub enum Doubt {
     /// See [`Flow::overtaking_deletions`](crate::flow::Flow::overtaking_deletions).
     Hole,
+    /// The copy has passed a gap of compaction, and may not yet have what has replaced those records.
+    Replaced,
     /// The source is a standby, and has a flaw or a doubt of its own.
     Inherited,
     /// Likewise, but the doubt is only whether its transactions are whole.
@@ -77,7 +79,7 @@ impl Passing {
         if noted.is_none() {
             let (notes, mut left) = (target.notes().await?, Noted::new());
             for topic in target.standby_topics().await? {
-                for doubt in [Doubt::Hole, Doubt::Inherited, Doubt::InheritedTear] {
+                for doubt in [Doubt::Hole, Doubt::Replaced, Doubt::Inherited, Doubt::InheritedTear] {
                     if let Some((_, words)) =
                         notes.under(Some(topic), &doubt.note_on(topic, None).name).next()
                     {
@@ -97,6 +99,7 @@ impl Doubt {
     fn note_on(self, topic: Uuid, text: Option<String>) -> CopyNote {
         let name = match self {
             Self::Hole => "hole",
+            Self::Replaced => "replaced",
             Self::Inherited => "inherited",
             Self::InheritedTear => &format!("{TEARS}/inherited"),
         };
