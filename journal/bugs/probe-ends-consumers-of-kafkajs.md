@@ -1,6 +1,6 @@
 # probe-ends-consumers-of-kafkajs
 
-**Status:** open. **Kind:** C.
+**Status:** open, no time. **Kind:** C.
 
 **What is left:** If a connection of KafkaJS is reset just after a broker has sent an answer's first byte by itself, the application can end with an uncaught RangeError.
 
