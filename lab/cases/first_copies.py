@@ -19,7 +19,8 @@ def first_copy_of_a_compacted_topic_tears_a_transaction(cluster):
     second, writer = second_cluster(cluster), producer(cluster, "a")
 
     def transfer(key, note):
-        writer.begin_transaction(), writer.produce("c", "1", key), writer.produce("t", note, key), writer.commit_transaction(20)
+        writer.begin_transaction(), writer.produce("c", "1", key), writer.produce("t", note, key)
+        writer.commit_transaction(20)
 
     def block(broker, packets):
         chain = f"add table ip far{broker}; add chain ip far{broker} in {{ type filter hook input priority 0; }}"

@@ -32,7 +32,9 @@ CONSUMERS = """
 
 def begin(cluster, script):
     words = ["timeout", "100", "node", "-e", PRELUDE + script, *(f"{host(it)}:9092" for it in cluster.running)]
-    client = subprocess.Popen(words, cwd=HERE.parents[1] / "target/node-client", text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    client = subprocess.Popen(
+        words, cwd=HERE.parents[1] / "target/node-client", text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+    )
     assert client.stdout.readline() == "asking\n", client.stderr.read()
     return client
 
@@ -40,7 +42,9 @@ def begin(cluster, script):
 def verdict(client):
     said, errors = client.communicate()
     if "ERR_BUFFER_OUT_OF_BOUNDS" in errors or "ERR_OUT_OF_RANGE" in errors:
-        return "the application has ended with an uncaught RangeError" + " in Connection.processData" * ("processData" in errors)
+        return "the application has ended with an uncaught RangeError" + " in Connection.processData" * (
+            "processData" in errors
+        )
     assert "well" in said, f"{client.returncode} {errors}"
 
 
