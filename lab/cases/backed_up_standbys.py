@@ -9,7 +9,7 @@ from copies import second_cluster
 from copying import said
 from doors import do
 from mirrors import addresses, everything, mirror
-from promotions import transact
+from promotions import standby_founded_by, transact
 from rig import FAULT, case, host
 from rolling import LAST_RELEASE
 from shoal_rig.codec import batch
@@ -17,15 +17,10 @@ from shoal_rig.shell import sh, until
 from transactions import begin, committed_values, move, producer, servers
 
 
-def unless_backed_up_whole(cluster, standbys_program, is_slow):
+def back_up_between_markers(cluster, standbys_program, is_slow):
     """The mirror dies when t has a transaction's marker. That of u travels with a large record, and is lost if the link `is_slow`."""
     cluster.grow(1), cluster.create("t"), cluster.create("u")
-    ours, cluster.shoal = cluster.shoal, standbys_program
-    second = second_cluster(cluster)
-    second.shoal = cluster.shoal = ours
-    for broker in (7, 8, 9) * (standbys_program != ours):
-        second.stop(broker), second.start(broker)
-        assert second.healthy()
+    second = standby_founded_by(cluster, standbys_program)
     begin(writer := producer(cluster, "a", **{"transaction.timeout.ms": 300_000}), "both", "t", "u")
     do(second, f"mirror --once --from {addresses(cluster)}"), move(second, "t", [7, 8, 9]), move(second, "u", [8, 9, 7])
     writer.commit_transaction(20)
@@ -37,6 +32,11 @@ def unless_backed_up_whole(cluster, standbys_program, is_slow):
     made = second.cli(f"backup --to {cluster.folder}/backups", seconds=70)
     assert made.returncode == 0 and bool(committed_values(second, "u")) != is_slow, said(made)
     sh("nft flush ruleset"), [do(cluster, f"topic delete {it} --yes") for it in "tu"]
+    return made
+
+
+def unless_backed_up_whole(cluster, standbys_program, is_slow):
+    made = back_up_between_markers(cluster, standbys_program, is_slow)
     [do(cluster, f"restore --from {cluster.folder}/backups --topics t,u") for _ in range(2)]
     until(10, lambda: committed_values(cluster, "u"))
     found = [it for it in "tu" if "both" in committed_values(cluster, it)]

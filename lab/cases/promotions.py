@@ -210,10 +210,21 @@ def standby_is_whole_again_after_a_backlog(cluster):
     return (done := second.cli("mirror promote --force --yes")).returncode and said(done)
 
 
-def lose_site_amid_a_backlog(cluster):
+def standby_founded_by(cluster, program):
+    """It is then upgraded, and its version is not raised."""
+    ours, cluster.shoal = cluster.shoal, program
+    second = second_cluster(cluster)
+    second.shoal = cluster.shoal = ours
+    for broker in (7, 8, 9) * (program != ours):
+        second.stop(broker), second.start(broker)
+        assert second.healthy()
+    return second
+
+
+def lose_site_amid_a_backlog(cluster, make_standby=second_cluster):
     """A mirror returns to more transactions than it can hold, and cannot read one of their topics. The site is then lost."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "u", [2, 3, 1])
-    second, writer = second_cluster(cluster), producer(cluster, "a")
+    second, writer = make_standby(cluster), producer(cluster, "a")
     for _ in range(400):
         writer.begin_transaction(), writer.produce("t", "x" * 900_000), writer.produce("u", "x" * 30_000)
         writer.commit_transaction(20)

@@ -145,7 +145,9 @@ impl Mirror {
         if are_safe && !compactable.is_empty() && !self.has_grown().await? {
             target.allow_compaction(&compactable).await?;
         }
-        left.extend(flow.audit(&mut doubted).await?);
+        let (flaws, guesses) = (flow.audit(&mut doubted).await?, flow.inherited_guesses().await?);
+        left.extend(flaws.into_iter().filter(|it| !guesses.contains(it)));
+        guesses.into_iter().map(News::Warning).for_each(report);
         ensure!(left.is_empty(), "the copy is not whole: {}", left.join("; "));
         Ok(())
     }

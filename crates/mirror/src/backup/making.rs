@@ -110,6 +110,7 @@ impl<R: FnMut(News)> Making<'_, R> {
         )?;
         flaws.of_records.extend(later_flaws.of_records);
         flaws.tears.extend(later_flaws.tears);
+        flaws.guesses.extend(later_flaws.guesses);
         self.gather_doubts(&later);
         let overtaking = self.flow.overtaking_deletions();
         let is_overtaken = overtaking.go_beyond(&deletions);
@@ -129,14 +130,13 @@ impl<R: FnMut(News)> Making<'_, R> {
                     owed.commits((topic, key.index), it) || unmarked.contains(&(key.clone(), it.producer.id))
                 });
                 log.committed = committed.map(|it| (it.producer.id, it.producer.epoch)).collect();
-                let is_unsure = lacks_ties && mirrored.contains(&topic) && !log.open.is_empty();
-                flaws.tears.extend(is_unsure.then(|| (topic, UNTIED.into())));
             }
             let inherit = |words: &String| format!("its cluster is a standby, where {words}");
             let inherited = flaws.of_records.values().map(inherit);
             manifest.flaws = inherited.chain(is_overtaken.then(|| OVERTAKEN.into())).collect();
             manifest.flaws.dedup();
-            manifest.doubt = flaws.tears.values().next().map(inherit);
+            let noted = flaws.tears.into_values().chain(flaws.guesses.into_values()).next();
+            manifest.doubt = noted.or_else(|| lacks_ties.then(|| UNTIED.into())).as_ref().map(inherit);
             manifest.may_be_torn = !is_whole
                 || has_grown
                 || has_overrun

@@ -17,7 +17,9 @@ use crate::commits::Groups;
 use crate::ends::{Bounds, Digest, Key, Open, Outcome};
 
 /// It rises if an older binary could misread a manifest.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// Of one without any [`Log::committed`]. Release 0.3.0 reads only these.
+const FIRST_FORMAT: u32 = 1;
 const TORN: &str = "this backup may hold a transaction in part, since it found no moment at which all were whole; see \
                     docs/backup.md";
 
@@ -115,7 +117,9 @@ impl Manifest {
 
     pub fn encode(&self) -> Vec<u8> {
         let json = serde_json::to_vec(self).expect("our own types always encode");
-        let seal = Seal { format: FORMAT, blake3: blake3::hash(&json).to_string() };
+        let lacks_markers = self.logs.values().flatten().any(|log| !log.committed.is_empty());
+        let format = if lacks_markers { FORMAT } else { FIRST_FORMAT };
+        let seal = Seal { format, blake3: blake3::hash(&json).to_string() };
         [json, serde_json::to_vec(&seal).expect("likewise")].join(&b'\n')
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use shoal_metadata::CopyNote;
 use uuid::Uuid;
 
 use super::{Cluster, DOUBTS, TEARS};
@@ -24,6 +25,8 @@ pub(crate) struct Flaws {
     pub of_records: BTreeMap<Uuid, String>,
     /// Transactions may be there in part.
     pub tears: BTreeMap<Uuid, String>,
+    /// Likewise, but only if Kafka's clocks disagree. A standby of a busy Kafka may never be without one.
+    pub guesses: BTreeMap<Uuid, String>,
 }
 
 impl Cluster {
@@ -41,7 +44,13 @@ impl Cluster {
         for &topic in mirrored {
             flaws.of_records.extend(notes.flaws(topic).next().map(|words| (topic, words.into())));
             for (name, words) in notes.under(Some(topic), DOUBTS) {
-                let kind = if name.starts_with(TEARS) { &mut flaws.tears } else { &mut flaws.of_records };
+                let kind = if format!("{DOUBTS}{name}").starts_with(CopyNote::GUESSED) {
+                    &mut flaws.guesses
+                } else if name.starts_with(TEARS) {
+                    &mut flaws.tears
+                } else {
+                    &mut flaws.of_records
+                };
                 kind.entry(topic).or_insert_with(|| words.into());
             }
         }

@@ -57,7 +57,11 @@ impl Gate {
         let mirrored = self.source.standby_topics().await?;
         self.held().originals.extend(topics.keys().filter(|topic| !mirrored.contains(topic)));
         let flaws = self.source.flaws_of(&mirrored).await?;
-        for (doubt, found) in [(Doubt::Inherited, flaws.of_records), (Doubt::InheritedTear, flaws.tears)] {
+        for (doubt, found) in [
+            (Doubt::Inherited, flaws.of_records),
+            (Doubt::InheritedTear, flaws.tears),
+            (Doubt::InheritedGuess, flaws.guesses),
+        ] {
             let found = found.iter().filter_map(|(topic, words)| {
                 Some((*topics.get(topic)?, format!("the source is a standby, where {words}")))
             });

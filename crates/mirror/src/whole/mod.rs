@@ -220,6 +220,12 @@ impl WholeFlow {
         Ok(flaws.into_values().chain(inherited).collect())
     }
 
+    /// Those of an [audit](Self::audit)'s findings that say only that the source has gone by Kafka's clocks.
+    pub async fn inherited_guesses(&self) -> Result<BTreeSet<String>> {
+        let all = copies_of(&self.keys.borrow());
+        self.gate.passing.words(&self.gate.target, &[Doubt::InheritedGuess], &all).await
+    }
+
     pub fn progress(&self) -> Progress {
         let mut progress = self.flow.progress();
         for key in self.holding().iter().filter(|_| self.lacks_notes.get()) {
@@ -399,15 +405,33 @@ impl WholeFlow {
             let torn =
                 self.noted.borrow_mut().torn.get_mut(&tear).map(|it| (it.topics.clone(), it.whole_at.take()));
             let Some((topics, horizon)) = torn else { continue };
-            let mut horizon = horizon.unwrap_or_else(|| Horizon::at(ends.clone()));
+            let (mut horizon, ends) = horizon.unwrap_or_else(|| (Horizon::at(ends.clone()), ends.clone()));
             horizon.review(&self.source, &self.gate.target, |key| self.has(key)).await;
-            if horizon.awaited().is_none() {
+            let is_held_up = horizon.awaited().is_some() && horizon.since.elapsed() > CAUGHT_UP;
+            let is_only_unsure = tear == Tear::Backlog && is_held_up && self.has_unknowable_at(&ends).await;
+            if is_only_unsure {
+                let notes = self.noted.borrow_mut().tear(Tear::Unsure, &topics);
+                self.note(notes).await;
+            }
+            if horizon.awaited().is_none() || is_only_unsure {
                 self.note(topics.into_iter().map(|topic| tear.note_on(topic, false)).collect()).await;
                 self.noted.borrow_mut().torn.remove(&tear);
             } else {
-                self.noted.borrow_mut().torn.insert(tear, Torn { topics, whole_at: Some(horizon) });
+                self.noted.borrow_mut().torn.insert(tear, Torn { topics, whole_at: Some((horizon, ends)) });
             }
         }
+    }
+
+    /// Whether the copy has reached these ends, with an open transaction before them of which the source cannot tell.
+    async fn has_unknowable_at(&self, ends: &[(Key, Offset)]) -> bool {
+        let mut producers = BTreeSet::new();
+        for (key, end) in ends.iter().filter(|(key, _)| self.has(key)) {
+            let held = self.gate.held();
+            let Some(queue) = held.queues.get(key).filter(|it| *end <= it.written) else { return false };
+            producers
+                .extend(queue.open.values().filter(|it| it.offsets.start < *end).map(|it| it.producer.id));
+        }
+        !self.source.ask_coordinators(&producers).await.unknowable.is_empty()
     }
 
     /// False if some partition has been given up, or must begin again.

@@ -19,6 +19,8 @@ pub enum Doubt {
     Inherited,
     /// Likewise, but the doubt is only whether its transactions are whole.
     InheritedTear,
+    /// Likewise, but they are unless Kafka's clocks disagree.
+    InheritedGuess,
 }
 
 /// By topic. Each has its words, and when it last had cause, unless an earlier mirror has left it.
@@ -77,7 +79,7 @@ impl Passing {
         if noted.is_none() {
             let (notes, mut left) = (target.notes().await?, Noted::new());
             for topic in target.standby_topics().await? {
-                for doubt in [Doubt::Hole, Doubt::Inherited, Doubt::InheritedTear] {
+                for doubt in [Doubt::Hole].into_iter().chain(Doubt::INHERITED) {
                     if let Some((_, words)) =
                         notes.under(Some(topic), &doubt.note_on(topic, None).name).next()
                     {
@@ -92,14 +94,15 @@ impl Passing {
 }
 
 impl Doubt {
-    pub const INHERITED: [Self; 2] = [Self::Inherited, Self::InheritedTear];
+    pub const INHERITED: [Self; 3] = [Self::Inherited, Self::InheritedTear, Self::InheritedGuess];
 
     fn note_on(self, topic: Uuid, text: Option<String>) -> CopyNote {
         let name = match self {
-            Self::Hole => "hole",
-            Self::Inherited => "inherited",
-            Self::InheritedTear => &format!("{TEARS}/inherited"),
+            Self::Hole => format!("{DOUBTS}hole"),
+            Self::Inherited => format!("{DOUBTS}inherited"),
+            Self::InheritedTear => format!("{DOUBTS}{TEARS}/inherited"),
+            Self::InheritedGuess => format!("{}/inherited", CopyNote::GUESSED),
         };
-        CopyNote { topic: Some(topic), name: format!("{DOUBTS}{name}"), text }
+        CopyNote { topic: Some(topic), name, text }
     }
 }

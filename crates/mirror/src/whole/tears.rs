@@ -3,15 +3,18 @@
 
 use std::collections::BTreeSet;
 
+use shoal_base::Offset;
 use shoal_metadata::CopyNote;
 use uuid::Uuid;
 
 use crate::cluster::{DOUBTS, TEARS};
+use crate::ends::Key;
 use crate::horizon::Horizon;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tear {
-    /// Markers are written as they come. Only this one is sure to pass beside a busy source, so only this one fails a backup.
+    /// Markers are written as they come. Only this one fails a backup, so it must pass beside a busy source: once all is
+    /// copied, it becomes the next if the source cannot tell about an open transaction.
     Backlog,
     /// A commit has waited long enough for markers that it may lack.
     Unsure,
@@ -23,8 +26,8 @@ pub enum Tear {
 #[derive(Default)]
 pub struct Torn {
     pub topics: BTreeSet<Uuid>,
-    /// They are whole again there.
-    pub whole_at: Option<Horizon>,
+    /// They are whole again there. It comes with the ends that it began with.
+    pub whole_at: Option<(Horizon, Vec<(Key, Offset)>)>,
 }
 
 impl Tear {
