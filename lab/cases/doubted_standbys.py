@@ -23,7 +23,8 @@ def unless_backed_up_after_a_backlog(cluster, is_once):
     cluster.shoal = ours
     [cluster.create(it) for it in "tuv"]
     second, slow = second_cluster(cluster), producer(cluster, "slow", **{"transaction.timeout.ms": 600_000})
-    begin(slow, "done", "v"), slow.commit_transaction(20), begin(slow, "open", "v"), FAULT or slow.commit_transaction(20)
+    begin(slow, "done", "v"), slow.commit_transaction(20)
+    begin(slow, "open", "v"), FAULT or slow.commit_transaction(20)
     backlog(cluster)
     if is_once:
         do(second, f"mirror --once --from {addresses(cluster)}")
@@ -73,7 +74,10 @@ def old_restore_drops_the_added_markers(cluster):
     cluster.shoal = LAST_RELEASE if FAULT else cluster.shoal
     if (done := cluster.cli(f"restore --from {cluster.folder}/backups --topics t,u")).returncode:
         return not (FAULT and "needs a later release" in done.stderr) and said(done)
-    return not until(10, lambda: all("both" in committed_values(cluster, it) for it in "tu")) and f"it is torn: {said(done)}"
+    return (
+        not until(10, lambda: all("both" in committed_values(cluster, it) for it in "tu"))
+        and f"it is torn: {said(done)}"
+    )
 
 
 @case
