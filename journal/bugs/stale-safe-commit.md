@@ -10,7 +10,7 @@
 
 **The fix.** At each look the mirror forgets every safe or waiting commit that the source no longer lists, that lies beyond the source's newest, or whose topic has another id on either side. The standby's own safe commit may be as stale, if the group went back while the mirror was away. So a commit below the copied one, of which the mirror knows no safe one, is safe only from the log's start.
 
-Offsets are all that a mirror sees of a group. One that goes back and passes its safe commit again between two looks counts as having gone on: the standby then has the output of its first pass over those records, and may lack that of the second.
+[A rewind that no look sees](unseen-rewind-passes-for-progress.md) is still open.
 
 **The tests.** The case, `safe-commit-of-a-deleted-group`, `safe-commit-of-a-reset-application` and `safe-commit-of-a-group-that-went-back`.
 
