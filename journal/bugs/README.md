@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (649)
+## Fixed (661)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -37,7 +37,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [early-consumer-skips-work-at-a-forced-promotion](early-consumer-skips-work-at-a-forced-promotion.md),
   [early-topic-keeps-one-copy](early-topic-keeps-one-copy.md), [election-while-widening](election-while-widening.md),
   [failed-restore-spoils-a-standby](failed-restore-spoils-a-standby.md), [file-system-reports-corruption](file-system-reports-corruption.md),
-  [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md), [force-takes-the-shorter](force-takes-the-shorter.md),
+  [first-writes-trim-held-input](first-writes-trim-held-input.md), [folder-is-unmounted-amid-an-upload](folder-is-unmounted-amid-an-upload.md),
+  [force-takes-the-shorter](force-takes-the-shorter.md),
   [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
   [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
   [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md), [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
@@ -76,14 +77,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
   [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
-  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md), [read-error-while-setting-aside](read-error-while-setting-aside.md),
-  [read-errors-for-a-moment](read-errors-for-a-moment.md),
+  [promotion-trims-a-held-tiered-input](promotion-trims-a-held-tiered-input.md), [raise-leaves-compaction-unlimited](raise-leaves-compaction-unlimited.md),
+  [read-error-while-setting-aside](read-error-while-setting-aside.md), [read-errors-for-a-moment](read-errors-for-a-moment.md),
   [recent-rollback-is-unseen-beside-whole-metadata](recent-rollback-is-unseen-beside-whole-metadata.md), [recreated-topic](recreated-topic.md),
   [refused-bytes-expire-records](refused-bytes-expire-records.md), [refused-restore-deletes-live-records](refused-restore-deletes-live-records.md),
-  [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
+  [remade-output-makes-a-commit-safe](remade-output-makes-a-commit-safe.md), [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [replaced-copy-serves-an-aborted-record](replaced-copy-serves-an-aborted-record.md),
-  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
+  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md), [restore-drops-held-input](restore-drops-held-input.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
   [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [safe-commit-falls-behind-the-start](safe-commit-falls-behind-the-start.md),
@@ -93,8 +94,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
   [single-copy-deletes-input-whose-output-it-lacks](single-copy-deletes-input-whose-output-it-lacks.md), [single-copy-unmounted](single-copy-unmounted.md),
   [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md), [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md),
-  [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stand-in-expires-early](stand-in-expires-early.md),
-  [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),
+  [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stale-safe-commit](stale-safe-commit.md),
+  [stand-in-expires-early](stand-in-expires-early.md), [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),
   [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md),
   [standby-deletes-input-after-an-hour](standby-deletes-input-after-an-hour.md),
   [standby-deletes-input-whose-output-it-lacks](standby-deletes-input-whose-output-it-lacks.md),
@@ -137,7 +138,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md), [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md),
   [evicted-retry-stored-twice](evicted-retry-stored-twice.md), [eviction-without-evicting](eviction-without-evicting.md),
   [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
-  [floor-in-a-gap](floor-in-a-gap.md), [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
+  [first-copy-of-a-compacted-topic-tears-a-transaction](first-copy-of-a-compacted-topic-tears-a-transaction.md), [floor-in-a-gap](floor-in-a-gap.md),
+  [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
   [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
   [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md), [force-acts-on-old-risk](force-acts-on-old-risk.md),
   [force-understates-loss](force-understates-loss.md),
@@ -150,7 +152,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
   [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
   [kafka-go-lists-some-groups-without-an-error](kafka-go-lists-some-groups-without-an-error.md),
-  [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
+  [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
   [last-records-are-counted-from-an-open-transaction](last-records-are-counted-from-an-open-transaction.md),
   [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
@@ -168,7 +170,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-term-forgets-the-connection-that-kafkajs-has-left](new-term-forgets-the-connection-that-kafkajs-has-left.md),
   [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md), [no-such-group](no-such-group.md),
   [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
-  [old-folder-restamped](old-folder-restamped.md), [overdue-write-blames-replicas](overdue-write-blames-replicas.md),
+  [old-folder-restamped](old-folder-restamped.md), [old-restore-drops-the-added-markers](old-restore-drops-the-added-markers.md),
+  [old-standby-backed-up-in-silence](old-standby-backed-up-in-silence.md), [overdue-write-blames-replicas](overdue-write-blames-replicas.md),
   [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md), [own-epoch-ends-too-late](own-epoch-ends-too-late.md),
   [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
@@ -297,8 +300,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [hook-sees-secrets](hook-sees-secrets.md), [login-outlasts-password](login-outlasts-password.md),
   [mirror-copies-an-allow-without-its-deny](mirror-copies-an-allow-without-its-deny.md),
   [mirror-removes-a-deny-and-keeps-its-allow](mirror-removes-a-deny-and-keeps-its-allow.md), [nobody-demotes](nobody-demotes.md),
-  [old-password-stays](old-password-stays.md), [one-open-broker](one-open-broker.md),
-  [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
+  [old-password-stays](old-password-stays.md), [one-clock-decides-logins-while-a-broker-is-down](one-clock-decides-logins-while-a-broker-is-down.md),
+  [one-open-broker](one-open-broker.md), [one-slow-clock-lets-an-expired-token-in](one-slow-clock-lets-an-expired-token-in.md),
   [one-visitor-shuts-the-others-out](one-visitor-shuts-the-others-out.md), [other-user-writes-into-a-transaction](other-user-writes-into-a-transaction.md),
   [pages-show-groups-to-a-denied-host](pages-show-groups-to-a-denied-host.md), [pages-show-lag-to-a-denied-host](pages-show-lag-to-a-denied-host.md),
   [pinned-answers](pinned-answers.md), [pinned-requests](pinned-requests.md), [plain-lock-out](plain-lock-out.md), [quota-evaded](quota-evaded.md),
@@ -315,10 +318,10 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [candidate-helps-its-rival](candidate-helps-its-rival.md), [clean-stop-is-not-believed-of-a-moved-folder](clean-stop-is-not-believed-of-a-moved-folder.md),
   [closed-window-resets](closed-window-resets.md), [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md),
   [compaction-never-fits](compaction-never-fits.md), [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
-  [crash-beside-silent-voter](crash-beside-silent-voter.md), [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md),
-  [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
-  [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
-  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
+  [copy-of-a-standby-of-kafka-fails](copy-of-a-standby-of-kafka-fails.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
+  [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [damage-not-read-again](damage-not-read-again.md),
+  [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
+  [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
   [deleted-batches-fail-new-sends-of-kafkajs](deleted-batches-fail-new-sends-of-kafkajs.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
   [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
   [demoted-leader-comes-back](demoted-leader-comes-back.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
@@ -330,7 +333,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
-  [fatal-error-is-no-json](fatal-error-is-no-json.md), [follower-with-slow-syncs-leaves-at-once](follower-with-slow-syncs-leaves-at-once.md),
+  [fatal-error-is-no-json](fatal-error-is-no-json.md), [finished-backlog-fails-backups](finished-backlog-fails-backups.md),
+  [follower-with-slow-syncs-leaves-at-once](follower-with-slow-syncs-leaves-at-once.md),
   [forced-promotion-takes-a-finished-group-to-the-start](forced-promotion-takes-a-finished-group-to-the-start.md),
   [former-controller-bars-take-over](former-controller-bars-take-over.md), [franz-go-waits](franz-go-waits.md),
   [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
@@ -425,13 +429,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md),
   [sometimes-in-time](sometimes-in-time.md), [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (12)
+## Tried without success (13)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [seal-of-a-known-file-can-be-forged](seal-of-a-known-file-can-be-forged.md), [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
   [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
 - **Wrong answers:** [backup-of-an-unsure-standby-only-warns](backup-of-an-unsure-standby-only-warns.md),
+  [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md),
   [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
@@ -445,7 +450,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (23)
+## There was no time for these (25)
 
 - **Lost data:** [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
@@ -453,28 +458,29 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [very-old-log-raises-a-false-alarm](very-old-log-raises-a-false-alarm.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
-  [no-controller-unexplained](no-controller-unexplained.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
-  [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+  [no-controller-unexplained](no-controller-unexplained.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
+  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
   [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
-  [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md).
+  [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md), [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md),
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md).
 
-## No test shows these yet (6)
+## No test shows these yet (7)
 
+- **Lost data:** [unseen-rewind-passes-for-progress](unseen-rewind-passes-for-progress.md).
 - **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [starved-writes-expire](starved-writes-expire.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [rare-seeds-stall](rare-seeds-stall.md).
 
-## Limits that no broker can lift (7)
+## Limits that no broker can lift (8)
 
 - **Lost data:** [lone-voter-forks](lone-voter-forks.md), [rollback-unseen](rollback-unseen.md).
 - **Wrong answers:** [librdkafka-rereads](librdkafka-rereads.md), [new-epoch-stores-twice](new-epoch-stores-twice.md).
-- **Crashes and hangs:** [librdkafka-deadlock](librdkafka-deadlock.md).
+- **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md).
 - **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
 
 ## Not bugs (3)
