@@ -22,4 +22,5 @@ def monitor_rewinds_a_transactional_member(cluster):
     writer.send_offsets_to_transaction([TopicPartition("t", 0, 60)], worker.consumer_group_metadata(), 20)
     writer.commit_transaction(20), worker.close(), time.sleep(1)
     done = second.cli("mirror promote --force --yes")
-    return (found := committed(servers(second))[0]) != 60 and f"the group has done 60 orders, and goes on at {found}: {said(done)}"
+    found = committed(servers(second))[0]
+    return found != 60 and f"the group has done 60 orders, and goes on at {found}: {said(done)}"
