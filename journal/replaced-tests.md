@@ -1189,7 +1189,7 @@ An independent check read the diff from there to `c9f946a4`. It ran no test. The
 
 ## What stands now
 
-These rows take the place of all verdicts above on the same tests. Independent readers had found each test looser. The last column is by the author of the repair, who had written none of them, and nobody has checked it yet.
+These rows take the place of all verdicts above on the same tests. Independent readers had found each test looser. The last column is by the author of the repair, who had written none of them. [Others then read it](#read-before-release-040).
 
 | Test | How it had been loosened | What it demands now |
 |---|---|---|
@@ -1215,3 +1215,21 @@ The doctor also plants a vanished commit again, beside a late one. The three API
 - The successor of `cut_off_broker_keeps_acls`, and the storm's drills, stand as [judged above](#looser).
 
 `a_batch_that_overlaps_a_deleted_one_is_refused` now writes twice on each connection, since [the first wound-back request is refused](bugs/keyless-kafkajs-stores-twice.md). The second must get the answer that the only one had to.
+
+## Read before release 0.4.0
+
+By independent checks, none of which had written the change that it judged.
+
+| Test | Verdict |
+|---|---|
+| The rows of [what stands now](#what-stands-now) | Right, and stricter or as strict. The check of lone acknowledgements is wider in two side conditions: the restart may be older, and any fault within 5 s waives the rejoining. |
+| The model of histories, at a restore | Right. It drops only a wrong demand, that reads from after a backup survive its restore. |
+| `busy-standby-of-kafka-has-whole-transactions` | **Weaker:** the promotion may end with 1, if Kafka's clocks are its only doubt. The old demand is the expected failure `busy-standby-of-kafka-is-promoted-without-doubt`. |
+| `more_records_under_the_sequence_of_a_failed_send_are_stored_once` | Right for the new rule, but **narrower:** its old input is now refused by design. |
+| `an_overtaken_batch_that_comes_again_…_is_refused_once` | Right, but **narrower:** it uses one connection. A new test demands a refusal over others. |
+| `stalled-audit-lines-end-with-their-broker` | As strict on its promise. It ignores the first deletion's exit code. |
+| `producer_ids_never_repeat_and_transactions_are_refused` | As strict, with the new error code. |
+| The other cases and tests of copies, standbys and tiers | As strict, or stricter. |
+| `a_batch_that_overlaps_a_deleted_one_is_refused` | It writes twice on each connection, and demands the old answer of the second write. Not checked. |
+
+An excuse for seed 910006749 was taken out again before it was released, since it made the check of mirrored consumers looser.

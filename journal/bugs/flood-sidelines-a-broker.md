@@ -13,3 +13,5 @@
 **A fix to try:** Leave a flood's time out of a broker's lateness.
 
 **Tried:** `stranger-demotes`, `stranger-stalls`, `nobody-freezes` and `nobody-fences` each held once on 32 cores with a load average of over 100. So nothing was changed. The excuse that a broker sends, `kept_busy`, counts processor time, and covers a lateness of twice that at most.
+
+A storm of 30 minutes (seed 44210, at `ba9fd7fc`) met it once at a load of about 110: a partition took no write for 3.6 s during an attack on its broker.

@@ -22,3 +22,5 @@
 If it renews its metadata within five minutes of a move, each broker may fail up to three more.
 
 **Why the rest stays.** A broker that gets one partition in each request sees the same bytes from a producer that is safe. To fail its sends too would break applications that lose nothing today.
+
+**Not explained.** `split-sends-lose-records-in-a-rolling-restart`, which is to hold, failed once beside many builds before release 0.4.0. A producer without idempotence or keys, with parallel sends, lost 2 confirmed records. Four later runs held.
