@@ -6,7 +6,7 @@
 
 **Met:** in rare faults.
 
-**Test:** `kafkas-older-markers-are-tied-by-clocks`.
+**Test:** `kafkas-older-markers-are-tied-by-clocks`, `busy-standby-of-kafka-is-promoted-without-doubt`.
 
 **Found by:** reasoning, while [a standby's transactions](../whole-transactions.md#a-forced-promotion) were made whole.
 

@@ -37,7 +37,7 @@ def transact(settings, name, topic, stop):
             return
 
 
-def unless_promoted_whole(source, second, turn):
+def unless_promoted_whole(source, second, turn, may_doubt=True):
     """In every other turn, one broker of the standby stands still while the mirror's last writes come."""
     admin, topic, stop = AdminClient(source), f"t{turn}", threading.Event()
     admin.create_topics([NewTopic(topic, 6)])[topic].result(), time.sleep(1)
@@ -58,6 +58,8 @@ def unless_promoted_whole(source, second, turn):
     FAULT or time.sleep(5)
     done = second.cli(f"mirror promote --force --yes --topics {topic}")
     assert done.returncode == 0 or (FAULT and source is KAFKA and done.stderr.strip().endswith(GUESSED)), said(done)
+    if done.returncode and not may_doubt:
+        return "the promotion doubts Kafka's clocks"
     running.kill(), time.sleep(6)
     read = Counter(it[2].decode() for it in everything(servers(second), topic).values())
     if torn := {name: count for name, count in read.items() if count != int(name.split()[2])}:
@@ -77,6 +79,13 @@ def busy_standby_of_kafka_has_whole_transactions(cluster):
     """X1, M6. Likewise from Kafka, whose markers have no numbers."""
     start_kafka(cluster), cluster.grow(3)
     return next(filter(None, (unless_promoted_whole(KAFKA, cluster, turn) for turn in range(4))), None)
+
+
+@case
+def busy_standby_of_kafka_is_promoted_without_doubt(cluster):
+    """M6. Likewise, and each promotion must end with 0."""
+    start_kafka(cluster), cluster.grow(3)
+    return next(filter(None, (unless_promoted_whole(KAFKA, cluster, turn, False) for turn in range(4))), None)
 
 
 @case
