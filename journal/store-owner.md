@@ -45,7 +45,7 @@ A clone that starts by itself looks just like the original after a blackout with
 | A new run puts a claim, which the owner polls for and refuses | The same polling, and a broker that is cut off would refuse its own cluster. |
 | The owner keeps overwriting one object (`tier/src/pulse.rs`) | An idle cluster makes three gets and three puts every 8 s, 32,400 of each a day. |
 
-At first only deleting waited for it. Uploads that wait stand for 15 s after every blackout, and a clone's uploads harm no record: they are of its own reigns, and the original sets them aside with an alarm. But [that alarm is false](bugs/clone-at-the-same-addresses-uploads-at-first.md), so they wait too now.
+Only deleting waits for it. Uploads that waited would stand for 15 s after every blackout, and a clone's uploads harm no record: they are of its own reigns, and the original sets them aside with an alarm. Making them wait was tried, and [undone](bugs/cut-off-broker-stops-all-uploads.md).
 A clone that has met its original takes a lineage of its own, so a later outage of the original does not hand it the store.
 
 At first a failed beat was reported like any other job. In an outage every broker then reported in its turn, although no record waited, which `a_store_that_is_away_or_wrong_or_garbles_costs_only_cold_reads_and_room` showed.

@@ -8,7 +8,7 @@
 
 **The cause.** A run could upload until it had seen a stranger's second beat, which takes up to 8 s. Only deletions waited until it held the store.
 
-**The fix.** A run uploads nothing before it has felt the pulse. If that does not name its address, it also waits until it holds the store. [A clone at its original's addresses](clone-at-the-same-addresses-uploads-at-first.md) was mended later.
+**The fix.** A run uploads nothing before it has felt the pulse. If that does not name its address, it also waits until it holds the store. [A clone at its original's addresses](clone-at-the-same-addresses-uploads-at-first.md) is not held up.
 
 **The tests.** The case of this name.
 

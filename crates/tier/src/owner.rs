@@ -6,7 +6,7 @@
 //! - **The store is ours** if it has a card of our [`Lineage`], or the *deed* by which an operator gives it to that. A store
 //!   without cards belongs to a cluster that has not branched, or, if it has no records, to one that did so
 //!   at version 11, whose original would have left cards. Machines and addresses prove
-//!   nothing: a drill may have the same. A clone has even the same lineage, so a run must also [hold the store](crate::pulse).
+//!   nothing: a drill may have the same. A clone has even the same lineage, so a run that is to delete must also [hold the store](crate::pulse).
 //! - **The store is shared** once a few *sponsors* have each put a card of this run in it. No copy of the store has those.
 
 use std::collections::BTreeSet;
@@ -110,12 +110,12 @@ impl Owner {
     /// While two brokers have different stores, nothing tells which is the right one.
     pub fn rights(&self, image: &Image) -> Rights {
         let is_ours = self.authors.is_some() && !is_reported(image, &StoreTrouble::Unshared);
-        let is_held = is_ours && self.pulse.holds_store;
+        let is_undoubted = is_ours && !self.pulse.is_doubted();
         let upload = match image.version < Version::THIRD {
-            true => is_held || self.is_unknown,
-            false => is_held && self.is_shared,
+            true => is_undoubted || self.is_unknown,
+            false => is_undoubted && self.is_shared,
         };
-        Rights { delete: is_held, upload }
+        Rights { delete: is_ours && self.pulse.holds_store, upload }
     }
 
     /// Until the metadata shows it.

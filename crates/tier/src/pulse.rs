@@ -52,6 +52,8 @@ pub struct Pulse {
     doubted_since: Option<Moment>,
     /// For each author that had ended, or never been, by our metadata: its latest number, and how many were seen.
     strangers: BTreeMap<Incarnation, (u64, usize)>,
+    /// It has felt the pulse, and that does not show it to be at a new address.
+    is_at_home: bool,
     /// It has taken the store on nobody's word, so that others may be about to. Or its last beat has failed.
     owes_beat: bool,
     beats: u64,
@@ -90,6 +92,11 @@ impl Pulse {
         self.doubted_since.map(|since| since + LONG_DOUBT)
     }
 
+    /// Whether some sign speaks against this run, or it has yet to look.
+    pub fn is_doubted(&self) -> bool {
+        !self.holds_store && (!self.is_at_home || self.strangers.values().any(|it| it.1 > 1))
+    }
+
     pub fn take_store(&mut self) {
         if !self.holds_store {
             (self.holds_store, self.owes_beat, self.copy_of) = (true, true, None);
@@ -97,7 +104,7 @@ impl Pulse {
     }
 
     pub fn poll(&mut self, now: Moment, image: &Image, me: Sender, lanes: &mut Lanes) {
-        self.doubted_since = (!self.holds_store).then(|| self.doubted_since.unwrap_or(now));
+        self.doubted_since = self.is_doubted().then(|| self.doubted_since.unwrap_or(now));
         let runs = Vec::from_iter(image.brokers().map(|it| (it.incarnation(), it.registration.peer_address)));
         let mut beating = image.brokers().filter(|it| it.is_live()).take(SPONSORS);
         let due = match &self.last {
@@ -139,6 +146,7 @@ impl Pulse {
         let beat = Beat::read(&object);
         let has_moved = beat.as_ref().is_none_or(|it| it.runs.iter().all(|it| it.1 != me.address));
         let silence = if has_moved { 2 * SILENCE } else { SILENCE };
+        self.is_at_home = beat.is_none() || !has_moved;
         match beat {
             Some(beat) if beat.runs.iter().any(|it| it.0 == me.incarnation) => {
                 return self.holds_store = true;
