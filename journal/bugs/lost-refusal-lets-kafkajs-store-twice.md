@@ -21,4 +21,5 @@ The connection alone was not enough: KafkaJS keeps it open after a time-out, and
 
 **The tests.** `an_overtaken_batch_is_refused_again_if_its_refusal_may_have_been_lost`. The cases `lost-refusal-lets-kafkajs-store-twice` and `late-refusal-lets-kafkajs-store-twice` hold now.
 
-**The cost.** An application that connects anew, or waits 10 s, before it repeats such a failed send is refused again, for up to two minutes. Its records are in the log.
+**The cost.** An application that connects anew, or waits 10 s, before it repeats such a failed send is refused again, for up to two minutes. The records of a true repeat are in the log. But a new send of an equal record is refused too, and is not stored:
+an application that sent one every 11 s failed ten sends in a row, and those are not in the log. At 5 s none failed, nor did any in 0.3.0.

@@ -1,6 +1,12 @@
 # reload-renews-a-dead-members-session
 
-**Status:** fixed. **Kind:** E.
+**Status:** partly fixed. **Kind:** E.
+
+**What is left:** If a coordinator loads its groups twice in one outage, a dead member keeps its partitions for a whole session after it. Nothing is lost.
+
+**Met:** in rare faults.
+
+**Test:** `second-load-renews-a-dead-members-session`.
 
 **Found by:** the simulator's seed 1114, before `9fcc106c`. That commit gave the seeds up to 12 s more, which is undone.
 
@@ -15,5 +21,10 @@ Neither the time after that last answer nor the load counts. So nobody is expell
 Seed 1114 has had another story since, and passed before this fix too. That its load was within one epoch is inferred from its account.
 
 **The cost.** A live member whose heartbeats are over half a session apart has half a session, and not a whole one, to come back after such a load.
+
+**Why the rest stays.** An independent check paused both followers of a coordinator for 14 s. Four of six groups then waited 46 to 48 s, and the others 24 or 25. A pause of 6 s hit one to three.
+By reading: if only a confirmation has failed, the shard resumes amid the outage, and uses up the names. When it fails again it has answered nobody since, so it passes none on (`groups/src/hosted.rs`).
+
+**A fix to try:** Also pass on each member whose noted silence still matches its session.
 
 **Not done.** Writing the silence down would cover moves too, but breaks the rule that a move renews every session. So a move in the last moment of a dead member's session can still take a seed past 90 s.

@@ -9,7 +9,13 @@ from tiers import await_cold, fill, local_start, with_store
 
 
 def restart_beside_a_cut_off_broker(cluster, size, replicas):
-    cluster.segment(size), with_store(cluster, size, replicas), fill(cluster, 0, 50), await_cold(cluster, 50), time.sleep(3)
+    (
+        cluster.segment(size),
+        with_store(cluster, size, replicas),
+        fill(cluster, 0, 50),
+        await_cold(cluster, 50),
+        time.sleep(3),
+    )
     away = cluster.running.pop(3)  # Clients no longer ask it.
     cluster.cut([3]), time.sleep(10), fill(cluster, 50, 10)
     FAULT or away.kill()
