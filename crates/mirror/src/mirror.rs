@@ -34,6 +34,8 @@ const REST: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_secs(30);
 const KEPT: &str = "records that the source has deleted stay here until a later run, since it has a new partition or a \
                     transaction without its markers";
+const DOUBTED: &str =
+    "a compacted topic may lack records, which fails a backup or a forced promotion; run this again";
 
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -126,6 +128,9 @@ impl Mirror {
         let (_, flow) = self.catch_up(&keys, |progress| report(News::Progress(progress))).await?;
         if deletions.go_beyond(&flow.flow.repeated_deletions()) {
             report(News::Warning(KEPT.into()));
+        }
+        if flow.may_lack_successors(&keys).await? {
+            report(News::Warning(DOUBTED.into()));
         }
 
         let present = target.groups().await?;

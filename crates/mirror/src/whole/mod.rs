@@ -185,9 +185,9 @@ impl WholeFlow {
         let mirrored = self.gate.inherit_flaws(keys).await?;
         let (Gate { passing, target, .. }, topics) = (&*self.gate, copies_of(keys));
         let with_orphans = &topics | &self.orphans.borrow();
-        let holes = passing.words(target, &[Doubt::Hole, Doubt::Replaced], &with_orphans).await?;
+        let holes = passing.words(target, &[Doubt::Hole], &with_orphans).await?;
         let inherited = passing.words(target, &Doubt::INHERITED, &topics).await?;
-        Ok((!holes.is_empty() || !inherited.is_empty(), mirrored))
+        Ok((!holes.is_empty() || !inherited.is_empty() || self.may_lack_successors(keys).await?, mirrored))
     }
 
     /// Whether any of these may lack the records for which the source has compacted others.
@@ -201,11 +201,10 @@ impl WholeFlow {
     pub async fn settle_doubts(&self, keys: &[Key], looked: Instant, overtaken: Instant) -> Result<()> {
         let (Gate { passing, target, .. }, topics) = (&*self.gate, copies_of(keys));
         // An orphan keeps these, since it gets nothing that would mend it.
-        for doubt in Doubt::INHERITED {
+        for doubt in Doubt::INHERITED.into_iter().chain([Doubt::Replaced]) {
             passing.settle(target, doubt, &topics, looked).await?;
         }
         let with_orphans = &topics | &self.orphans.borrow();
-        passing.settle(target, Doubt::Replaced, &with_orphans, looked).await?;
         passing.settle(target, Doubt::Hole, &with_orphans, overtaken).await
     }
 
