@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use shoal_base::BrokerId;
 use shoal_metadata::StoreTrouble;
 use shoal_sim::{Sim, StoreWeather, TopicPartition, script, secs};
 
@@ -93,5 +94,32 @@ fn a_store_that_is_never_well_for_long_is_taken_after_a_blackout() {
         sim.expect(secs(90), "the objects go", || sim.objects().is_empty()).await;
         sim.cancel(hiccups);
         sim.heal_store();
+    });
+}
+
+async fn delete_after_a_restart_without(sim: &Sim, leave_out: fn(&Sim, BrokerId)) {
+    let pair = [0, 1].map(BrokerId);
+    let (partition, mut producer) = tiered(sim, &pair).await;
+    write_and_trim(sim, &partition, &mut producer, 5).await;
+    leave_out(sim, BrokerId(2));
+    sim.sleep(secs(15)).await;
+    pair.into_iter().for_each(|it| sim.terminate(it));
+    sim.expect(secs(60), "both stop", || pair.iter().all(|&it| !sim.is_up(it))).await;
+    pair.into_iter().for_each(|it| sim.start(it));
+    sim.within(secs(30), "the topic is deleted", sim.delete_topic("t")).await;
+    sim.expect(secs(90), "the objects go", || sim.objects().is_empty()).await;
+}
+
+#[test]
+fn a_restarted_cluster_deletes_beside_a_dead_broker() {
+    script(with_store(3), async |sim| delete_after_a_restart_without(sim, Sim::cut_power).await);
+}
+
+/// `journal/bugs/cut-off-broker-holds-up-deletions.md`
+#[test]
+#[should_panic(expected = "the objects go")]
+fn a_restarted_cluster_deletes_beside_a_cut_off_broker() {
+    script(with_store(3), async |sim| {
+        delete_after_a_restart_without(sim, |sim, it| sim.isolate(&[it])).await
     });
 }

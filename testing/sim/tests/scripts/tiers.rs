@@ -413,6 +413,27 @@ fn a_deleted_topic_is_emptied_again_after_a_late_upload() {
     });
 }
 
+/// `journal/bugs/upload-outlasts-its-topic.md`. It takes no fault.
+#[test]
+#[should_panic(expected = "its objects go")]
+fn an_upload_that_is_under_way_goes_with_its_topic() {
+    for seed in 0..100 {
+        let lowered = [("tier: bytes of an object", 1)].into();
+        script(Setup { seed, lowered, ..with_store(3) }, async move |sim| {
+            let (partition, mut producer) = tiered(sim, &sim.brokers()).await;
+            producer.record_bytes = 300;
+            write_and_trim(sim, &partition, &mut producer, 5).await;
+            sim.configure_cluster(&[("erasure.deadline.ms", "60000".to_owned())]).await;
+            for _ in 0..5 * seed {
+                producer.write().await;
+            }
+            sim.delete_topic("t").await;
+            sim.sleep(secs(1)).await;
+            sim.expect(secs(90), "its objects go", || sim.objects().is_empty()).await;
+        });
+    }
+}
+
 #[test]
 fn a_look_up_by_time_takes_few_requests_however_many_objects_there_are() {
     let lowered = [("tier: bytes of an object", 1), ("tier: names in a page", 1)].into();

@@ -1,5 +1,7 @@
 //! Brokers whose binaries support different cluster versions.
 
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::FindCoordinatorRequest;
 use shoal_base::{BrokerId, Version, Versions};
 use shoal_sim::{Drive, Setup, Sim, script, secs};
 
@@ -95,5 +97,26 @@ fn a_new_cluster_begins_at_the_newest_version_of_its_binary() {
         written(sim, "t", &sim.brokers()).await;
         assert_eq!(sim.image().version, NEW.newest);
         assert_eq!(folders_of_format_10(sim), 6);
+    });
+}
+
+/// `journal/bugs/missed-raise-refuses-transactions.md`
+#[test]
+#[should_panic(expected = "a final refusal")]
+fn a_broker_that_has_missed_the_raise_ends_no_search_for_a_transactions_coordinator() {
+    script(Setup { versions: OLD, ..Setup::of(3) }, async |sim| {
+        written(sim, "t", &sim.brokers()).await;
+        roll(sim, sim.brokers(), NEW).await;
+        let [.., last] = voters::<3>(sim).await;
+        sim.isolate(&[last]);
+        // Each asks any broker, and the cut-off one gives no answer.
+        for _ in 0..5 {
+            sim.spawn(async |sim: Sim| _ = sim.raise_version(NEW.newest).await);
+        }
+        sim.expect(secs(1), "the raise", || sim.image().version == NEW.newest).await;
+        let search = FindCoordinatorRequest::default().with_key_type(1).with_key("any".into());
+        let answer = sim.connect(last).call(&search, 3, secs(5)).await;
+        let error = answer.ok().and_then(|it| ResponseError::try_from_code(it.error_code));
+        assert!(error.is_none_or(|it| it.is_retriable()), "a final refusal: {error:?}");
     });
 }
