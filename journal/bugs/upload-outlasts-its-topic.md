@@ -4,7 +4,7 @@
 
 **What is left:** An object that is being uploaded as its topic is deleted can stay in the store for ten minutes, even if `erasure.deadline.ms` is shorter.
 
-**Met:** in rare faults.
+**Met:** in one fault.
 
 **Test:** `an_upload_that_is_under_way_goes_with_its_topic`.
 
