@@ -118,8 +118,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [another-brokers-fast-clock-refuses-certificates](another-brokers-fast-clock-refuses-certificates.md),
   [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
   [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
-  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
-  [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
+  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md),
+  [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
   [closed-source-commits-a-transactions-offsets](closed-source-commits-a-transactions-offsets.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
@@ -171,9 +171,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md), [no-such-group](no-such-group.md),
   [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
   [old-folder-restamped](old-folder-restamped.md), [old-restore-drops-the-added-markers](old-restore-drops-the-added-markers.md),
-  [old-standby-backed-up-in-silence](old-standby-backed-up-in-silence.md), [overdue-write-blames-replicas](overdue-write-blames-replicas.md),
-  [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md), [own-epoch-ends-too-late](own-epoch-ends-too-late.md),
-  [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
+  [old-standby-backed-up-in-silence](old-standby-backed-up-in-silence.md), [orphan-loses-its-doubt-of-a-gap](orphan-loses-its-doubt-of-a-gap.md),
+  [overdue-write-blames-replicas](overdue-write-blames-replicas.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
+  [own-epoch-ends-too-late](own-epoch-ends-too-late.md), [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
   [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
   [promote-forgets-a-flaw-once-compaction-ends](promote-forgets-a-flaw-once-compaction-ends.md),
   [promote-keeps-a-commit-that-the-source-has-deleted](promote-keeps-a-commit-that-the-source-has-deleted.md),
@@ -217,7 +217,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [copy-of-a-compacted-topic-has-a-transaction-that-never-ends](copy-of-a-compacted-topic-has-a-transaction-that-never-ends.md),
   [corrupt-file-holds-scrub-and-start](corrupt-file-holds-scrub-and-start.md), [costly-start](costly-start.md),
   [cut-off-broker-keeps-kafka-go-out](cut-off-broker-keeps-kafka-go-out.md), [cut-off-broker-keeps-new-clients-out](cut-off-broker-keeps-new-clients-out.md),
-  [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md), [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
+  [cut-off-broker-stops-all-uploads](cut-off-broker-stops-all-uploads.md), [damaged-full-disk-stays-down](damaged-full-disk-stays-down.md),
+  [damaged-leader-yields-in-vain](damaged-leader-yields-in-vain.md),
   [dashboard-ends-a-broker-at-its-limit-on-tasks](dashboard-ends-a-broker-at-its-limit-on-tasks.md),
   [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
   [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
@@ -368,9 +369,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
   [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
   [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
-  [reload-renews-a-dead-members-session](reload-renews-a-dead-members-session.md), [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md),
-  [repeated-damage-voids-election](repeated-damage-voids-election.md), [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md),
-  [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
+  [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
+  [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [retired-address-admitted](retired-address-admitted.md),
@@ -395,7 +395,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (51)
+## Partly fixed (52)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -426,16 +426,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Other broken promises:** [concurrent-changes-are-refused](concurrent-changes-are-refused.md),
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md), [flood-refuses-writes](flood-refuses-writes.md),
   [other-clients-wait](other-clients-wait.md), [proposed-without-controller](proposed-without-controller.md),
-  [retry-across-a-change-of-form](retry-across-a-change-of-form.md), [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md),
-  [sometimes-in-time](sometimes-in-time.md), [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
+  [reload-renews-a-dead-members-session](reload-renews-a-dead-members-session.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
+  [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md), [sometimes-in-time](sometimes-in-time.md),
+  [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (13)
+## Tried without success (14)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [seal-of-a-known-file-can-be-forged](seal-of-a-known-file-can-be-forged.md), [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
   [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md),
   [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
 - **Wrong answers:** [backup-of-an-unsure-standby-only-warns](backup-of-an-unsure-standby-only-warns.md),
+  [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
   [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md),
   [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
@@ -450,11 +452,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (25)
+## There was no time for these (30)
 
 - **Lost data:** [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md), [other-false-alarms](other-false-alarms.md),
+  [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
+  [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md), [other-false-alarms](other-false-alarms.md),
   [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [very-old-log-raises-a-false-alarm](very-old-log-raises-a-false-alarm.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
@@ -462,11 +465,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
+  [cut-off-broker-holds-up-deletions](cut-off-broker-holds-up-deletions.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
-  [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
-  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
+  [doubt-stays-on-a-whole-copy](doubt-stays-on-a-whole-copy.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
+  [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
+  [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md), [missed-raise-refuses-transactions](missed-raise-refuses-transactions.md),
   [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md), [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md),
-  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md).
+  [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md),
+  [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
 ## No test shows these yet (7)
 
