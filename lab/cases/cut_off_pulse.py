@@ -40,3 +40,21 @@ def cut_off_broker_stops_all_uploads(cluster):
 def cut_off_broker_of_five_stops_all_uploads(cluster):
     """The same with five brokers. Broker 3 has no copy of the topic."""
     return restart_beside_a_cut_off_broker(cluster, 5, (1, 2, 4))
+
+
+@case
+def cut_off_broker_stops_all_deletions(cluster):
+    """Broker 3 is cut off from its peers, the other two restart, and all records are deleted. In the control broker 3 is dead."""
+    cluster.segment(3)
+    store = with_store(cluster, 3)
+    first = fill(cluster, 0, 50)[0].encode()
+    await_cold(cluster, 50), time.sleep(3)
+    objects = [it for it in store.rglob("*") if "owner" not in it.parts and it.is_file() and first in it.read_bytes()]
+    assert objects, "no object has the record"
+    away = cluster.running.pop(3)
+    cluster.cut([3]), time.sleep(10)
+    FAULT or away.kill()
+    cluster.end(1, 2, how=signal.SIGTERM), cluster.start(1), cluster.start(2)
+    assert until(40, lambda: cluster.leader("t") in (1, 2)), "there is no leader"
+    fill(cluster, 50, 1), cluster.delete_records("t", 51)
+    return not until(100, lambda: not any(it.exists() for it in objects)) and "the object is still there after 100 s"
