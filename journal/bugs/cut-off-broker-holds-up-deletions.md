@@ -6,7 +6,7 @@
 
 **Met:** in rare faults.
 
-**Test:** `a_restarted_cluster_deletes_beside_a_cut_off_broker`.
+**Test:** `a_restarted_cluster_deletes_beside_a_cut_off_broker`, `cut-off-broker-stops-all-deletions`.
 
 **Found by:** an independent check, by reading.
 

@@ -17,6 +17,4 @@ These failed there, and passed unchanged at a load of 25. No cause was traced.
 
 The first failed again at a load of 160. A broker lags only by comparison with the others, for which its peers then waited 39 to 50 ms, against 218 to 264. So it was twice found to lag, and found cured within 7 s.
 
-The case `slow-crowd-stalls-a-quick-producer` failed once beside 31 other cases and some builds, with waits of up to 10.5 s. It held alone, before and after the fixes of the intake, which rules no regression out.
-
 The fourth failed again at a load of about 95, and with it `costs::bombs_from_many_addresses_do_not_hold_up_a_cluster`, in which a request timed out.

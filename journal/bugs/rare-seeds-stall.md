@@ -144,3 +144,5 @@ About 8,700 ran. All three replayed at `ba9fd7fc`.
 | 920005941 | The same, with one upload, and a deadline of 6 s. | Open |
 
 We first suspected the pulse, and then a failed put that takes effect late. The trace does not show the store's calls, but a debugger did, and it was neither.
+
+A fourth of those 10,000 seeds, 920009295, failed as 910008733 did, and also had an empty `cleanup.policy`.

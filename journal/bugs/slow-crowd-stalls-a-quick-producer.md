@@ -1,6 +1,12 @@
 # slow-crowd-stalls-a-quick-producer
 
-**Status:** fixed. **Kind:** E.
+**Status:** partly fixed. **Kind:** E.
+
+**What is left:** On a machine with no idle core, hundreds of producers that send large writes slowly can make another wait for up to 10 s.
+
+**Met:** in overload.
+
+**Test:** `slow-crowd-stalls-a-quick-producer`.
 
 **Found by:** an independent check of the fixes, before their release.
 
@@ -10,4 +16,4 @@
 
 **The fix.** It keeps it for 100 ms, so such a crowd passes in under 3 s.
 
-**The test.** The case of this name.
+**The test.** The case of this name, which allows 5 s. It holds on a quiet machine, and failed four times at loads of 70 or more. Beside two of those runs, 0.3.0 held. We kept the places all the same, since without them a crowd's writes were dropped.
