@@ -452,15 +452,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (30)
+## There was no time for these (33)
 
-- **Lost data:** [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md).
+- **Lost data:** [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md),
+  [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
-  [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md), [other-false-alarms](other-false-alarms.md),
-  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md), [very-old-log-raises-a-false-alarm](very-old-log-raises-a-false-alarm.md).
+  [half-keyed-kafkajs-stores-twice](half-keyed-kafkajs-stores-twice.md), [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md),
+  [other-false-alarms](other-false-alarms.md), [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md),
+  [very-old-log-raises-a-false-alarm](very-old-log-raises-a-false-alarm.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
-  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [leader-must-compact-first](leader-must-compact-first.md),
+  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md),
+  [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
