@@ -16,3 +16,5 @@ A broker that stored nothing of the first attempt, or gets only one partition, c
 **The tests.** The case and `keyless-kafkajs-after-a-lost-answer`, which failed before, and `a_retry_that_is_dealt_out_anew_fails_for_good_and_the_next_send_is_stored`.
 
 **The cost.** The send fails although its records are stored. If a send has failed with a part stored, and the next is the first on a new connection, that one fails too, even with keys.
+
+A later check saw the case of this name fail once in nine runs, with 13 records lost and 13 stored twice. That is probably [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md), which is open.
