@@ -1,0 +1,15 @@
+# step-back-sends-a-group-to-the-start
+
+**Status:** open, no time. **Kind:** B.
+
+**What is left:** If a group steps back while the mirror restarts and its output lags, a forced promotion takes it to the log's start.
+
+**Met:** in several faults.
+
+**Test:** `step-back-sends-a-group-to-the-start`.
+
+**Found by:** an independent check of the fixes.
+
+**How it showed.** The safe commit was 500, the newest 600, and the output lagged. The group committed 599 while the mirror restarted. A forced promotion took it to 0, not to 500. It skipped nothing.
+
+**The cause.** A regression of [stale-safe-commit](stale-safe-commit.md). A mirror that knew no safe commit compared the source's with the standby's newest, not with its safe one.
