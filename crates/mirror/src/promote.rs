@@ -46,6 +46,8 @@ impl Mirror {
         let mut plan = self.planner.carry_out_whole(&catalog, plan).await?;
         let (source, target) = (self.source.clone(), self.target.clone());
         self.copy_flawless(&plan.mirrored(), plan.compacted()).await?;
+        let holding =
+            if target.notes().await?.are_kept { source.holding_topics().await? } else { Vec::new() };
 
         let give_up = Instant::now() + patience;
         let (keys, ends, groups, ((copied, starts), stays_open)) = loop {
@@ -60,7 +62,14 @@ impl Mirror {
             plan = self.planner.carry_out_whole(&catalog, next).await?;
         };
         let copies = plan.copies.values().filter(|(_, copy)| !copy.mirror.is_promoted);
-        let promoted = target.promote(copies.map(|(topic, copy)| (copy, topic.epoch)), &keys).await;
+        let held = Vec::from_iter(keys.iter().filter(|key| holding.contains(&key.topic.text)).cloned());
+        let promoted = async {
+            if !held.is_empty() {
+                target.note_unread(&held).await?;
+            }
+            target.promote(copies.map(|(topic, copy)| (copy, topic.epoch)), &keys).await
+        }
+        .await;
         match stays_open {
             None => promoted.context(MAY_BE_CLOSED)?,
             Some(why) => promoted.map(|()| warn(cannot_close(why)))?,
