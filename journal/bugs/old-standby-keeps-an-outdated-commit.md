@@ -4,7 +4,7 @@
 
 **What is left:** Before cluster version 11, if a running group goes back while its output lags, a forced promotion leaves it at its old commit, and it skips work.
 
-**Met:** in several faults.
+**Met:** in rare faults.
 
 **Test:** `old-standby-keeps-an-outdated-commit`.
 

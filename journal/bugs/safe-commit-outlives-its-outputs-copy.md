@@ -4,7 +4,7 @@
 
 **What is left:** If an output's copy is deleted, and the source is lost before it has been copied again, a forced promotion skips that work and ends with 0.
 
-**Met:** in several faults.
+**Met:** in rare faults.
 
 **Test:** `safe-commit-outlives-its-outputs-copy`.
 

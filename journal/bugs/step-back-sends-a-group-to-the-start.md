@@ -4,7 +4,7 @@
 
 **What is left:** If a group steps back while the mirror restarts and its output lags, a forced promotion takes it to the log's start.
 
-**Met:** in several faults.
+**Met:** in rare faults.
 
 **Test:** `step-back-sends-a-group-to-the-start`.
 

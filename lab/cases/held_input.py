@@ -1,95 +1,90 @@
-"""What a standby holds for a group that goes back, or whose topics are copied once more."""
+"""Input that a standby holds for a group, and tiers that a replica meets late."""
 
+import os
 import time
 
-from confluent_kafka import TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, TopicPartition
+from confluent_kafka.admin import AdminClient
+from copies import second_cluster
 from copying import member, put, said, take
 from doors import do
-from mirrors import addresses, commit, committed, mirror
-from operators_tools import place
-from outdated_standbys import lag, safe_at_500, trimmed_by_size, unless_redone
-from rig import FAULT, Cluster, ask, case, host
-from rolling import LAST_RELEASE
-from shoal_rig.broker import join_list
-from shoal_rig.codec import batch, string
+from mirrors import addresses, commit, committed
+from old_data import EARLIEST, offset_at
+from operators_tools import output_lags
+from rig import FAULT, case
 from shoal_rig.shell import until
-from transactions import servers
-
-
-def site(cluster, n, shoal=None):
-    (cluster.folder / f"s{n}").mkdir()
-    it = Cluster(shoal or cluster.shoal, cluster.folder / f"s{n}")
-    it.size, it.seeds = 1, lambda: join_list([host(n)])
-    it.harm(n), it.start(n)
-    assert it.found().returncode == 0 and it.healthy()
-    return it
+from tiers import TIERED, await_cold, fill, with_store
+from transactions import move, producer, servers
 
 
 @case
-def planned_promotion_trims_held_input(cluster):
-    """M2, M6. After a forced promotion the topics move on, by a planned one. In the control the group starts before that move."""
-    running, second = trimmed_by_size(cluster)
+def promotion_trims_a_held_tiered_input(cluster):
+    """M6. A group has 100 orders left at a forced promotion. They move to the store, and are more than `retention.bytes`.
+    They may go only once as much has been written behind them. In the control the topic is not tiered."""
+    cluster.grow(1), cluster.create("t"), fill(cluster, 0, 100), commit(servers(cluster), 0)
+    (store := cluster.folder / "store").mkdir()
+    os.environ["SHOAL_OBJECT_STORE"] = str(store)
+    do(second := second_cluster(cluster), f"mirror --once --from {addresses(cluster)}"), cluster.end(1)
+    do(second, f"topic set t retention.bytes=10000 {TIERED if FAULT else 'segment.bytes=4000'}")
+    do(second, "mirror promote --force --yes")
+    for end in 110, 120:
+        fill(second, end - 10, 10), FAULT and await_cold(second, end)
+    time.sleep(4)
+    if (left := len(second.read("t"))) < 120:
+        return f"the group had 120 records to read, and {left} are left"
+    for end in 170, 220, 270:
+        fill(second, end - 50, 50), FAULT and await_cold(second, end)
+    is_trimmed = until(20, lambda: 30 <= len(second.read("t")) <= 110)
+    return FAULT and not is_trimmed and f"the limit is about 37 records, and {len(second.read('t'))} stay"
+
+
+def listed(settings):
+    """Unlike a question for one partition, this does not make the group look moved."""
+    admin = AdminClient(settings)
+    group = admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions("g")])["g"].result()
+    return [it.offset for it in group.topic_partitions]
+
+
+def commit_in_transaction(cluster, consumer, offset):
+    (writer := producer(cluster, "worker")).begin_transaction()
+    writer.send_offsets_to_transaction([TopicPartition("t", 0, offset)], consumer.consumer_group_metadata(), 20)
+    writer.commit_transaction(20), consumer.close(), time.sleep(1)
+
+
+@case
+def monitor_hides_a_moved_transactional_group(cluster):
+    """M6. A program that keeps its own position moves while its invoices lag, and commits in a transaction. Before that, a
+    monitor asks for its partition's commit while the mirror is away. The control has no monitor."""
+    running, second = output_lags(cluster, listed)
+    put(cluster, "t", [100])
+    assert until(20, lambda: len(second.read("t")) == 101)
     running.kill(), cluster.end(1, 2, 3, 4)
+    assert not FAULT or committed(servers(second))[0] == 0
+    commit_in_transaction(second, Consumer({**servers(second), "group.id": "g"}), 101)
     done = second.cli("mirror promote --force --yes")
-    assert not done.returncode, said(done)
-    third = site(cluster, 10)
-    mirror(addresses(second), third)
-    assert until(30, lambda: len(third.read("t")) == 108)
-    if FAULT:
-        done = third.cli(f"mirror promote --from {addresses(second)}")
-    time.sleep(15)
-    assert len(second.read("t")) == 108
-    return unless_redone(third if FAULT else second, done)
+    found = committed(servers(second))[0]
+    return found > 0 and f"the standby has no invoice, and the group goes on at {found}: {said(done)}"
 
 
 @case
-def step_back_sends_a_group_to_the_start(cluster):
-    """M6. Safe 500, newest 600, back to 599 while the mirror restarts. Control: no step back."""
-    running, second, far = safe_at_500(cluster)
-    lag(far), put(cluster, "t", range(100))
-    assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
-    commit(servers(cluster), 600)
-    assert until(30, lambda: committed(servers(second))[0] == 600)
-    running.kill(), FAULT and commit(servers(cluster), 599)
-    running = mirror(addresses(cluster), second)
-    time.sleep(10), running.kill(), cluster.end(1, 2, 3, 4)
-    done = second.cli("mirror promote --force --yes")
-    return committed(servers(second))[0] != 500 and said(done)
-
-
-@case
-def safe_commit_outlives_its_outputs_copy(cluster):
-    """M6. The output's copy was whole, and is deleted to be made again. The control leaves it."""
-    running, second, far = safe_at_500(cluster)
-    commit(servers(cluster), 0), time.sleep(3)
-    assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
-    commit(servers(cluster), 100), time.sleep(5), lag(far)
-    FAULT and do(second, "topic delete out --yes")
-    time.sleep(15), running.kill(), cluster.end(1, 2, 3, 4)
-    return unless_redone(second, second.cli("mirror promote --force --yes"))
-
-
-@case
-def old_standby_keeps_an_outdated_commit(cluster):
-    """M6. A standby at cluster version 10. A running group begins again, and its output lags. In the control it does not lag."""
-    cluster.grow(4), place(cluster, "t", [1, 2, 3]), put(cluster, "t", range(500)), commit(servers(cluster), 500)
-    far = next(broker for broker in (4, 3) if broker != ask(1, 10, 0, string("g")).take("hi")[1])
-    place(cluster, "out", [far, 1, 2])
-    second = site(cluster, 7, LAST_RELEASE)
-    second.stop(7)
-    second.shoal = cluster.shoal
-    second.start(7)
-    assert second.healthy()
-    running = mirror(addresses(cluster), second)
-    assert until(30, lambda: len(second.read("t")) == 500 and committed(servers(second))[0] == 500)
-    worker = member(servers(cluster), **{"enable.auto.commit": False})
-    assert until(20, lambda: worker.poll(0.2) or worker.assignment())
-    worker.poll(1), FAULT and lag(far), worker.seek(TopicPartition("t", 0, 0))
-    assert take(worker, 100) == list(range(100))
-    assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
-    worker.commit(offsets=[TopicPartition("t", 0, 100)], asynchronous=False), time.sleep(10)
-    assert committed(servers(cluster))[0] == 100
+def transactional_member_that_began_at_its_safe_commit_stays(cluster):
+    """M6. A member fails over before the promotion, and does 60 orders again in a transaction. In the control it is of the
+    classic protocol."""
+    running, second = output_lags(cluster)
     running.kill(), cluster.end(1, 2, 3, 4)
-    done = second.cli("mirror promote --force --yes")
-    at = committed(servers(second))[0]
-    return (why := unless_redone(second, done)) and f"the group is at {at}; {why}"
+    settings = {"enable.auto.commit": False, "group.protocol": "consumer" if FAULT else "classic"}
+    assert take(worker := member(servers(second), **settings), 60, 40) == list(range(60))
+    commit_in_transaction(second, worker, 60), do(second, "mirror promote --force --yes")
+    return (found := committed(servers(second))[0]) != 60 and f"the group has done 60 orders, and goes on at {found}"
+
+
+@case
+def late_replica_of_a_newly_tiered_topic_needs_the_store(cluster):
+    """A topic that has deleted records is tiered while the store is away, and moves to a new leader. In the control the store stays."""
+    store = with_store(cluster, 4, settings="")
+    fill(cluster, 0, 20), cluster.delete_records("t", 10), time.sleep(3)
+    FAULT and store.rename(cluster.folder / "away")
+    do(cluster, f"topic set t {TIERED}"), time.sleep(3), move(cluster, "t", [4, 2, 3])
+    assert until(30, lambda: cluster.leader("t") == 4)
+    is_told = until(15, lambda: offset_at(cluster, EARLIEST) == (0, 10))
+    return not is_told and f"the start is 10, and its error and offset are {offset_at(cluster, EARLIEST)}"
