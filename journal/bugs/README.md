@@ -72,8 +72,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
   [output-to-a-topic-made-anew-passes-for-copied](output-to-a-topic-made-anew-passes-for-copied.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
-  [override-trusts-another-history](override-trusts-another-history.md), [producer-clock-deletes-early](producer-clock-deletes-early.md),
-  [producer-id-after-take-over](producer-id-after-take-over.md),
+  [override-trusts-another-history](override-trusts-another-history.md), [planned-promotion-trims-held-input](planned-promotion-trims-held-input.md),
+  [producer-clock-deletes-early](producer-clock-deletes-early.md), [producer-id-after-take-over](producer-id-after-take-over.md),
   [promote-leaves-out-a-partition-that-is-added-meanwhile](promote-leaves-out-a-partition-that-is-added-meanwhile.md),
   [promote-misses-a-slow-writer](promote-misses-a-slow-writer.md), [promotion-drops-changes-made-meanwhile](promotion-drops-changes-made-meanwhile.md),
   [promotion-expires-the-input-that-was-held](promotion-expires-the-input-that-was-held.md),
@@ -381,9 +381,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [runbook-waits-for-ever](runbook-waits-for-ever.md), [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
   [seed-name-is-gone](seed-name-is-gone.md), [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md),
   [slow-and-lossy-leader](slow-and-lossy-leader.md), [slow-broker-fails-readiness](slow-broker-fails-readiness.md),
-  [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [slow-network-drops-followers](slow-network-drops-followers.md),
-  [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
-  [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
+  [slow-network-drops-followers](slow-network-drops-followers.md), [slower-disk-carousel](slower-disk-carousel.md),
+  [slower-disk-then-blackout](slower-disk-then-blackout.md), [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
   [standby-beside-long-transactions-gets-no-backup](standby-beside-long-transactions-gets-no-backup.md), [start-blames-the-write](start-blames-the-write.md),
   [starved-controller](starved-controller.md), [stopped-brokers-fast-clocks-refuse-certificates](stopped-brokers-fast-clocks-refuse-certificates.md),
   [take-over-declined](take-over-declined.md), [tcp-blocked](tcp-blocked.md), [throttle-debt](throttle-debt.md), [tickles-starve](tickles-starve.md),
@@ -395,7 +394,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (52)
+## Partly fixed (53)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -427,10 +426,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [deleted-key-stays-in-a-huge-mirrored-batch](deleted-key-stays-in-a-huge-mirrored-batch.md), [flood-refuses-writes](flood-refuses-writes.md),
   [other-clients-wait](other-clients-wait.md), [proposed-without-controller](proposed-without-controller.md),
   [reload-renews-a-dead-members-session](reload-renews-a-dead-members-session.md), [retry-across-a-change-of-form](retry-across-a-change-of-form.md),
-  [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md), [sometimes-in-time](sometimes-in-time.md),
+  [search-passes-over-a-huge-mirrored-batch](search-passes-over-a-huge-mirrored-batch.md),
+  [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (14)
+## Tried without success (15)
 
 - **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
   [seal-of-a-known-file-can-be-forged](seal-of-a-known-file-can-be-forged.md), [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
@@ -439,7 +439,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 - **Wrong answers:** [backup-of-an-unsure-standby-only-warns](backup-of-an-unsure-standby-only-warns.md),
   [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
   [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md),
-  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md).
+  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
+  [step-back-sends-a-group-to-the-start](step-back-sends-a-group-to-the-start.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
@@ -452,10 +453,12 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (33)
+## There was no time for these (35)
 
 - **Lost data:** [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md),
-  [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md).
+  [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md),
+  [old-standby-keeps-an-outdated-commit](old-standby-keeps-an-outdated-commit.md),
+  [safe-commit-outlives-its-outputs-copy](safe-commit-outlives-its-outputs-copy.md).
 - **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
   [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
   [half-keyed-kafkajs-stores-twice](half-keyed-kafkajs-stores-twice.md), [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md),
