@@ -145,4 +145,4 @@ About 8,700 ran. All three replayed at `ba9fd7fc`.
 
 We first suspected the pulse, and then a failed put that takes effect late. The trace does not show the store's calls, but a debugger did, and it was neither.
 
-A fourth of those 10,000 seeds, 920009295, failed as 910008733 did, and also had an empty `cleanup.policy`.
+A fourth of those 10,000 seeds, 920009295, failed as 910008733 did, and also had an empty `cleanup.policy`. It passes now.
