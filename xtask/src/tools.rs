@@ -42,9 +42,12 @@ const FOR_TESTS: &[Tool] = &[
 ];
 pub const FOR_MEASURING: &[Tool] = &[JDK, MAVEN, IP, MKFS, PYTHON, NFT, COMPILER, KCAT];
 
-/// The tests of upgrades run these. Only 0.2.0 founds a cluster of version 9.
-const RELEASES: [(&str, &str); 2] =
-    [("target/last-release", LAST_RELEASE), ("target/release-0.2.0", "a6b4b4eef3")];
+/// The tests of upgrades run these. 0.3.0 founds a cluster of version 10, and 0.2.0 one of version 9.
+const RELEASES: [(&str, &str); 3] = [
+    ("target/last-release", LAST_RELEASE),
+    ("target/release-0.3.0", "55896bb3b1"),
+    ("target/release-0.2.0", "a6b4b4eef3"),
+];
 
 /// Everything that the tests need.
 pub fn fetch() -> Result<()> {

@@ -398,9 +398,8 @@ impl Connections {
     pub fn producer_owner(&self, id: ConnectionId, version: Version) -> ProducerOwner {
         let Some(it) = self.open.get(&id) else { return ProducerOwner::NOBODY };
         // Where ACLs hold for it, a client without a login is a user like any other. Older brokers would refuse its ids.
-        let anonymous = || {
-            it.rights.as_ref().filter(|it| version >= Version::THIRD && !it.is_unbound()).map(|_| ANONYMOUS)
-        };
+        let anonymous =
+            || it.rights.as_ref().filter(|it| version >= Version::V11 && !it.is_unbound()).map(|_| ANONYMOUS);
         let user = it.logged_in_as.as_deref().or(it.origin.certificate.as_deref()).or_else(anonymous);
         user.map_or(ProducerOwner::NOBODY, ProducerOwner::of_user)
     }

@@ -32,7 +32,7 @@ static APIS: &[Entry] = &[
     Entry {
         key: ApiKey::Produce as i16,
         versions: 0..=13,
-        since: Version::FIRST,
+        since: Version::V9,
         longest_field: LONGEST_NAME,
         parse: Produce::parse,
     },
@@ -57,10 +57,10 @@ static APIS: &[Entry] = &[
     entry::<InitProducerIdRequest>(0..=5),
     entry::<OffsetForLeaderEpochRequest>(2..=4),
     // Later versions are for Kafka's brokers among themselves.
-    entry::<AddPartitionsToTxnRequest>(0..=3).since(Version::SECOND),
-    entry::<AddOffsetsToTxnRequest>(0..=4).since(Version::SECOND),
-    entry::<EndTxnRequest>(0..=5).since(Version::SECOND),
-    entry::<TxnOffsetCommitRequest>(0..=5).with_fields_up_to(LONGEST_TEXT).since(Version::SECOND),
+    entry::<AddPartitionsToTxnRequest>(0..=3).since(Version::V10),
+    entry::<AddOffsetsToTxnRequest>(0..=4).since(Version::V10),
+    entry::<EndTxnRequest>(0..=5).since(Version::V10),
+    entry::<TxnOffsetCommitRequest>(0..=5).with_fields_up_to(LONGEST_TEXT).since(Version::V10),
     entry::<DescribeAclsRequest>(1..=3),
     entry::<CreateAclsRequest>(1..=3),
     entry::<DeleteAclsRequest>(1..=3),
@@ -83,10 +83,10 @@ static APIS: &[Entry] = &[
     entry::<UpdateFeaturesRequest>(0..=2),
     entry::<EnvelopeRequest>(0..=0).with_fields_up_to(LONGEST_BYTES),
     entry::<DescribeClusterRequest>(0..=2),
-    entry::<DescribeProducersRequest>(0..=0).since(Version::SECOND),
+    entry::<DescribeProducersRequest>(0..=0).since(Version::V10),
     entry::<UnregisterBrokerRequest>(0..=0),
-    entry::<DescribeTransactionsRequest>(0..=0).since(Version::SECOND),
-    entry::<ListTransactionsRequest>(0..=1).since(Version::SECOND),
+    entry::<DescribeTransactionsRequest>(0..=0).since(Version::V10),
+    entry::<ListTransactionsRequest>(0..=1).since(Version::V10),
     signed::<ConsumerGroupHeartbeatRequest>(0..=1).with_fields_up_to(LONGEST_TEXT),
     entry::<ConsumerGroupDescribeRequest>(0..=1),
     entry::<ListConfigResourcesRequest>(0..=1),
@@ -120,7 +120,7 @@ const fn entry<R: shoal_kafka_codec::Request + Handler + 'static>(versions: Rang
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(message), memory })
     };
-    Entry { key: R::KEY, versions, since: Version::FIRST, longest_field: LONGEST_NAME, parse }
+    Entry { key: R::KEY, versions, since: Version::V9, longest_field: LONGEST_NAME, parse }
 }
 
 /// Likewise, for a handler that wants the client's name.
@@ -134,7 +134,7 @@ where
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(Signed { client, request: message }), memory })
     };
-    Entry { key: R::KEY, versions, since: Version::FIRST, longest_field: LONGEST_NAME, parse }
+    Entry { key: R::KEY, versions, since: Version::V9, longest_field: LONGEST_NAME, parse }
 }
 
 fn decode<R: shoal_kafka_codec::Request>(request: &Unparsed<'_>) -> Result<Decoded<R>, Malformed> {

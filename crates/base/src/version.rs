@@ -9,11 +9,13 @@ pub struct Version(pub u8);
 
 impl Version {
     /// Folders of formats 6 to 8 are older than cluster versions, and become this one when they are opened.
-    pub const FIRST: Self = Self(9);
+    pub const V9: Self = Self(9);
     /// It brings transactions, tiered topics and mirrored topics.
-    pub const SECOND: Self = Self(10);
+    pub const V10: Self = Self(10);
     /// For whatever release 0.3.0 cannot read.
-    pub const THIRD: Self = Self(11);
+    pub const V11: Self = Self(11);
+    /// For whatever release 0.4.0 cannot read.
+    pub const V12: Self = Self(12);
     /// Its name among the features of Kafka's protocol.
     pub const FEATURE: &str = "shoal.version";
 }
@@ -27,13 +29,16 @@ pub struct Versions {
 
 impl Versions {
     /// Of this binary. The state machines are given theirs, so that tests can mix them.
-    pub const SUPPORTED: Self = Self { oldest: Version::FIRST, newest: Version::THIRD };
+    pub const SUPPORTED: Self = Self { oldest: Version::V9, newest: Version::V12 };
 
     /// Of release 0.2.0.
-    pub const FIRST: Self = Self { oldest: Version::FIRST, newest: Version::FIRST };
+    pub const FIRST: Self = Self { oldest: Version::V9, newest: Version::V9 };
 
     /// Of release 0.3.0.
-    pub const SECOND: Self = Self { oldest: Version::FIRST, newest: Version::SECOND };
+    pub const SECOND: Self = Self { oldest: Version::V9, newest: Version::V10 };
+
+    /// Of release 0.4.0.
+    pub const THIRD: Self = Self { oldest: Version::V9, newest: Version::V11 };
 
     pub fn contains(self, version: Version) -> bool {
         (self.oldest..=self.newest).contains(&version)
@@ -43,7 +48,7 @@ impl Versions {
 /// That of metadata in which no raise is on record.
 impl Default for Version {
     fn default() -> Self {
-        Self::FIRST
+        Self::V9
     }
 }
 

@@ -108,7 +108,7 @@ pub fn register(draft: &mut Draft, registration: &Registration) {
         draft.push(Record::DisksMoved);
     }
     let (image, last) = (draft.image(), draft.image().disk_of(registration.id));
-    let is_from_after_stop = match image.version >= Version::THIRD {
+    let is_from_after_stop = match image.version >= Version::V11 {
         true => registration.disk.is_some_and(|disk| disk.copy == Some(Copied::AfterStop)),
         false => image.broker_state(registration.id) == Some(BrokerState::Stopped),
     };

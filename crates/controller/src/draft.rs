@@ -122,7 +122,7 @@ impl<'a> Draft<'a> {
 
     /// `None` if the change must be recorded in full.
     fn edit_for(&self, before: &Partition, after: &Partition) -> Option<PartitionEdit> {
-        (self.image.version >= Version::SECOND).then(|| PartitionEdit::between(before, after))?
+        (self.image.version >= Version::V10).then(|| PartitionEdit::between(before, after))?
     }
 
     fn apply(&mut self, record: Record) {

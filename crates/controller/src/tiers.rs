@@ -50,7 +50,7 @@ impl TierRequests {
             return;
         }
         let may_ask = |image: &Image, from: Sender| {
-            image.version >= Version::SECOND && image.is_current(from.id, from.incarnation)
+            image.version >= Version::V10 && image.is_current(from.id, from.incarnation)
         };
         for (from, request) in mem::take(&mut self.others) {
             if may_ask(draft.image(), from) {
@@ -94,7 +94,7 @@ fn hear(draft: &mut Draft, from: Sender, request: TierRequest) {
             }
         }
         TierRequest::BranchFrom(lineage)
-            if lineage == draft.image().lineage() && draft.image().version >= Version::THIRD =>
+            if lineage == draft.image().lineage() && draft.image().version >= Version::V11 =>
         {
             push(draft, TierChange::Branched(draft.unix_ms().max(lineage.unix_ms.max(0) + 1)));
             draft.note_trouble(format!(
@@ -205,8 +205,8 @@ pub fn check_config(image: &Image, name: &str, config: &TopicConfig) -> Result<(
         conflict.to_owned()
     } else if was_tiered || !is_wanted {
         return Ok(());
-    } else if image.version < Version::SECOND {
-        format!("remote.storage.enable needs cluster version {}; see `shoal raise-version`.", Version::SECOND)
+    } else if image.version < Version::V10 {
+        format!("remote.storage.enable needs cluster version {}; see `shoal raise-version`.", Version::V10)
     } else if Topic::is_internal(name) {
         "An internal topic stays local; leave remote.storage.enable out.".to_owned()
     } else if image.tiers.store.is_none() {

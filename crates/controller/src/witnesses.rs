@@ -54,9 +54,7 @@ impl Witnesses {
     pub fn review(&mut self, draft: &mut Draft) {
         let (image, heard) = (draft.image().clone(), mem::take(&mut self.heard));
         let mut unheard = Vec::from_iter(image.unheard().iter().filter_map(|&id| image.broker(id)));
-        if mem::take(&mut self.must_call_all)
-            && image.version >= Version::THIRD
-            && image.brokers().count() > 1
+        if mem::take(&mut self.must_call_all) && image.version >= Version::V11 && image.brokers().count() > 1
         {
             // A take-over has raised the alarm for all that the brokers from before it may know.
             unheard =

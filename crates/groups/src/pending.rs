@@ -109,7 +109,7 @@ impl Pending {
 
     fn slot_for(&self, (producer, number): TransactionKey, id: PartitionId, version: Version) -> u64 {
         let own = self.entries.get(&(producer, number)).and_then(|offsets| offsets.get(&id));
-        let first = own.map_or(if version < Version::THIRD { number } else { 0 }, |entry| entry.slot);
+        let first = own.map_or(if version < Version::V11 { number } else { 0 }, |entry| entry.slot);
         let is_free = |&slot: &u64| self.holder_of((producer, slot), id).is_none_or(|(_, it)| it == number);
         (first..u64::MAX).find(is_free).expect("few are taken")
     }

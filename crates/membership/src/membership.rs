@@ -161,10 +161,8 @@ impl Membership {
                 self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
             }
             (Body::AskDate(echo), _) if self.replies.len() < MOST_REPLIES => {
-                let setback = self
-                    .clocks
-                    .tell_of_setback(now.at, echo)
-                    .filter(|_| self.image.version >= Version::THIRD);
+                let setback =
+                    self.clocks.tell_of_setback(now.at, echo).filter(|_| self.image.version >= Version::V11);
                 self.replies.extend(setback.map(|body| (way, from.address, body)));
                 self.replies.push((way, from.address, Body::Date { echo, unix_ms: now.unix_ms }));
             }

@@ -346,11 +346,11 @@ impl Image {
         self.registrations += LEAP;
         self.unheard.clear();
         // Groups and transactions know topics by id. An older broker would take the skipped ones for deleted.
-        if self.version >= Version::THIRD {
+        if self.version >= Version::V11 {
             let by_date = LeaderEpoch::at_date(unix_ms).0.cast_unsigned();
             self.next_topic = TopicId(self.next_topic.0.max(by_date).saturating_add(LEAP));
         }
-        self.tiers.branched_ms = (self.version >= Version::THIRD).then_some(unix_ms);
+        self.tiers.branched_ms = (self.version >= Version::V11).then_some(unix_ms);
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = partition.epoch.leap(LEAP, unix_ms);
             let version = partition.version.wrapping_add(LEAP);

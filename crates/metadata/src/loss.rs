@@ -126,7 +126,7 @@ impl Image {
 
     /// Whether the broker's binary would let records expire though the settings are in doubt, if it had a read index.
     pub fn ignores_doubt(&self, id: BrokerId) -> bool {
-        self.broker(id).is_some_and(|it| it.versions.newest < Version::THIRD)
+        self.broker(id).is_some_and(|it| it.versions.newest < Version::V11)
             && self.losses().are_settings_in_doubt()
     }
 
@@ -182,14 +182,14 @@ mod tests {
     #[test]
     fn a_raise_of_the_version_concerns_every_topic() {
         let mut delta = Delta::default();
-        with_a_topic().apply(Record::VersionRaised(Version::THIRD), &mut delta);
+        with_a_topic().apply(Record::VersionRaised(Version::V11), &mut delta);
         assert_eq!(delta.topics, [TopicId(0)]);
     }
 
     #[test]
     fn a_forgotten_topic_keeps_its_id_and_does_not_pass_for_deleted() {
         let mut image = with_a_topic();
-        image.version = Version::THIRD;
+        image.version = Version::V11;
         image.apply(Record::TopicDeleted(TopicId(0)), &mut Delta::default());
         image.leap_past_lost_decisions(0);
         assert!(image.next_topic_id() > TopicId(1000));

@@ -38,11 +38,10 @@ impl Mirror {
     pub const MOST_BATCHES: usize = 4096;
 
     pub fn check_exists_in(active: Version) -> Result<(), Refusal> {
-        if active >= Version::SECOND {
+        if active >= Version::V10 {
             return Ok(());
         }
-        let message =
-            format!("A mirror needs cluster version {}; see `shoal raise-version`.", Version::SECOND);
+        let message = format!("A mirror needs cluster version {}; see `shoal raise-version`.", Version::V10);
         Err(Refusal::new(RefusalKind::InvalidRequest, message))
     }
 }
@@ -82,7 +81,7 @@ pub struct CopyNote {
 }
 
 impl CopyNote {
-    pub const SINCE: Version = Version::THIRD;
+    pub const SINCE: Version = Version::V11;
     /// Of a mirrored topic: a forced promotion has begun, and it takes only the markers which that makes up.
     pub const SEALED: &str = "sealed";
     /// Of a topic in which a forced promotion leaves a group with records to read. The promotion makes its date the text.

@@ -122,14 +122,14 @@ impl Record {
     /// The cluster version from which it may be written. An older broker could not read it.
     pub fn since(&self) -> Version {
         match self {
-            Self::CrampedLogReported(..) | Self::NameAwaitsDisk(..) => Version::THIRD,
+            Self::CrampedLogReported(..) | Self::NameAwaitsDisk(..) => Version::V11,
             Self::UnheardChanged(_) | Self::DisplacedDisksChanged(_) | Self::CommitsCountFrom(..) => {
-                Version::THIRD
+                Version::V11
             }
             Self::Tiering(change) => change.since(),
-            Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::SECOND,
+            Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::V10,
             Self::CopyNoted(_) => crate::CopyNote::SINCE,
-            _ => Version::FIRST,
+            _ => Version::V9,
         }
     }
 }

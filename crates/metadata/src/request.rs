@@ -95,7 +95,7 @@ pub enum Request {
 
 impl Request {
     pub fn of_log_reports(reports: Vec<LogReport>, version: Version) -> Self {
-        match version >= Version::THIRD {
+        match version >= Version::V11 {
             true => Self::ReportLogsAndEpochs(reports.into_iter().map(|it| (it, it.last_epoch)).collect()),
             false => Self::ReportLogs(reports),
         }

@@ -186,10 +186,8 @@ impl TierChange {
     pub(crate) fn since(&self) -> Version {
         match self {
             Self::Branched(_)
-            | Self::TroubleReported(_, Some(StoreTrouble::NotOwned | StoreTrouble::Unshared)) => {
-                Version::THIRD
-            }
-            _ => Version::SECOND,
+            | Self::TroubleReported(_, Some(StoreTrouble::NotOwned | StoreTrouble::Unshared)) => Version::V11,
+            _ => Version::V10,
         }
     }
 }

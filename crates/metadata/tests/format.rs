@@ -261,7 +261,7 @@ fn a_partition_without_replicas_is_refused() {
 fn an_adoption_is_dated_although_there_is_no_store_yet() {
     let [recovery, drill] = [1000, 2000].map(|unix_ms| {
         let mut image = Image::new(shoal_base::ClusterId(Uuid::nil()));
-        image.apply(Record::VersionRaised(Version::THIRD), &mut Delta::default());
+        image.apply(Record::VersionRaised(Version::V11), &mut Delta::default());
         image.leap_past_lost_decisions(unix_ms);
         image.lineage()
     });

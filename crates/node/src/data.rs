@@ -113,7 +113,7 @@ impl DataPlane {
         let id = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
         let heir_of = store.begin_run(disk, config.registration.incarnation)?;
         let mark = DiskMark { id, birth: Store::birth(disk), frames: store.frames() };
-        let has_seals = shoal_disk::format_among(&disk.list()?) >= Some(shoal_base::Version::THIRD.0.into());
+        let has_seals = shoal_disk::format_among(&disk.list()?) >= Some(shoal_base::Version::V11.0.into());
         let sealed_by =
             Some(Identity::sealed_by(disk, mark.frames)?).filter(|runs| has_seals || !runs.is_empty());
         let disk = LogDisk { overtaken: Identity::overtaken(disk, mark.frames)?, ..LogDisk::new(mark) };

@@ -79,7 +79,7 @@ pub struct State {
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut supplement = vec![Change::Records(self.image.supplement())];
-        if self.image.version >= Version::THIRD && !self.term_ends.is_empty() {
+        if self.image.version >= Version::V11 && !self.term_ends.is_empty() {
             supplement.push(Change::TermEnds(self.term_ends.clone()));
         }
         let Self { image, term, voters, on_probation, anchors, term_ends: _ } = self.clone();

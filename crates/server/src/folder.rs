@@ -69,7 +69,7 @@ impl Folder {
         }
         if format.is_none() {
             // Only the marks are kept up, so a full disk need not keep the broker from starting.
-            _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{}\n", Version::FIRST));
+            _ = fs::write(path.join("format"), format!("{FORMAT_PREFIX}{}\n", Version::V9));
         }
         Ok(Self { metadata: Arc::new(metadata), logs: Arc::new(logs) })
     }
@@ -114,7 +114,7 @@ pub fn once_there_is_room<T>(mut step: impl FnMut() -> Result<T, Error>) -> Resu
 /// To be called before anything is written to a folder, and not by a broker that refuses to start. An operator
 /// may be about to put the right folder in its place. The marks of later versions wait until those are active.
 pub fn mark(disk: &dyn Disk) -> io::Result<()> {
-    raise_format(disk, Version::FIRST)
+    raise_format(disk, Version::V9)
 }
 
 fn check_format(path: &Path, found: u32) -> Result<(), Error> {

@@ -67,7 +67,7 @@ impl ObjectStore {
                 ),
                 StoreTrouble::NotOwned => format!(
                     "This cluster reads it, but {} nothing, which is right for a drill. If the other cluster will never run again, or this store is a copy of its store, put any object at {}/owner/{}.",
-                    if image.version < Version::THIRD { "deletes" } else { "uploads and deletes" },
+                    if image.version < Version::V11 { "deletes" } else { "uploads and deletes" },
                     image.cluster.0,
                     image.lineage().deed()
                 ),

@@ -73,9 +73,9 @@ impl Change {
     /// Whoever has sent us this had reached that cluster version, even if our own metadata has not.
     pub fn since(&self) -> Version {
         match self {
-            Self::Append { batch, .. } if batch.0.header().is_transactional() => Version::SECOND,
-            Self::RestartWith { .. } | Self::AdoptWith(..) | Self::Transactions(..) => Version::SECOND,
-            _ => Version::FIRST,
+            Self::Append { batch, .. } if batch.0.header().is_transactional() => Version::V10,
+            Self::RestartWith { .. } | Self::AdoptWith(..) | Self::Transactions(..) => Version::V10,
+            _ => Version::V9,
         }
     }
 

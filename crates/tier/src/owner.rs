@@ -111,7 +111,7 @@ impl Owner {
     pub fn rights(&self, image: &Image) -> Rights {
         let is_ours = self.authors.is_some() && !is_reported(image, &StoreTrouble::Unshared);
         let is_undoubted = is_ours && !self.pulse.is_doubted();
-        let upload = match image.version < Version::THIRD {
+        let upload = match image.version < Version::V11 {
             true => is_undoubted || self.is_unknown,
             false => is_undoubted && self.is_shared,
         };
@@ -121,7 +121,7 @@ impl Owner {
     /// Until the metadata shows it.
     pub fn request(&self, image: &Image) -> Option<TierRequest> {
         let shared = self.pulse.copy_of.filter(|&it| it == image.lineage());
-        shared.filter(|_| image.version >= Version::THIRD).map(TierRequest::BranchFrom)
+        shared.filter(|_| image.version >= Version::V11).map(TierRequest::BranchFrom)
     }
 
     pub fn deadline(&self) -> Option<Moment> {
@@ -141,7 +141,7 @@ impl Owner {
             self.pulse.poll(now, image, me, lanes);
         }
         let (sponsors, has_cards) =
-            (Vec::from_iter(users(image).take(SPONSORS)), image.version >= Version::THIRD);
+            (Vec::from_iter(users(image).take(SPONSORS)), image.version >= Version::V11);
         // The first broker that returns from a blackout is the only sponsor. Those that a take-over left behind may never return.
         let expected = image.brokers().filter(|it| !image.has_leapt_since(it));
         let fewest = if expected.count() < SPONSORS { 1 } else { 2 };

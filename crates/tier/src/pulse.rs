@@ -108,7 +108,7 @@ impl Pulse {
         let runs = Vec::from_iter(image.brokers().map(|it| (it.incarnation(), it.registration.peer_address)));
         let mut beating = image.brokers().filter(|it| it.is_live()).take(SPONSORS);
         let due = match &self.last {
-            _ if self.copy_of.is_some() || self.holds_store && image.version < Version::THIRD => None,
+            _ if self.copy_of.is_some() || self.holds_store && image.version < Version::V11 => None,
             Some((at, _)) if !self.holds_store => {
                 let silent_at = self.seen.as_ref().and_then(Stillness::is_enough_at);
                 silent_at.into_iter().chain([*at + LOOK_AGAIN]).min()

@@ -324,7 +324,7 @@ impl Tiering {
 
     /// An error's words may differ each time, so those on record stay for as long as the trouble does.
     fn review_trouble(&mut self, now: Moment, image: &Image) {
-        let of_owner = self.owner.trouble.clone().map(|it| match image.version < Version::THIRD {
+        let of_owner = self.owner.trouble.clone().map(|it| match image.version < Version::V11 {
             true => StoreTrouble::Away(it.to_string()),
             false => it,
         });

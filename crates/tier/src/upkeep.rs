@@ -60,7 +60,7 @@ impl Upkeep {
         });
         self.forgotten.retain(|&id| Tiers::alarm_for_objects_of(image, id).is_some());
         let store = image.tiers.store.unwrap_or(own);
-        if image.version < Version::SECOND || !lanes.has_room(now, Lane::Upkeep, MOST_JOBS) {
+        if image.version < Version::V10 || !lanes.has_room(now, Lane::Upkeep, MOST_JOBS) {
             return;
         }
         let is_due = |pass| pass == Pass::First || matches!(pass, Pass::Second(at) if at <= now);

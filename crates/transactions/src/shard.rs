@@ -531,7 +531,7 @@ impl shoal_coordinator::Shard for Shard {
         for (name, mut entry) in std::mem::take(&mut self.entries) {
             entry.started = self.elected;
             entry.state.resume(image.version);
-            entry.state.may_be_outdated = image.losses().open() > 0 && image.version >= Version::THIRD;
+            entry.state.may_be_outdated = image.losses().open() > 0 && image.version >= Version::V11;
             if entry.state.may_be_outdated && entry.state.is_open() {
                 let groups = image.topic_named(Topic::OF_GROUPS).map(|topic| topic.id);
                 let with_markers = entry.state.possible_partitions().filter(|id| Some(id.topic) != groups);

@@ -143,7 +143,7 @@ impl State {
     /// Once it has been read from the log.
     pub fn resume(&mut self, version: Version) {
         self.is_unsure = self.is_open() || self.may_begin_unsynced;
-        if self.is_unsure && version >= Version::THIRD {
+        if self.is_unsure && version >= Version::V11 {
             self.unheard = &self.usual - &self.open;
         }
     }
@@ -229,7 +229,7 @@ impl State {
         let successor =
             if is_own && !self.may_be_outdated { self.successor(cx)? } else { cx.new_producer(owner)? };
         self.may_be_outdated = false;
-        if cx.version >= Version::THIRD {
+        if cx.version >= Version::V11 {
             self.keep_last_commit();
         }
         if self.may_be_open() {
@@ -332,7 +332,7 @@ impl State {
         }
         let successor = if flow == Flow::Implicit { self.successor(cx)? } else { producer };
         self.decide(cx, cause, successor);
-        self.may_begin_unsynced = flow == Flow::Implicit && cx.version >= Version::THIRD;
+        self.may_begin_unsynced = flow == Flow::Implicit && cx.version >= Version::V11;
         Ok(successor)
     }
 

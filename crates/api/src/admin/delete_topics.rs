@@ -73,7 +73,7 @@ fn find<'a>(image: &'a Image, rights: &Rights, asked: &DeleteTopicState) -> Resu
     };
     may_delete(&topic.name)?;
     // Before transactions existed, anybody could make a topic of that name.
-    if topic.name != Topic::OF_TRANSACTIONS || image.version >= Version::SECOND {
+    if topic.name != Topic::OF_TRANSACTIONS || image.version >= Version::V10 {
         topics::refuse_internal(topic)?;
     }
     if !image.settings().may_delete_topics {

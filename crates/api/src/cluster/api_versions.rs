@@ -71,7 +71,7 @@ fn add_features(response: &mut ApiVersionsResponse, supported: Versions, active:
         .with_min_version_level(active.0.into())
         .with_max_version_level(active.0.into());
     (response.supported_features, response.finalized_features) = (vec![supported], vec![finalized]);
-    if active >= Version::SECOND {
+    if active >= Version::V10 {
         let (name, level) = TRANSACTION_VERSION;
         response.supported_features.push(
             SupportedFeatureKey::default()

@@ -358,7 +358,7 @@ impl Entry {
         self.stage = Stage::Appended { broker_time, records, first_record };
         if let Some(sequence) = self.sequence
             && !to.rights.is_unbound()
-            && !connections.producer_owner(to.connection, Version::THIRD).may_use(sequence.producer)
+            && !connections.producer_owner(to.connection, Version::V11).may_use(sequence.producer)
         {
             return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
         }
@@ -389,7 +389,7 @@ impl Entry {
         (name, producer): (Option<&str>, ProducerEpoch),
         write: (Waiter, NewBatch),
     ) -> Result<Option<NewBatch>, Failure> {
-        if replicas.image().version < Version::SECOND {
+        if replicas.image().version < Version::V10 {
             return Err(Failure::new(ErrorCode::InvalidRecord, TOO_OLD));
         }
         let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;

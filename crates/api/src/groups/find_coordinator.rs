@@ -43,7 +43,7 @@ impl Handler for FindCoordinatorRequest {
                     let right = to.rights.on_group(image, Operation::Describe, &key);
                     right.map_err(Failure::from).and_then(|()| find(shoal_groups::TOPIC, &key))
                 }
-                TRANSACTION if image.version < Version::SECOND => Err(version_too_low(to.header.version)),
+                TRANSACTION if image.version < Version::V10 => Err(version_too_low(to.header.version)),
                 TRANSACTION => {
                     let right = to.rights.on_transactional_id(image, Operation::Describe, &key);
                     right.map_err(Failure::from).and_then(|()| find(shoal_transactions::TOPIC, &key))
@@ -108,7 +108,7 @@ fn version_too_low(version: i16) -> Failure {
     };
     Failure::new(
         code,
-        format!("Transactions need cluster version {}; see `shoal raise-version`.", Version::SECOND),
+        format!("Transactions need cluster version {}; see `shoal raise-version`.", Version::V10),
     )
 }
 

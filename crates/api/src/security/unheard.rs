@@ -31,7 +31,7 @@ impl Success {
         let brokers = words::brokers(&Vec::from_iter(unheard.iter().copied()));
         // Before that version any of them may be of release 0.3.0, whose rights have no lease.
         let bound =
-            if image.version < Version::THIRD { " or is stopped" } else { ", and for two minutes at most" };
+            if image.version < Version::V11 { " or is stopped" } else { ", and for two minutes at most" };
         let message = format!(
             "The change is made, but {brokers} did not confirm it. Until a broker hears of it{bound}, \
              whoever had the old password or right {risk}."
@@ -51,7 +51,7 @@ mod tests {
     #[test]
     fn two_minutes_are_promised_only_once_every_broker_has_the_lease() {
         let mut image = Image::default();
-        for (version, is_promised) in [(Version::SECOND, false), (Version::THIRD, true)] {
+        for (version, is_promised) in [(Version::V10, false), (Version::V11, true)] {
             image.version = version;
             let Success(_, message) = Success::despite(&image, &[BrokerId(1)].into());
             assert_eq!(message.unwrap().contains("two minutes"), is_promised);

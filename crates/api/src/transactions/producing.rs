@@ -38,7 +38,7 @@ impl Handler for InitProducerIdRequest {
             _ if (self.producer_id.0 == -1) != (self.producer_epoch == -1) => Err(ErrorCode::InvalidRequest),
             Some(id) if id.is_empty() => Err(ErrorCode::InvalidRequest),
             // Whoever sent it here may know of a raise that we have missed. If there was none, FindCoordinator says so.
-            Some(_) if call.replicas.image().version < Version::SECOND => Err(ErrorCode::NotCoordinator),
+            Some(_) if call.replicas.image().version < Version::V10 => Err(ErrorCode::NotCoordinator),
             Some(id) => {
                 let timeout = Duration::from_millis(self.transaction_timeout_ms.try_into().unwrap_or(0));
                 let was =

@@ -26,8 +26,7 @@ pub fn raise(draft: &mut Draft, to: Version) -> Answer {
         );
         return refuse(RefusalKind::InvalidVersion, message);
     }
-    if active < Version::SECOND && to > active && draft.image().topic_named(Topic::OF_TRANSACTIONS).is_some()
-    {
+    if active < Version::V10 && to > active && draft.image().topic_named(Topic::OF_TRANSACTIONS).is_some() {
         let message = format!(
             "Cluster version {to} needs the name {} for itself; delete that topic first.",
             Topic::OF_TRANSACTIONS
@@ -37,8 +36,8 @@ pub fn raise(draft: &mut Draft, to: Version) -> Answer {
     if to > active {
         mark!("controller: the cluster version is raised");
         draft.push(Record::VersionRaised(to));
-        if active < Version::THIRD
-            && to >= Version::THIRD
+        if active < Version::V11
+            && to >= Version::V11
             && let Some(change) = draft.image().lineage().dating(draft.unix_ms())
         {
             draft.push(Record::Tiering(Box::new(change)));

@@ -55,7 +55,7 @@ fn no_config_is_taken_before_its_version() {
     ] {
         world.image.version = Version(8);
         assert_eq!(world.admin(admin.clone()), Err(RefusalKind::InvalidConfig));
-        world.image.version = Version::FIRST;
+        world.image.version = Version::V9;
         assert_eq!(world.admin(admin), Ok(()));
     }
 }

@@ -127,7 +127,7 @@ impl Offsets {
                     return;
                 }
                 let safe = Some(safe.unwrap_or(was_safe).max(start))
-                    .filter(|&it| it < new.offset && image.version >= Version::THIRD);
+                    .filter(|&it| it < new.offset && image.version >= Version::V11);
                 match old.filter(|old| !old.is_copied()) {
                     Some(own) if own.safe.is_none() || new.offset < 0 => return,
                     Some(own) => (own.position.clone(), safe.filter(|&it| it < own.position.offset)),

@@ -28,11 +28,11 @@ const LONGEST_VALUE: usize = 1024;
 /// The keys that came, or got more values, after the first cluster version. Each has its version, and the only values that
 /// may be given before that. An older broker would not act on a new key, and could not even read a new value.
 const LATER_KEYS: &[(&str, Version, &[&str])] = &[
-    ("transaction.max.timeout.ms", Version::SECOND, &[]),
-    ("transactional.id.expiration.ms", Version::SECOND, &[]),
-    ("remote.storage.enable", Version::SECOND, &["false"]),
-    ("local.retention.ms", Version::SECOND, &["-2"]),
-    ("local.retention.bytes", Version::SECOND, &["-2"]),
+    ("transaction.max.timeout.ms", Version::V10, &[]),
+    ("transactional.id.expiration.ms", Version::V10, &[]),
+    ("remote.storage.enable", Version::V10, &["false"]),
+    ("local.retention.ms", Version::V10, &["-2"]),
+    ("local.retention.bytes", Version::V10, &["-2"]),
 ];
 
 /// Refuses the keys and values that the active cluster version does not have yet, and values that could forge lines of a page.
@@ -44,7 +44,7 @@ pub fn check_keys_exist_in(active: Version, given: &BTreeMap<String, String>) ->
         }
         let later =
             LATER_KEYS.iter().find(|(key, _, earlier)| key == name && !earlier.contains(&value.as_str()));
-        let since = later.map_or(Version::FIRST, |&(_, version, _)| version);
+        let since = later.map_or(Version::V9, |&(_, version, _)| version);
         if since > active {
             let message = format!("{name} needs cluster version {since}; see `shoal raise-version`.");
             return Err(Refusal::new(RefusalKind::InvalidConfig, message));
@@ -181,8 +181,8 @@ mod tests {
             ("remote.storage.enable", "false", "true"),
         ] {
             let check = |version, value| check_keys_exist_in(version, &topic(name, value).unwrap().given);
-            assert!(check(Version::FIRST, old).is_ok() && check(Version::SECOND, new).is_ok());
-            assert!(check(Version::FIRST, new).unwrap_err().message.contains("needs cluster version 10"));
+            assert!(check(Version::V9, old).is_ok() && check(Version::V10, new).is_ok());
+            assert!(check(Version::V9, new).unwrap_err().message.contains("needs cluster version 10"));
         }
     }
 

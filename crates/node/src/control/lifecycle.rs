@@ -227,7 +227,7 @@ impl Lifecycle {
             };
             disk.copy = match world.were_folders_moved {
                 true => Some(Copied::AllWereMoved),
-                false => (is_sealed && world.image.version >= Version::THIRD).then_some(Copied::AfterStop),
+                false => (is_sealed && world.image.version >= Version::V11).then_some(Copied::AfterStop),
             };
         }
         let is_heir = replaces.is_some_and(|run| self.heir_of.contains(&run)) && !world.is_vote_in_doubt;

@@ -27,7 +27,7 @@ impl ControlPlane {
             self.refusals.count = self.vitals.load.refused_after_eviction;
             self.refusals.shown_until = now.at + SHOWN_FOR;
         }
-        let has_all_bits = self.image().version >= Version::THIRD;
+        let has_all_bits = self.image().version >= Version::V11;
         let refusals = Refusals {
             evicted: now.at < self.refusals.shown_until,
             overdue: self.vitals.load.has_long_write_stall,

@@ -70,7 +70,7 @@ impl Writer {
             identity_changed,
             witnessed_changed: false,
             need: Need::Nothing,
-            marked: Version::FIRST,
+            marked: Version::V9,
             unchanged_through: u64::MAX,
             stored_commit: 0,
             file_bytes: 0,

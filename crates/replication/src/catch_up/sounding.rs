@@ -57,7 +57,7 @@ impl Soundings {
             }
         }
         for peer in cx.links.peers().filter(|it| it.is_resting(now) && !it.is_resting(now + BEFORE_THE_END)) {
-            if cx.image.version >= Version::THIRD && peer.has_backlog() {
+            if cx.image.version >= Version::V11 && peer.has_backlog() {
                 self.0.entry(peer.who.id).or_insert_with(|| {
                     outputs.push(Output::DialBulk(peer.who.address));
                     Sounding {

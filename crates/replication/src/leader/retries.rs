@@ -211,7 +211,7 @@ impl Leader {
             let stored = found.as_ref().filter(|it| it.header().sequence() == batch.header().sequence());
             match stored.map(|stored| compare(cx, batch, stored)).transpose()?.flatten() {
                 Some(Likeness::Same | Likeness::HeadersRepeated) => return Ok(Verdict::Retry(original)),
-                None if cx.image.version < Version::THIRD
+                None if cx.image.version < Version::V11
                     && original.checksum.is_none()
                     && has_date_of(batch, &original, stored) =>
                 {
@@ -240,7 +240,7 @@ fn read(cx: &mut Context, id: PartitionId, original: &Original) -> Poll<Option<B
 pub(super) fn tell_checksums(cx: &mut Context, to: BrokerId, session: Session, got: Range<Offset>) {
     let log = cx.log(session.partition);
     let whole_from = log.provenance().whole_from().max(log.start());
-    if cx.image.version >= Version::THIRD && whole_from > 0 && got.start <= whole_from && !got.is_empty() {
+    if cx.image.version >= Version::V11 && whole_from > 0 && got.start <= whole_from && !got.is_empty() {
         let mut checksums = log.checksums_within(got);
         checksums.retain(|it| it.base_offset < whole_from);
         for some in checksums.chunks(CHECKSUMS_A_MESSAGE) {

@@ -141,7 +141,7 @@ impl Replicas {
             }
             if let Some(tier) = image.tiers.get(id) {
                 delete(cx, tier.start);
-                if image.version >= Version::THIRD {
+                if image.version >= Version::V11 {
                     cx.store.raise_tier_start(id, tier.start);
                 }
             }

@@ -186,7 +186,7 @@ impl Store {
                 .filter(|it| it.1 > 0)
                 .collect(),
             fingerprints: (self.logs.iter())
-                .filter(|(_, log)| log.committed() < log.end() && self.wal.version() >= Version::THIRD)
+                .filter(|(_, log)| log.committed() < log.end() && self.wal.version() >= Version::V11)
                 .map(|(&id, log)| (id, log.tail.flushed_fingerprints(log.committed())))
                 .filter(|it| !it.1.is_empty())
                 .collect(),

@@ -49,7 +49,7 @@ impl Store {
         }
         log.remote = remote;
         let start = log.is_newly_tiered().then(|| log.start());
-        if start != log.logged_untiered_start && (start.is_none() || self.wal.version() >= Version::THIRD) {
+        if start != log.logged_untiered_start && (start.is_none() || self.wal.version() >= Version::V11) {
             self.record(id, Change::UntieredStart(start));
         }
         self.sweep.touched |= has_changed;

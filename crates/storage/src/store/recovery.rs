@@ -258,7 +258,7 @@ impl Store {
     pub fn note_stop(&self, disk: &dyn Disk) -> io::Result<()> {
         self.wal.note_reach(disk)?;
         // Only a run that has registered knows the cluster version.
-        let run = self.memo.run().filter(|_| self.wal.version() >= shoal_base::Version::THIRD);
+        let run = self.memo.run().filter(|_| self.wal.version() >= shoal_base::Version::V11);
         run.map_or(Ok(()), |run| Identity::seal(disk, run, self.frames()))
     }
 

@@ -198,7 +198,7 @@ fn a_tail_that_is_flushed_late_is_divided_by_the_segments_age() {
 fn a_log_is_newly_tiered_across_restarts_until_its_tier_has_met_it() {
     for (has_met, batches) in [(false, 1), (false, 100), (true, 1), (true, 100)] {
         let mut rig = Rig::new(keep_all());
-        rig.store.set_version(shoal_base::Version::THIRD);
+        rig.store.set_version(shoal_base::Version::V11);
         rig.fill(5);
         rig.commit_all();
         rig.store.raise_start(P, 3);

@@ -431,7 +431,7 @@ fn a_follower_that_has_missed_a_raise_marks_its_folder_with_the_first_transactio
     batch.set_transactional();
     let batch = batch.place(rig.log().end(), Default::default());
     rig.store.append(rig.now, P, batch);
-    rig.store.set_version(shoal_base::Version::FIRST);
+    rig.store.set_version(shoal_base::Version::V9);
     rig.fill(1);
     assert!(is_marked(&rig));
 }

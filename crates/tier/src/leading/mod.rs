@@ -265,7 +265,7 @@ impl Leading {
             self.review_soon(now.at);
         }
         let may_erase = lanes.as_ref().is_some_and(|it| it.rights.delete && it.rights.upload);
-        let erasure_delay = (may_erase && image.version >= Version::THIRD).then(|| {
+        let erasure_delay = (may_erase && image.version >= Version::V11).then(|| {
             Duration::from_millis(LONGEST_ERASURE_DELAY_MS.get()).min(image.settings().erasure_deadline / 3)
         });
         if std::mem::replace(&mut self.erasure_delay, erasure_delay) != erasure_delay {
@@ -330,7 +330,7 @@ impl Leading {
                     self.unconfirmed.extend(led.expiry.is_found().then_some(id));
                 }
                 if log.is_newly_tiered()
-                    && image.version >= Version::THIRD
+                    && image.version >= Version::V11
                     && led.wanted.untiered_start().is_some_and(|it| it < log.start())
                 {
                     led.wanted.local_before = log.start();

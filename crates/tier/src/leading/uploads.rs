@@ -247,7 +247,7 @@ impl Uploads {
         };
         let aborted = log.aborted_within(base..end).copied().collect();
         let history = log.history_for(None);
-        let past = (image.version >= Version::THIRD).then(|| history.leading_up_to(end, REIGNS_TOLD));
+        let past = (image.version >= Version::V11).then(|| history.leading_up_to(end, REIGNS_TOLD));
         let contents = Contents { pieces: gathered.pieces, aborted, past };
         led.uploads.note_sent(base..end);
         let number =

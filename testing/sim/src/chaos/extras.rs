@@ -29,7 +29,7 @@ impl Opening {
         let extras = Rc::<Cell<Extras>>::default();
         let opened = extras.clone();
         let task = sim.spawn(async move |sim| {
-            while (plan.has_mirror || plan.has_transactions) && sim.image().version < Version::SECOND {
+            while (plan.has_mirror || plan.has_transactions) && sim.image().version < Version::V10 {
                 sim.sleep(ms(10)).await;
             }
             let mirroring = if plan.has_mirror { Some(Mirroring::begin(&sim).await) } else { None };

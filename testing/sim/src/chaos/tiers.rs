@@ -97,7 +97,7 @@ pub async fn wind_up(sim: &Sim) {
     for _ in 0..3 {
         sim.look_up_time_of(leader(), &partition, any_offset()).await;
     }
-    if image.version >= Version::THIRD {
+    if image.version >= Version::V11 {
         let start = any_offset() + 1;
         sim.within(TIME_TO_REPAIR, "deleted records leave their objects", async {
             sim.configure_cluster(&[("erasure.deadline.ms", "6000".to_owned())]).await;

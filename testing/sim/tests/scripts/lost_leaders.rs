@@ -229,7 +229,7 @@ fn an_idle_leader_that_is_cut_off_while_a_follower_restarts_is_replaced() {
 #[test]
 fn a_leader_that_never_reached_its_restarted_followers_makes_way_for_them() {
     // From the next version on, the election itself trusts logs that equal the winner's.
-    let versions = Versions { newest: Version::SECOND, ..Versions::SUPPORTED };
+    let versions = Versions { newest: Version::V10, ..Versions::SUPPORTED };
     apart_on(Setup { versions, ..Setup::of(8) }, async |sim| {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         blackout(sim);

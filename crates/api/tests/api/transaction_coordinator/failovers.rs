@@ -152,7 +152,7 @@ fn a_new_coordinator_describes_the_partitions_that_were_not_written_down() {
 #[test]
 fn a_beginning_is_written_down_until_the_leaders_can_be_asked_about_it() {
     let mut cluster = Cluster::new(3);
-    cluster.commit([Record::VersionRaised(shoal_base::Version::SECOND)]);
+    cluster.commit([Record::VersionRaised(shoal_base::Version::V10)]);
     let cluster = &mut with_coordinators(cluster);
     let mut producer = Producer::new(cluster, Implicit);
     producer.transact(cluster, &[0]);

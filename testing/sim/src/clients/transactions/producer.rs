@@ -333,7 +333,7 @@ impl TransactionalProducer {
         let (version, before) = (self.sim.image().version, self.count_inits(0, 0));
         let outcome = self.end(true).await;
         let may_be_forgotten = self.may_have_successor()
-            && (version < Version::THIRD || self.count_inits(0, 0).answered >= before.answered + SUCCESSORS);
+            && (version < Version::V11 || self.count_inits(0, 0).answered >= before.answered + SUCCESSORS);
         let world = &mut *self.sim.world();
         match outcome {
             Ok(()) => {
