@@ -63,6 +63,7 @@ pub(crate) struct Responder {
     pub read_index: Option<Issued>,
     /// If it has a read index, [the index](shoal_metadata::FencingToken::present_at) after which its client was still there.
     pub present_at: u64,
+    pub cut_wait: crate::groups::CutWait,
     /// How many requests came before it on its connection.
     turn: u64,
 }
@@ -220,6 +221,7 @@ impl Connections {
         let present_at = read_index.map_or(0, |_| connection.fence.present_at());
         let listener = connection.origin.listener;
         Some(Responder {
+            cut_wait: Default::default(),
             listener,
             connection: id,
             header,

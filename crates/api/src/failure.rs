@@ -108,6 +108,7 @@ impl From<shoal_metadata::Refusal> for Failure {
             RefusalKind::NoController => ErrorCode::RequestTimedOut,
             // It does promise that, and most clients send the request again by themselves.
             RefusalKind::Fenced => ErrorCode::NotController,
+            RefusalKind::Displaced => ErrorCode::PolicyViolation,
             RefusalKind::TopicExists => ErrorCode::TopicAlreadyExists,
             // Applications take TOPIC_ALREADY_EXISTS for success. On this one they try again.
             RefusalKind::NameHeld => ErrorCode::LeaderNotAvailable,

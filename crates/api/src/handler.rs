@@ -46,6 +46,9 @@ pub(crate) trait Handler: Guarded + Send {
         false
     }
 
+    /// Gives each group and topic whose offsets a client reads or commits by it. No topic stands for all of the group's.
+    fn name_offsets(&self, _visit: &mut dyn FnMut(&str, Option<&str>)) {}
+
     fn as_produce(&mut self) -> Option<&mut Produce> {
         None
     }

@@ -19,6 +19,7 @@ mod alarms;
 mod cluster;
 mod configs;
 mod connections;
+mod copying;
 mod data;
 mod failure;
 mod fence;
@@ -182,7 +183,7 @@ impl Api {
             repeated_deletions: RepeatedDeletions::default(),
             lists: Lists::default(),
             groups: Groups::new(seed),
-            arrivals: Arrivals::default(),
+            arrivals: Arrivals::new(seed),
             past_ends: PastEnds::new(seed),
             referrals: Referrals::default(),
             unlogged: Unlogged::default(),
@@ -328,6 +329,7 @@ impl Api {
 
     fn run(&mut self, handler: Box<dyn Handler>, Call { now, replicas, to }: Call<'_>) {
         let connection = to.connection;
+        let Some((handler, to)) = self.await_cut(now.at, replicas.image(), handler, to) else { return };
         let image = self.logins.unconfirmed.as_ref().unwrap_or(replicas.image());
         match handler.refusal(&to.rights, image, to.header.version) {
             Some(refuse) => refuse(to, &mut self.connections),
@@ -389,7 +391,7 @@ impl Api {
         self.metadata.invalidate(delta);
         self.split_sends.handle_image(now.at, replicas.image(), delta);
         self.referrals.handle_image(now.at, replicas.image(), delta, &self.connections);
-        self.arrivals.handle_image(replicas.image());
+        self.arrivals.review_soon();
         self.recompressing.handle_image(replicas.image(), delta);
         self.fetches.handle_image(now, replicas.image(), delta);
         self.forwarded_requests.handle_image(replicas.image());

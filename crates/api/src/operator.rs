@@ -7,10 +7,16 @@ use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
-use shoal_metadata::{Absence, Admin, CopyNote, Image, Mirror, MirrorChange, Operation, QuorumStatus};
-use shoal_status::{DeletedTopics, Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint};
+use shoal_metadata::{
+    Absence, Admin, Copies, CopyNote, Image, Mirror, MirrorChange, Operation, Promotions, QuorumStatus,
+    ResourceKind, Stamp,
+};
+use shoal_status::{
+    Arrivals, DeletedTopics, Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint,
+};
 
 use crate::admin::{ReadIndexNeed, unconfirmed};
+use crate::copying::Planned;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::security::{all_credentials, copied_credential};
@@ -28,7 +34,9 @@ impl Handler for EnvelopeRequest {
                 | Question::Topics { .. }
                 | Question::Excuse { .. }
                 | Question::Greedy
-                | Question::CommitsCopied { .. }
+                | Question::BeginCut
+                | Question::CutDone { .. }
+                | Question::WaitingGroups
                 | Question::Coordinators,
             )
             | Err(_) => ReadIndexNeed::None,
@@ -64,14 +72,18 @@ impl Handler for EnvelopeRequest {
                     image.topic_named(shoal_groups::TOPIC).into_iter().flat_map(|it| it.partitions());
                 answer(&Vec::from_iter(shares.map(|(_, share)| share.leader.map_or(-1, |leader| leader.0))))
             }
-            Ok(Question::CommitsCopied { topics, as_of, again_within_ms }) => {
-                match call.to.rights.on_cluster(image, Operation::Alter) {
-                    Ok(()) => {
-                        api.arrivals.note_copied(call.now.at, image, &topics, as_of, again_within_ms);
-                        answer(&call.now.at)
-                    }
-                    Err(code) => refuse(code.into()),
-                }
+            Ok(Question::WaitingGroups) => answer(&waiting_groups(api, &call)),
+            Ok(Question::BeginCut | Question::CutDone { .. })
+                if let Err(code) = call.to.rights.on_cluster(image, Operation::Alter) =>
+            {
+                refuse(code.into())
+            }
+            Ok(Question::BeginCut) => {
+                let turnstile = api.arrivals.read_turnstile(call.now.at);
+                answer(&Arrivals { turnstile, waiting: waiting_groups(api, &call) })
+            }
+            Ok(Question::CutDone { cut, before }) => {
+                answer(&api.arrivals.handle_done_cut(call.now.at, cut, before))
             }
             Ok(_) if call.to.read_index.is_none() => refuse(unconfirmed()),
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
@@ -79,18 +91,25 @@ impl Handler for EnvelopeRequest {
                 .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&MirroredTopic::all(image))),
             Ok(Question::DeletedTopics) => answer(&DeletedTopics::of(image)),
             Ok(Question::CopyNotes) => {
-                check_notes(image).map_or_else(refuse, |()| answer(&Vec::from_iter(image.copy_notes())))
+                check_notes(image).map_or_else(refuse, |()| answer(&Vec::from_iter(image.copies.old_notes())))
             }
-            Ok(Question::Mirror { change: asked }) => match mirroring(image, asked) {
+            Ok(Question::Copies) => Copies::check_exist_in(image.version)
+                .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&image.copies_view())),
+            // An older controller could not even read the request.
+            Ok(Question::Copying { change: asked }) => match Copies::check_exist_in(image.version) {
+                Ok(()) => return change(api, call, vec![Admin::Copying(Box::new(asked))]),
+                Err(refusal) => refuse(refusal.into()),
+            },
+            Ok(Question::Mirror { change: asked, stamp }) => match mirroring(image, asked, stamp) {
                 Ok(step) => return change(api, call, vec![step]),
                 Err(failure) => refuse(failure),
             },
             Ok(Question::Credentials) => {
                 all_credentials(image, &call.to.rights).map_or_else(refuse, |users| answer(&users))
             }
-            Ok(Question::SetCredential { user, hash, credential, promotions }) => {
-                let planned = topics::check_promotions(image, promotions.as_ref());
-                match planned.and_then(|()| copied_credential(api, user, hash, credential)) {
+            Ok(Question::SetCredential { user, hash, credential, promotions, stamp }) => {
+                let planned = Planned::of(image, stamp, promotions.map(Promotions));
+                match planned.and_then(|it| Ok(it.stamp(copied_credential(api, user, hash, credential)?))) {
                     Ok(step) => return change(api, call, vec![step]),
                     Err(failure) => refuse(failure),
                 }
@@ -170,7 +189,7 @@ fn excuse(api: &mut Api, call: &Call<'_>, absences: &[Absence]) -> Result<(), Fa
 }
 
 /// An older controller could not even read the request.
-fn mirroring(image: &Image, change: MirrorChange) -> Result<Admin, Failure> {
+fn mirroring(image: &Image, change: MirrorChange, stamp: Option<Stamp>) -> Result<Admin, Failure> {
     Mirror::check_exists_in(image.version)?;
     if matches!(&change, MirrorChange::Create { name, .. } if topics::is_internal(name)) {
         return Err(Failure::new(ErrorCode::InvalidRequest, "The brokers' own topics cannot be mirrored."));
@@ -178,12 +197,23 @@ fn mirroring(image: &Image, change: MirrorChange) -> Result<Admin, Failure> {
     if matches!(change, MirrorChange::Note(_)) {
         check_notes(image)?;
     }
-    Ok(Admin::Mirror(Box::new(change)))
+    let admin = Admin::Mirror(Box::new(change));
+    let Some(stamp) = stamp else { return Ok(admin) };
+    Copies::check_exist_in(image.version)?;
+    Ok(Admin::Stamped(stamp, Box::new(admin)))
 }
 
 fn check_notes(image: &Image) -> Result<(), Failure> {
+    Copies::check_termless_in(image.version)?;
     let why = "Notes on copies need cluster version 11; see `shoal raise-version`.";
     (image.version >= CopyNote::SINCE).then_some(()).ok_or(Failure::new(ErrorCode::InvalidRequest, why))
+}
+
+fn waiting_groups(api: &Api, call: &Call<'_>) -> Vec<String> {
+    let sees = |group: &&String| {
+        call.to.rights.may(call.replicas.image(), Operation::Describe, ResourceKind::Group, group)
+    };
+    api.arrivals.groups(call.now.at).filter(sees).cloned().collect()
 }
 
 fn absence_has_ended() -> Failure {
@@ -200,8 +230,8 @@ pub(crate) fn needs_no_right(request: &EnvelopeRequest) -> bool {
 }
 
 fn read(bytes: &[u8]) -> Result<Question, Failure> {
-    /// Enough to name every partition of a topic.
-    const LONGEST: usize = 2 << 20;
+    /// Enough for a cut with an offset for each partition of the largest topic.
+    const LONGEST: usize = 8 << 20;
     let question =
         Some(bytes).filter(|it| it.len() <= LONGEST).and_then(|it| serde_json::from_slice(it).ok());
     question.ok_or(Failure::new(

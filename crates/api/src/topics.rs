@@ -130,12 +130,3 @@ pub(crate) fn to_wire(brokers: impl Iterator<Item = BrokerId>) -> Vec<messages::
 pub(crate) fn from_wire(brokers: &[messages::BrokerId]) -> Vec<BrokerId> {
     brokers.iter().map(|broker| BrokerId(broker.0)).collect()
 }
-
-/// A mirror or a restore may be paused for any time between a plan and its steps. Only those name what they `planned` under.
-pub(crate) fn check_promotions(image: &Image, planned: Option<&impl AsRef<[u8]>>) -> Result<(), Failure> {
-    let copies = image.topics().filter_map(|it| Some((it.uuid, it.mirror.as_deref()?)));
-    if planned.is_none_or(|it| it.as_ref() == shoal_metadata::Promotions::of(copies).0.as_bytes()) {
-        return Ok(());
-    }
-    Err(Failure::new(ErrorCode::PolicyViolation, "A topic has been promoted since this change was planned."))
-}

@@ -94,6 +94,8 @@ pub enum Refusal {
     Busy,
     #[error("A later request has overtaken this one, which did nothing. Ask again.")]
     Crossed,
+    #[error("The commit was copied under another term or cut than the present one.")]
+    Displaced,
     #[error("The request may be a late one, since its producer has gone on over a newer connection.")]
     LeftConnection,
     #[error("The group's id is empty or too long.")]

@@ -113,9 +113,9 @@ impl Coordinator {
         self.offsets_of(image, group)?.offset_of(id)
     }
 
-    /// Likewise, the topics in which it has a copied commit that is not safe yet.
-    pub fn unsafe_topics(&self, image: &Image, group: &str) -> impl Iterator<Item = shoal_base::TopicId> {
-        self.offsets_of(image, group).into_iter().flat_map(Offsets::unsafe_topics)
+    /// Likewise, the topics in which it has a commit.
+    pub fn topics_of(&self, image: &Image, group: &str) -> impl Iterator<Item = shoal_base::TopicId> {
+        self.offsets_of(image, group).into_iter().flat_map(Offsets::topics)
     }
 
     fn offsets_of(&self, image: &Image, group: &str) -> Option<&Offsets> {

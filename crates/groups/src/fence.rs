@@ -46,11 +46,6 @@ impl Fence {
         self.holds_against(sender) && self.moved > sender.spoke
     }
 
-    /// Of a member's fence: when the connection was opened over which it last joined.
-    pub fn joined_over(&self) -> Tick {
-        self.moved
-    }
-
     /// Whether the last change arrived after the request, which was waiting for its client then.
     pub fn has_overtaken(&self, sender: Sender) -> bool {
         self.changed > sender.arrived

@@ -140,8 +140,13 @@ impl Group {
             Question::Leave(callers) if !self.consumer.is_empty() => Ok(self.consumer.remove(cx, &callers)),
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
-            Question::Beat(beat) => self.consumer.beat(cx, sender, beat),
-            Question::Copy(copies) => self.offsets.copy(cx, sender, copies).map(|()| Answer::Done),
+            Question::Beat(beat) => self.consumer.beat(cx, beat),
+            Question::Copy(warrant, copies) => {
+                self.offsets.copy(cx, sender, warrant, copies).map(|()| Answer::Done)
+            }
+            Question::CopyTermless(copies) => {
+                self.offsets.copy_termless(cx, sender, copies).map(|()| Answer::Done)
+            }
             // It was let in before a promotion closed the topic, which may since have had its last look at the offsets.
             Question::Commit(_, positions) | Question::CommitInTransaction(_, positions, _)
                 if positions
@@ -169,15 +174,12 @@ impl Group {
             }
             Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
                 self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
-                let classic = self.classic.fence_of(&caller).map(|it| it.joined_over());
-                let consumer = classic.or_else(|| self.consumer.connection_of(&caller.member));
-                self.pending.add(cx, producer, number, consumer, positions).map(|()| Answer::Done)
+                self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
             }
-            Question::SafeOffsets(caller, wanted, viewer) => {
-                let reader = wanted.is_some().then_some(sender);
+            Question::SafeOffsets(caller, wanted) => {
                 let mut answer = self.decide(cx, ticket, sender, Question::Offsets(caller, wanted))?;
                 if let Some(Answer::Offsets(committed, _)) = &mut answer {
-                    self.offsets.make_safe(cx, committed, &viewer, reader);
+                    self.offsets.make_safe(cx, committed);
                 }
                 return Ok(answer);
             }
@@ -217,8 +219,8 @@ impl Group {
     pub fn end_transaction(&mut self, cx: &mut Context, ended: TransactionKey, commits: bool) {
         if commits {
             self.pending.drop_superseded_by(cx, ended);
-            for (consumer, id, position, fence) in self.pending.offsets_of(ended) {
-                self.offsets.commit_pending(cx, consumer, id, position, fence);
+            for (id, position, fence) in self.pending.offsets_of(ended) {
+                self.offsets.commit_pending(cx, id, position, fence);
             }
         }
         self.pending.drop_transaction(cx, ended);

@@ -38,7 +38,7 @@ pub use context::TransactionNotice;
 pub use coordinator::Coordinator;
 pub use limits::LONGEST_NOTE;
 pub use question::{
-    Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Transaction, Viewer,
+    Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Transaction,
 };
 pub use shoal_coordinator::{Doubt, Sender, Tick};
 pub use shoal_coordinator::{PARTITIONS, Ticket};

@@ -4,25 +4,24 @@ mod copies;
 
 use std::collections::BTreeMap;
 
-use shoal_base::{Account, Offset, PartitionId, or_default};
+use shoal_base::{Account, Offset, PartitionId, TopicId, or_default};
 
 use crate::context::Context;
 use crate::fence::Fence;
 use crate::limits::OFFSET_BYTES;
 use crate::record::Key;
 use crate::since::Since;
-use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender, Tick};
+use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender};
 
 pub struct Entry {
     position: Position,
     pub committed: Since,
     /// Of the group.
     pub owner: Account,
-    /// Where a forced promotion takes the group back to, while what it has written at the source may not have been copied yet.
+    /// Only release 0.4.0 has set it: how far the group's output had been copied, for a forced promotion by that release's command.
     safe: Option<Offset>,
-    /// A reader, which may be the group's consumer, was given a position beyond the safe offset.
+    /// Likewise. Nothing reads it.
     has_moved: bool,
-    given: copies::Given,
     fence: Fence,
 }
 
@@ -37,7 +36,7 @@ shoal_base::stored_form! {
         #[serde(deserialize_with = "or_default")]
         has_moved: bool,
     }
-    without given, fence
+    without fence
 }
 
 #[derive(Default)]
@@ -99,49 +98,26 @@ impl Offsets {
         is_member: bool,
         positions: Committed,
     ) -> Result<(), Refusal> {
-        let growth = positions.iter().map(|(id, position)| self.growth(id, position));
-        if growth.sum::<usize>() > cx.room {
-            return Err(Refusal::NoRoomForOffsets);
-        }
+        self.check_room(cx, positions.iter())?;
         for (id, position) in positions {
             let fence = match self.entries.get(&id) {
                 Some(old) if old.fence.has_overtaken(sender) => continue,
                 Some(old) => old.fence.after_commit(sender, is_member),
                 None => cx.fence_of_absent.after_first_commit(sender, is_member),
             };
-            self.save(cx, Some(sender.opened), id, position, fence);
+            self.save(cx, id, position, None, fence);
         }
         Ok(())
     }
 
     /// One of a transaction, which had room while it was pending. It keeps the fence that it got then, since the marker may
     /// come after the transaction's answer, and so after a plain commit that follows it.
-    pub fn commit_pending(
-        &mut self,
-        cx: &mut Context,
-        consumer: Option<Tick>,
-        id: PartitionId,
-        position: Position,
-        fence: Fence,
-    ) {
+    pub fn commit_pending(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
         let fence = self.entries.get(&id).map_or(fence, |old| old.fence.along_with(fence).by_transaction());
-        self.save(cx, consumer, id, position, fence);
+        self.save(cx, id, position, None, fence);
     }
 
     fn save(
-        &mut self,
-        cx: &mut Context,
-        consumer: Option<Tick>,
-        id: PartitionId,
-        position: Position,
-        fence: Fence,
-    ) {
-        let moved = self.entries.get(&id).filter(|old| !old.is_redone_by(consumer, position.offset));
-        let safe = moved.and_then(|old| old.safe_in(cx, id)).filter(|&safe| safe < position.offset);
-        self.save_with(cx, id, position, safe, fence);
-    }
-
-    fn save_with(
         &mut self,
         cx: &mut Context,
         id: PartitionId,
@@ -149,23 +125,33 @@ impl Offsets {
         safe: Option<Offset>,
         fence: Fence,
     ) {
-        let given =
-            self.entries.get(&id).zip(safe).map(|(old, safe)| old.given_beyond(safe)).unwrap_or_default();
         let entry = Entry {
             position,
             committed: cx.clock.at(cx.world.time),
             owner: cx.owner,
             safe,
-            has_moved: given.newest.is_some(),
-            given,
+            has_moved: false,
             fence,
         };
         cx.save(Key::Offset(id), &entry);
         self.set(id, Some(entry));
     }
 
-    fn growth(&self, id: &PartitionId, position: &Position) -> usize {
-        weight(position).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
+    fn check_room<'a>(
+        &self,
+        cx: &Context,
+        new: impl Iterator<Item = (&'a PartitionId, &'a Position)>,
+    ) -> Result<(), Refusal> {
+        let growth = |(id, new)| {
+            weight(new).saturating_sub(self.entries.get(id).map_or(0, |old| weight(&old.position)))
+        };
+        if new.map(growth).sum::<usize>() > cx.room { Err(Refusal::NoRoomForOffsets) } else { Ok(()) }
+    }
+
+    /// Each comes once.
+    pub fn topics(&self) -> impl Iterator<Item = TopicId> {
+        let mut last = None;
+        self.entries.keys().map(|id| id.topic).filter(move |&topic| last.replace(topic) != Some(topic))
     }
 
     pub fn commit_times(&self) -> impl Iterator<Item = Since> {
@@ -193,7 +179,7 @@ impl Offsets {
     }
 
     pub fn restore(&mut self, id: PartitionId, entry: Option<Entry>, fence: Fence) {
-        self.set(id, entry.map(|entry| Entry { fence, ..entry }));
+        self.set(id, entry.map(|entry| Entry { fence, ..entry.with_only_its_safe_copy() }));
     }
 
     /// In memory only.

@@ -38,8 +38,6 @@ pub struct PendingOffset {
     number: Option<u64>,
     slot: u64,
     fence: Fence,
-    /// The connection of the member that the transaction names, by when it was opened.
-    consumer: Option<Tick>,
 }
 
 shoal_base::stored_form! {
@@ -51,7 +49,7 @@ shoal_base::stored_form! {
         #[serde(deserialize_with = "or_default")]
         number: Option<u64>,
     }
-    without slot, fence, consumer
+    without slot, fence
 }
 
 #[derive(Default)]
@@ -85,7 +83,6 @@ impl Pending {
         cx: &mut Context,
         producer: ProducerEpoch,
         number: u64,
-        consumer: Option<Tick>,
         positions: Committed,
     ) -> Result<(), Refusal> {
         if positions.values().map(weight).sum::<usize>() > cx.room {
@@ -99,8 +96,7 @@ impl Pending {
         for (id, position) in positions {
             let slot = self.slot_for(transaction, id, cx.world.image.version);
             let (epoch, number) = (producer.epoch, (number != slot).then_some(number));
-            let entry =
-                PendingOffset { position, epoch, order, owner: cx.owner, number, slot, fence, consumer };
+            let entry = PendingOffset { position, epoch, order, owner: cx.owner, number, slot, fence };
             cx.save(Key::Pending((producer.id, slot), id), &entry);
             self.set(transaction, id, Some(entry));
         }
@@ -150,9 +146,9 @@ impl Pending {
     pub fn offsets_of(
         &self,
         transaction: TransactionKey,
-    ) -> impl Iterator<Item = (Option<Tick>, PartitionId, Position, Fence)> {
+    ) -> impl Iterator<Item = (PartitionId, Position, Fence)> {
         let entries = self.entries.get(&transaction).into_iter().flatten();
-        entries.map(|(&id, entry)| (entry.consumer, id, entry.position.clone(), entry.fence))
+        entries.map(|(&id, entry)| (id, entry.position.clone(), entry.fence))
     }
 
     /// Drops what others were to commit before this transaction commits the same offsets.

@@ -1,13 +1,12 @@
 //! What clients ask of a group.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, Offset, PartitionId, ProducerEpoch, TopicId};
-use shoal_metadata::{Caller as User, CommitCopy};
+use shoal_base::{Account, Offset, PartitionId, ProducerEpoch};
+use shoal_metadata::{Caller as User, CommitCopy, Warrant};
 
 use crate::{Assignor, Sender, Ticket};
 
@@ -43,22 +42,16 @@ pub enum Question {
     Commit(Caller, BTreeMap<PartitionId, Position>),
     CommitInTransaction(Caller, BTreeMap<PartitionId, Position>, Transaction),
     /// From a mirror or a restore. Members of other topics must not keep a group from its place in these.
-    Copy(Vec<(PartitionId, Position, CommitCopy)>),
+    Copy(Warrant, BTreeMap<PartitionId, Position>),
+    /// The same from a command that is older than cluster version 12.
+    CopyTermless(Vec<(PartitionId, Position, CommitCopy)>),
     /// Of these partitions, or of all.
     Offsets(Caller, Option<Partitions>),
-    /// The same, with the safe ones in place of some copied commits.
-    SafeOffsets(Caller, Option<Partitions>, Viewer),
+    /// The same for that command's forced promotion.
+    SafeOffsets(Caller, Option<Partitions>),
     DeleteOffsets(Partitions),
     Describe,
     Delete,
-}
-
-#[derive(Clone, Debug)]
-pub enum Viewer {
-    /// It gets the newest commits only of these topics, whose mirror has shown that their source is live.
-    Consumer(Arc<BTreeSet<TopicId>>),
-    /// A forced promotion or a backup, which gets every safe one.
-    Tool,
 }
 
 impl Question {
@@ -78,7 +71,12 @@ impl Question {
     pub(crate) fn founds_groups(&self) -> bool {
         matches!(
             self,
-            Self::Join(_) | Self::Beat(_) | Self::Commit(..) | Self::Copy(_) | Self::CommitInTransaction(..)
+            Self::Join(_)
+                | Self::Beat(_)
+                | Self::Commit(..)
+                | Self::Copy(..)
+                | Self::CopyTermless(_)
+                | Self::CommitInTransaction(..)
         )
     }
 }

@@ -53,7 +53,7 @@ impl Caller {
         };
         let on_cluster = |operation| lacks(operation, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
         let on_topic = |operation, id| lacks(operation, ResourceKind::Topic, &image.topic(id)?.name);
-        match admin {
+        match admin.bare() {
             Admin::CreateTopic { name, .. } => {
                 on_cluster(Create).and(lacks(Create, ResourceKind::Topic, name))
             }

@@ -16,9 +16,9 @@ use crate::event::Events;
 use crate::packed::Packed;
 use crate::page::PAGE;
 use crate::{
-    Access, Broker, BrokerHealth, Budget, ClockState, CopyNote, DeletedNames, Delta, ElectionHistory, Event,
-    Fences, FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals, ReplicaState,
-    Settings, TierChange, Tiers, Topic,
+    Access, Broker, BrokerHealth, Budget, ClockState, Closure, Copies, DeletedNames, Delta, ElectionHistory,
+    Event, Fences, FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals,
+    ReplicaState, Settings, TierChange, Tiers, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -65,7 +65,7 @@ pub struct Image {
     pub fences: Fences,
     pub first_epochs: FirstEpochs,
     pub tiers: Tiers,
-    copy_notes: OrdMap<(Option<Uuid>, String), String>,
+    pub copies: Copies,
 }
 
 shoal_base::stored_form! {
@@ -97,7 +97,7 @@ shoal_base::stored_form! {
         partition_count: usize,
     }
     without drained_disks, awaited_disks, cramped_logs, gone, unheard, displaced_disks, version, fences,
-        first_epochs, tiers, copy_notes
+        first_epochs, tiers, copies
 }
 
 impl Image {
@@ -132,27 +132,8 @@ impl Image {
         records.extend(self.first_epochs.records());
         records.extend(self.tiers.changes().map(|change| Record::Tiering(change.into())));
         records.extend(self.topics().filter_map(|it| Some(Record::TopicMirrored(it.id, it.mirror.clone()?))));
-        records.extend(self.copy_notes().map(|note| Record::CopyNoted(note.into())));
+        records.extend(self.copies.records(self.version));
         records
-    }
-
-    pub fn copy_note(&self, topic: Uuid, name: &str) -> Option<&str> {
-        let notes = Some(&self.copy_notes).filter(|it| !it.is_empty())?;
-        notes.get(&(Some(topic), name.to_owned())).map(String::as_str)
-    }
-
-    /// A partition's offset among [`CopyNote::ENDS`] or [`CopyNote::REUSED`].
-    pub fn noted_end(&self, prefix: &str, topic: Uuid, index: u32) -> Option<shoal_base::Offset> {
-        CopyNote::end_in(self.copy_note(topic, &CopyNote::name_of_ends(prefix, index))?, index)
-    }
-
-    pub fn copy_notes(&self) -> impl Iterator<Item = CopyNote> {
-        let notes = self.copy_notes.iter();
-        notes.map(|((topic, name), text)| CopyNote {
-            topic: *topic,
-            name: name.clone(),
-            text: Some(text.clone()),
-        })
     }
 
     pub fn broker(&self, id: BrokerId) -> Option<&Broker> {
@@ -246,6 +227,11 @@ impl Image {
 
     pub fn topics(&self) -> impl Iterator<Item = &Topic> {
         self.topics.values().map(Arc::as_ref)
+    }
+
+    /// Those that a client is told of when it names none.
+    pub fn listed_topics(&self) -> impl Iterator<Item = &Topic> {
+        self.topics().filter(|topic| !topic.is_stage())
     }
 
     pub fn is_tiered(&self, id: TopicId) -> bool {
@@ -350,6 +336,9 @@ impl Image {
             let by_date = LeaderEpoch::at_date(unix_ms).0.cast_unsigned();
             self.next_topic = TopicId(self.next_topic.0.max(by_date).saturating_add(LEAP));
         }
+        if self.version >= Copies::SINCE {
+            self.copies.forget_terms_and_cuts(LEAP.into());
+        }
         self.tiers.branched_ms = (self.version >= Version::V11).then_some(unix_ms);
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = partition.epoch.leap(LEAP, unix_ms);
@@ -422,6 +411,7 @@ impl Image {
             Record::DateRenewed(_) => {}
             Record::VersionRaised(version) => {
                 self.version = version;
+                self.copies.handle_version(version);
                 // What a replica may compact, and what it notes of its tier, depend on it.
                 delta.topics.extend(self.topics.keys());
             }
@@ -508,20 +498,8 @@ impl Image {
                 self.inherit(id);
                 delta.topics.push(id);
             }
-            Record::CopyNoted(note) => {
-                let closed = note.topic.filter(|_| note.name == CopyNote::CLOSED);
-                if let Some(id) = closed.and_then(|uuid| Some(self.topic_with_uuid(uuid)?.id)) {
-                    self.edit_topic(id, |topic| topic.is_closed = note.text.is_some());
-                }
-                let is_of_expiry =
-                    note.name == CopyNote::UNREAD || note.name.starts_with(CopyNote::COMPACTABLE);
-                let expiring = note.topic.filter(|_| is_of_expiry);
-                delta.topics.extend(expiring.and_then(|uuid| Some(self.topic_with_uuid(uuid)?.id)));
-                match note.text {
-                    Some(text) => _ = self.copy_notes.insert((note.topic, note.name), text),
-                    None => _ = self.copy_notes.remove(&(note.topic, note.name)),
-                }
-            }
+            Record::CopyNoted(note) => self.edit_copies(delta, |it| it.apply_old_note(*note)),
+            Record::Copying(record) => self.edit_copies(delta, |it| it.apply(*record)),
             Record::TopicDeleted(id) => {
                 if let Some(topic) = self.topics.remove(&id) {
                     self.partition_count = self.partition_count.saturating_sub(topic.partitions.len());
@@ -689,13 +667,20 @@ impl Image {
         self.first_epochs.of_topics.remove(&topic.id);
         self.first_epochs.of_commits.remove(&topic.id);
         self.tiers.forget_topic(topic.id);
-        let later = self.copy_notes.range((Some(topic.uuid), String::new())..).map(|(key, _)| key.clone());
-        for key in Vec::from_iter(later.take_while(|key| key.0 == Some(topic.uuid))) {
-            self.copy_notes.remove(&key);
-        }
+        self.copies.forget_topic(topic.uuid);
         self.deleted_topics.insert(topic.id, topic.uuid);
         if self.deleted_topics.len() > DELETED_TOPICS_KEPT {
             self.deleted_topics = self.deleted_topics.without_min().1;
+        }
+    }
+
+    /// `edit` gives the topic that it has changed.
+    fn edit_copies(&mut self, delta: &mut Delta, edit: impl FnOnce(&mut Copies) -> Option<Uuid>) {
+        let Some(topic) = edit(&mut self.copies).and_then(|uuid| self.topic_with_uuid(uuid)) else { return };
+        let is_closed = self.copies.state(topic.uuid).is_some_and(|it| it.closure == Closure::Closed);
+        delta.topics.push(topic.id);
+        if topic.is_closed != is_closed {
+            self.edit_topic(topic.id, |topic| topic.is_closed = is_closed);
         }
     }
 

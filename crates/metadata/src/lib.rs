@@ -58,7 +58,11 @@ pub use health::{BrokerHealth, BrokerState, Budget, Fitness, Task};
 pub use image::Image;
 pub use log_disk::{Copied, DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
-pub use mirror::{CommitCopy, CopyNote, MIRROR_TAG, Mirror, MirrorChange, Promotions};
+pub use mirror::{
+    Allowance, Bound, ClosedLimit, Closure, CommitCopy, Copies, CopiesView, CopyNote, CopyRecord, CopyState,
+    CopyView, Copying, Cut, CutHead, CutId, CutPart, CutScope, Fact, MIRROR_TAG, Mirror, MirrorChange,
+    Promotion, Promotions, Purpose, RightState, Stamp, Step, Tenure, Term, Warrant,
+};
 pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};
 pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};

@@ -95,8 +95,8 @@ impl Record {
 impl Image {
     /// What the topic may forget now, wherever its records are.
     pub fn retention_of(&self, topic: &Topic) -> Retention {
-        let renewal = topic.mirror.as_ref().and_then(|_| self.copy_note(topic.uuid, CopyNote::UNREAD));
-        let renewed_unix_ms = renewal.and_then(|date| date.parse().ok());
+        let renewed_unix_ms =
+            topic.mirror.as_ref().and_then(|_| self.copies.state(topic.uuid)?.renewed_unix_ms);
         let promoted = renewed_unix_ms.and(topic.mirror.as_ref());
         let renewed_epoch = promoted.map(|it| shoal_base::LeaderEpoch(it.first_epoch.0 - 1));
         let retention = Retention {
@@ -113,14 +113,15 @@ impl Image {
     }
 
     /// In a mirrored partition no later record may replace another, since what was made of that one may be missing here.
-    /// Nor may any by keener configs than the source's, which a mirror's late request may have set.
+    /// Nor may any by keener configs than the source had at the cut.
     pub fn compactable_before(&self, topic: &Topic, index: u32) -> Option<Offset> {
         (topic.is_mirrored() && self.version >= CopyNote::SINCE).then(|| {
             let Retention { compaction_lag, tombstone_life, .. } = topic.config.retention;
-            let are_met = |(lag, life)| lag <= compaction_lag && life <= tombstone_life;
-            let note = self.copy_note(topic.uuid, &CopyNote::name_of_ends(CopyNote::COMPACTABLE, index));
-            let note = note.filter(|text| CopyNote::terms_in(text).is_some_and(are_met));
-            note.and_then(|text| CopyNote::end_in(text, index)).unwrap_or(0)
+            let allowance = self.copies.part(topic.uuid).and_then(|it| it.allowance.as_ref()).filter(|it| {
+                u128::from(it.lag_ms) <= compaction_lag.as_millis()
+                    && u128::from(it.tombstone_life_ms) <= tombstone_life.as_millis()
+            });
+            allowance.and_then(|it| it.ends.get(index as usize)).copied().unwrap_or(0)
         })
     }
 

@@ -116,6 +116,7 @@ pub enum Record {
     DisplacedDisksChanged(Vec<DiskId>),
     /// This partition and the later ones of its topic were added when every coordinator of groups had reached this epoch.
     CommitsCountFrom(PartitionId, LeaderEpoch),
+    Copying(Box<crate::CopyRecord>),
 }
 
 impl Record {
@@ -129,6 +130,7 @@ impl Record {
             Self::Tiering(change) => change.since(),
             Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::V10,
             Self::CopyNoted(_) => crate::CopyNote::SINCE,
+            Self::Copying(_) => crate::Copies::SINCE,
             _ => Version::V9,
         }
     }

@@ -302,6 +302,21 @@ pub enum Admin {
         since: Duration,
     },
     Mirror(Box<crate::MirrorChange>),
+    Copying(Box<crate::Copying>),
+    /// A change that a mirror or a restore has planned.
+    Stamped(crate::Stamp, Box<Admin>),
+    /// A mirror's or a restore's deletion of records.
+    Warranted(crate::Warrant, Box<Admin>),
+}
+
+impl Admin {
+    /// The change itself, without the term or cut that it names.
+    pub fn bare(&self) -> &Self {
+        match self {
+            Self::Stamped(_, admin) | Self::Warranted(_, admin) => admin.bare(),
+            admin => admin,
+        }
+    }
 }
 
 /// The items are separated by commas.
@@ -382,6 +397,8 @@ pub enum RefusalKind {
     ForbiddenOnCluster,
     InvalidVersion,
     Fenced,
+    /// It names a term, a serial or a cut that is not the present one. Nothing was done.
+    Displaced,
 }
 
 /// One voter's absence, as one run of another has seen it. No later absence is equal to it.

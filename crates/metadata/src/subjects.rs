@@ -57,6 +57,7 @@ pub struct Subjects {
 impl Subjects {
     pub fn of(image: &Image, admin: &Admin) -> Self {
         use Subject::*;
+        let admin = admin.bare();
         let topic_name = topic_of(admin).and_then(|id| image.topic(id)).map(|topic| topic.name.as_str());
         let deletion = topic_name.map(|name| DeletedTopic(name).id());
         let namesake =
@@ -110,7 +111,7 @@ impl Subjects {
     /// the change would have made no difference to anybody.
     pub fn are_overwritten(image: &Image, admin: &Admin, author: Author, after: u64) -> bool {
         let sets_values = matches!(
-            admin,
+            admin.bare(),
             Admin::ConfigureCluster { .. } | Admin::ConfigureTopic { .. } | Admin::ChangeQuotas { .. }
         );
         let mut indexes =

@@ -7,6 +7,8 @@ use uuid::Uuid;
 
 use crate::{ElectionHistory, Mirror, Partition, Partitions, TopicConfig};
 
+const STAGE: &str = "~stage";
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topic {
     pub id: TopicId,
@@ -86,6 +88,20 @@ impl Topic {
     /// Whether the brokers create it themselves, and only they write to it.
     pub fn is_internal(name: &str) -> bool {
         [Self::OF_GROUPS, Self::OF_TRANSACTIONS].contains(&name)
+    }
+
+    /// The hidden topic in which a copy's transactional records wait for a cut. No user can give a topic such a name.
+    pub fn stage_name(copy: &str) -> String {
+        format!("{copy}{STAGE}")
+    }
+
+    /// A stage has the rights and the term of its copy, which has this name.
+    pub fn name_without_stage(name: &str) -> &str {
+        name.strip_suffix(STAGE).unwrap_or(name)
+    }
+
+    pub fn is_stage(&self) -> bool {
+        self.name.ends_with(STAGE)
     }
 
     pub fn is_legal_name(name: &str) -> bool {

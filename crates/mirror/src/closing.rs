@@ -52,7 +52,7 @@ impl Cluster {
     }
 
     /// The first list may be an old one, so a broker that has heard must give the same. Whoever is elected later has heard too.
-    async fn have_coordinators_heard(&self) -> bool {
+    pub(crate) async fn have_coordinators_heard(&self) -> bool {
         let named_by = async |target| -> Option<BTreeSet<i32>> {
             self.client.ask_once(target, &Question::Coordinators).await.ok()
         };
@@ -63,7 +63,7 @@ impl Cluster {
     }
 
     /// Those whose metadata has every decision so far.
-    async fn current_among(&self, brokers: BTreeSet<i32>) -> BTreeSet<i32> {
+    pub(crate) async fn current_among(&self, brokers: BTreeSet<i32>) -> BTreeSet<i32> {
         let ask = async |broker| {
             let answer = self.client.ask_once(Target::Broker(BrokerId(broker)), &Question::IsCurrent).await;
             matches!(answer, Ok(true)).then_some(broker)

@@ -19,6 +19,9 @@ pub type Ends = BTreeMap<String, BTreeMap<i32, Offset>>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Group {
     pub has_members: bool,
+    /// Their ids.
+    #[serde(skip)]
+    pub members: Vec<String>,
     /// The members' partitions, by topic.
     #[serde(skip)]
     pub assigned: Vec<(String, Vec<i32>)>,

@@ -20,7 +20,7 @@ pub use census::{Counts, TopicSummary};
 pub use deleted_topics::DeletedTopics;
 pub use leaderless::Leaderless;
 pub use losses::{Losses, SetAside};
-pub use mirrors::{MirroredTopic, Standstill, Standstills};
+pub use mirrors::{Arrivals, MirroredTopic, Standstill, Standstills, Turnstile};
 pub use object_store::ObjectStore;
 pub use question::{DID_NOTHING, Question, UNLISTED_TAG};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling, TransactionTally};

@@ -15,13 +15,27 @@ pub struct MirroredTopic {
 }
 
 impl MirroredTopic {
-    /// Those that have been promoted too.
+    /// Those that have been promoted too, but no stages.
     pub fn all(image: &Image) -> Vec<Self> {
-        let mirrored = image.topics().filter_map(|topic| {
+        let mirrored = image.listed_topics().filter_map(|topic| {
             Some(Self { name: topic.name.clone(), id: topic.uuid, mirror: topic.mirror.as_deref()?.clone() })
         });
         mirrored.collect()
     }
+}
+
+/// Tells which requests had come to one run of a broker by some moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turnstile {
+    pub run: u64,
+    pub reading: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrivals {
+    pub turnstile: Turnstile,
+    /// See [`Question::WaitingGroups`](crate::Question::WaitingGroups).
+    pub waiting: Vec<String>,
 }
 
 /// A shard of transactions whose commits all have their markers. If it gives the same twice, it has decided none between.

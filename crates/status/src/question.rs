@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::Moment;
+use shoal_metadata::{CutId, Stamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "ask", rename_all = "snake_case")]
@@ -65,6 +65,9 @@ pub enum Question {
     Mirrors,
     Mirror {
         change: shoal_metadata::MirrorChange,
+        /// Only a command from before cluster version 12 has none.
+        #[serde(default)]
+        stamp: Option<Stamp>,
     },
     /// Gives each user's [`Credential`]s, by name. Only a super user may ask.
     Credentials,
@@ -73,21 +76,30 @@ pub enum Question {
         user: String,
         hash: Hash,
         credential: Option<Credential>,
-        /// The [`Promotions`](shoal_metadata::Promotions) under which it was planned.
+        /// The [`Promotions`](shoal_metadata::Promotions) under which a command from before cluster version 12 has planned it.
         #[serde(default)]
         promotions: Option<uuid::Uuid>,
+        #[serde(default)]
+        stamp: Option<Stamp>,
     },
-    /// Gives every [`CopyNote`](shoal_metadata::CopyNote). It is refused before cluster version 11.
+    /// Gives every [`CopyNote`](shoal_metadata::CopyNote). Only cluster version 11 has those.
     CopyNotes,
     /// Gives the [`DeletedTopics`](crate::DeletedTopics).
     DeletedTopics,
-    /// A mirror has copied all commits that these topics' source had at an earlier answer of this broker, and will say so
-    /// again. Gives the broker's present [`Moment`].
-    CommitsCopied {
-        topics: Vec<uuid::Uuid>,
-        as_of: Moment,
-        again_within_ms: u32,
+    /// Gives the [`CopiesView`](shoal_metadata::CopiesView). It is refused before cluster version 12.
+    Copies,
+    Copying {
+        change: shoal_metadata::Copying,
     },
+    /// A mirror is about to begin a cut. Gives this broker's [`Arrivals`](crate::Arrivals).
+    BeginCut,
+    /// This cut is done, and began after this broker had given that reading.
+    CutDone {
+        cut: CutId,
+        before: crate::Turnstile,
+    },
+    /// Gives the names of some groups that wait at this broker for a cut, or have lately waited in vain.
+    WaitingGroups,
 }
 
 /// A tagged field of ListGroups, by which Shoal's own tools learn whether the brokers' lists add up to the whole. In the

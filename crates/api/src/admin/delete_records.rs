@@ -10,10 +10,11 @@ use shoal_kafka_codec::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
 use shoal_kafka_codec::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
-use shoal_metadata::{Admin, ElectionHistory, Floor, Image, MIRROR_TAG, Operation};
+use shoal_metadata::{Admin, ElectionHistory, Floor, Image, Operation};
 use shoal_replication::Replicas;
 
 use crate::admin::ReadIndexNeed;
+use crate::copying::Copier;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
@@ -28,10 +29,15 @@ impl Handler for DeleteRecordsRequest {
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let (mut steps, mut results) = (Vec::new(), Vec::new());
-        let is_copied = self.unknown_tagged_fields.contains_key(&MIRROR_TAG);
+        let copier = Copier::read(call.replicas.image(), &self.unknown_tagged_fields);
         for topic in self.topics {
             let partitions = topic.partitions.iter().map(|asked| {
-                let planned = plan(call.replicas, &call.to.rights, &topic.name, asked, is_copied);
+                let planned = copier.clone().and_then(|copier| {
+                    let is_copied = copier != Copier::Nobody;
+                    let (admin, start) = plan(call.replicas, &call.to.rights, &topic.name, asked, is_copied)?;
+                    let Copier::Under(warrant) = copier else { return Ok((admin, start)) };
+                    Ok((Admin::Warranted(warrant, Box::new(admin)), start))
+                });
                 let start = planned.as_ref().map_or(-1, |&(_, start)| start);
                 steps.push(planned.map(|(admin, _)| admin));
                 DeleteRecordsPartitionResult::default()
@@ -45,7 +51,7 @@ impl Handler for DeleteRecordsRequest {
             );
         }
         let epoch_of = |image: &Image, id| image.partition(id).map(|partition| partition.epoch);
-        let led = Vec::from_iter(steps.iter().map(|step| match step {
+        let led = Vec::from_iter(steps.iter().map(|step| match step.as_ref().map(Admin::bare) {
             Ok(Admin::DeleteRecords { partition, .. }) => {
                 Some((*partition, epoch_of(call.replicas.image(), *partition)))
             }
@@ -87,7 +93,7 @@ fn plan(
 ) -> Result<(Admin, Offset), Failure> {
     let topic = rights.topic(replicas.image(), Operation::Delete, topic)?;
     topics::refuse_internal(topic)?;
-    if is_copied && !topic.is_mirrored() {
+    if is_copied && !topic.is_mirrored() || !is_copied && topic.is_stage() {
         return Err(ErrorCode::PolicyViolation.into());
     }
     let partition = topics::partition_of(topic, asked.partition_index)?;

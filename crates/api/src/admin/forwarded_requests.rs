@@ -433,7 +433,7 @@ fn refuse_repeats(steps: &mut [Result<Admin, Failure>]) {
             | Admin::Reassign { partition, .. }
             | Admin::ElectPreferred(partition)
             | Admin::ElectUnvouched(partition, _),
-        ) = step
+        ) = step.as_ref().map(Admin::bare)
             && !seen.insert(*partition)
         {
             *step = Err(named_twice());

@@ -12,6 +12,7 @@ use super::{configuring, rehearsed_if};
 use crate::Api;
 use crate::admin::ReadIndexNeed;
 use crate::configs::Resource;
+use crate::copying::Planned;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -27,7 +28,7 @@ impl Handler for IncrementalAlterConfigsRequest {
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let copied = self.unknown_tagged_fields.get(&MIRROR_TAG);
-        let planned = crate::topics::check_promotions(call.replicas.image(), copied);
+        let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
         let steps = configuring::steps(
             &call,
             &self.resources,
@@ -36,9 +37,10 @@ impl Handler for IncrementalAlterConfigsRequest {
                 Resource::Topic(topic) if copied.is_some() && !topic.is_mirrored() => {
                     Err(ErrorCode::PolicyViolation.into())
                 }
-                _ => planned
-                    .clone()
-                    .and(Ok(rehearsed_if(self.validate_only, change(resource, &asked.configs)?))),
+                _ => Ok(rehearsed_if(
+                    self.validate_only,
+                    planned.clone()?.stamp(change(resource, &asked.configs)?),
+                )),
             },
         );
         api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {

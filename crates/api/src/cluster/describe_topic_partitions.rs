@@ -24,7 +24,7 @@ impl Handler for DescribeTopicPartitionsRequest {
         let (image, rights) = (call.replicas.image(), &call.to.rights);
         let names: BTreeSet<&str> = match self.topics.is_empty() {
             true => image
-                .topics()
+                .listed_topics()
                 .filter(|topic| rights.sees(image, topic))
                 .map(|topic| topic.name.as_str())
                 .collect(),

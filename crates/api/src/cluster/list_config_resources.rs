@@ -31,7 +31,7 @@ impl Handler for ListConfigResourcesRequest {
             image.brokers().for_each(|broker| list(BROKER, broker.id().to_string()));
         }
         if is_wanted(TOPIC) {
-            let visible = image.topics().filter(|topic| to.rights.sees(image, topic));
+            let visible = image.listed_topics().filter(|topic| to.rights.sees(image, topic));
             visible.for_each(|topic| list(TOPIC, topic.name.clone()));
         }
         api.connections.respond(to, &response);

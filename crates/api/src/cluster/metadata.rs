@@ -71,7 +71,7 @@ impl Handler for MetadataRequest {
                 writer.share(&cache.all_topics(header, replicas))
             }
             None => {
-                let visible = Vec::from_iter(image.topics().filter(|topic| rights.sees(image, topic)));
+                let visible = Vec::from_iter(image.listed_topics().filter(|topic| rights.sees(image, topic)));
                 writer.length(visible.len());
                 visible.into_iter().for_each(|topic| write_topic(&mut writer, topic));
             }
@@ -225,8 +225,8 @@ impl Pieces {
         let image = replicas.image();
         let mut all = std::mem::take(&mut self.all_topics);
         let encoded = all.get(header, |writer| {
-            writer.length(image.topics().count());
-            for topic in image.topics() {
+            writer.length(image.listed_topics().count());
+            for topic in image.listed_topics() {
                 writer.share(&self.topic(header, replicas, topic));
                 end_topic(writer, NOT_TOLD);
             }

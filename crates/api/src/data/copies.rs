@@ -1,12 +1,12 @@
 //! A mirror's write: batches of another cluster's log, which keep their offsets and all their bytes but the leader epoch.
 //!
-//! It names the offset at which the log must end, and is refused whole otherwise. So a repeat, a late request and a second
-//! mirror store nothing twice, and the mirror needs no state of its own. The batches are not opened: the source has judged
+//! It names its term, and the offset at which the log must end, and is refused whole otherwise. So a repeat, a late request and
+//! a second mirror store nothing, and the mirror needs no state of its own. The batches are not opened: the source has judged
 //! their records, and whatever reads records here passes over those that it cannot decode.
 
 use shoal_base::{BatchError, NewBatch, Offset, PartitionId};
 use shoal_kafka_codec::ErrorCode;
-use shoal_metadata::{CopyNote, Image, Operation, TopicConfig};
+use shoal_metadata::{Copies, Image, Operation, Term, TopicConfig, Warrant};
 use shoal_records::RecordError;
 
 use crate::failure::Failure;
@@ -17,6 +17,8 @@ use crate::topics::{self, TopicKey};
 const HIGHEST_OFFSET: Offset = 1 << 62;
 
 pub(super) struct Copied {
+    /// A command from before cluster version 12 names none.
+    term: Option<Term>,
     pub log_end: Offset,
     pub batches: Vec<NewBatch>,
 }
@@ -25,8 +27,8 @@ impl Copied {
     /// `allowance` is the number of batches that the request may still hold.
     pub fn read(tag: &[u8], mut records: &[u8], allowance: &mut usize) -> Result<Self, Failure> {
         let invalid = |why| Failure::from(RecordError::Invalid(why));
-        let log_end =
-            tag.try_into().map(Offset::from_be_bytes).map_err(|_| invalid("a copy names no offset"))?;
+        let (term, log_end) =
+            Warrant::read_produce_tag(tag).ok_or_else(|| invalid("a copy names no offset"))?;
         let (mut batches, mut end) = (Vec::new(), log_end);
         while !records.is_empty() || batches.is_empty() {
             *allowance =
@@ -45,7 +47,7 @@ impl Copied {
             (end, records) = (header.end_offset(), &records[batch.len()..]);
             batches.push(batch);
         }
-        Ok(Self { log_end, batches })
+        Ok(Self { term, log_end, batches })
     }
 
     pub fn records(&self) -> u32 {
@@ -71,7 +73,17 @@ pub(super) fn admit_copy(
         ));
     }
     let is_made_up = |batch: &NewBatch| batch.header().is_control() && batch.header().max_timestamp() == 0;
-    if image.copy_note(topic.uuid, CopyNote::SEALED).is_some() && !copied.batches.iter().all(is_made_up) {
+    let is_barred_by_seal = match copied.term {
+        // This broker is behind.
+        Some(term) if term > image.copies.last_term => return Err(ErrorCode::NotLeaderOrFollower.into()),
+        Some(term) => image.held_in(term, topic)?.is_sealed && topic.is_stage(),
+        None => {
+            Copies::check_termless_in(image.version)?;
+            image.copies.state(topic.uuid).is_some_and(|it| it.is_sealed)
+                && !copied.batches.iter().all(is_made_up)
+        }
+    };
+    if is_barred_by_seal {
         let why = "A forced promotion of the topic has begun; `shoal mirror promote --force` finishes it.";
         return Err(Failure::new(ErrorCode::PolicyViolation, why));
     }

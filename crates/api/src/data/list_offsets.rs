@@ -17,7 +17,7 @@ use shoal_kafka_codec::messages::list_offsets_response::{
     ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
 };
 use shoal_kafka_codec::messages::{ListOffsetsRequest, ListOffsetsResponse, TopicName};
-use shoal_metadata::{CopyNote, Mirror, Operation};
+use shoal_metadata::{Mirror, Operation};
 use shoal_records::Records;
 use shoal_replication::{Arrival, Claim, Isolation, Leading, Offsets, Pick, Read, Reader, Replicas};
 
@@ -390,7 +390,8 @@ impl Question {
                 let last = LeaderEpoch(first_epoch.0 - 1);
                 // A log that begins behind the object store's records may know nothing of their epochs.
                 let forgotten = topic.filter(|_| log.end_of_epoch(last).is_none());
-                let noted = forgotten.and_then(|it| image.noted_end(CopyNote::ENDS, it.uuid, id.index));
+                let noted = forgotten
+                    .and_then(|it| image.copies.state(it.uuid)?.ends.get(id.index as usize).copied());
                 let (start, most) = (log.kept_from(), log.first_batch_after(last));
                 if forgotten.is_some() && noted.is_none() && start < most && most <= log.start() {
                     let offsets = self.bisected.get_or_insert(start..most);

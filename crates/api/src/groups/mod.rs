@@ -31,8 +31,8 @@ use crate::inquiries::LEFT_CONNECTION;
 use crate::security::Rights;
 use crate::topics::by_topic;
 
-pub(crate) use arrivals::Arrivals;
-pub(crate) use offset_commit::position;
+pub(crate) use arrivals::{Arrivals, CutWait};
+pub(crate) use offset_commit::{check_commit, position};
 pub(crate) use past_ends::{Held, PastEnds};
 pub(crate) use questions::{Groups, partition_code};
 pub(crate) use referrals::Referrals;
@@ -94,6 +94,7 @@ impl From<Refusal> for Failure {
         let code = match refusal {
             Refusal::NotCoordinator => ErrorCode::NotCoordinator,
             Refusal::Loading | Refusal::Busy | Refusal::Crossed => ErrorCode::CoordinatorLoadInProgress,
+            Refusal::Displaced => ErrorCode::PolicyViolation,
             Refusal::LeftConnection => LEFT_CONNECTION,
             Refusal::InvalidGroupId => ErrorCode::InvalidGroupId,
             Refusal::UnknownGroup | Refusal::OtherKind => ErrorCode::GroupIdNotFound,

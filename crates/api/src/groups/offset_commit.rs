@@ -1,6 +1,6 @@
 //! OffsetCommit. It is answered once the offsets are synced on every in-sync replica, like any write.
 
-use shoal_base::PartitionId;
+use shoal_base::{PartitionId, mark};
 use shoal_groups::{Committed, LONGEST_NOTE, Position, Question, Sender};
 use shoal_kafka_codec::messages::offset_commit_request::OffsetCommitRequestPartition;
 use shoal_kafka_codec::messages::offset_commit_response::{
@@ -8,10 +8,12 @@ use shoal_kafka_codec::messages::offset_commit_response::{
 };
 use shoal_kafka_codec::messages::{OffsetCommitRequest, OffsetCommitResponse};
 use shoal_kafka_codec::{ErrorCode, StrBytes};
-use shoal_metadata::{CommitCopy, MIRROR_TAG, Mirror, Operation, Topic};
+use shoal_metadata::{CommitCopy, Image, MIRROR_TAG, Mirror, Operation, Topic};
 
+use super::arrivals::awaits_cuts;
 use super::questions::partition_code;
-use super::{caller, owned};
+use super::{caller, owned, past_ends};
+use crate::copying::Copier;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
@@ -21,7 +23,7 @@ pub(crate) struct Commit {
     pub request: OffsetCommitRequest,
     pub positions: Committed,
     /// Those of a mirror or a restore.
-    copies: Option<Vec<(PartitionId, Position, CommitCopy)>>,
+    copies: Option<Question>,
     /// For each partition of the request.
     errors: Vec<Option<ErrorCode>>,
     sender: Sender,
@@ -32,12 +34,20 @@ impl Handler for OffsetCommitRequest {
         self.generation_id_or_member_epoch < 0
     }
 
+    fn name_offsets(&self, visit: &mut dyn FnMut(&str, Option<&str>)) {
+        if !self.unknown_tagged_fields.contains_key(&MIRROR_TAG) {
+            self.topics.iter().for_each(|topic| visit(&self.group_id, Some(&topic.name)));
+        }
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let request = *self;
         let (mut positions, mut copies, mut errors) = (Committed::new(), Vec::new(), Vec::new());
-        let is_copied = request.unknown_tagged_fields.contains_key(&MIRROR_TAG);
+        let image = call.replicas.image();
+        let copier = Copier::read(image, &request.unknown_tagged_fields).map_err(|failure| failure.code);
+        let is_copied = copier != Ok(Copier::Nobody);
         for asked in &request.topics {
-            let topic = call.to.rights.topic(call.replicas.image(), Operation::Read, &asked.name);
+            let topic = copier.and(call.to.rights.topic(image, Operation::Read, &asked.name));
             // A mirror that has yet to hear of a promotion must not take a group back.
             let takes_back =
                 |it: &OffsetCommitRequestPartition| matches!(copy_of(it), Some(CommitCopy::TakeBack { .. }));
@@ -57,6 +67,7 @@ impl Handler for OffsetCommitRequest {
                     if is_copied {
                         copies.push((id, position, copy_of(it).ok_or(ErrorCode::InvalidRequest)?));
                     } else {
+                        check_commit(image, &request.group_id, id, &position)?;
                         positions.insert(id, position);
                     }
                     Ok(())
@@ -64,8 +75,17 @@ impl Handler for OffsetCommitRequest {
                 errors.push(taken.err());
             }
         }
-        let (copies, sender) = (is_copied.then_some(copies), api.groups.sender);
-        api.commit_within_ends(Commit { request, positions, copies, errors, sender }, call);
+        let committed = positions.keys().filter_map(|id| image.topic(id.topic));
+        let leave = call.to.check_cut(image, &request.group_id, committed);
+        let copies = match copier {
+            Ok(Copier::Under(warrant)) => {
+                Some(Question::Copy(warrant, copies.into_iter().map(|(id, it, _)| (id, it)).collect()))
+            }
+            Ok(Copier::Termless) => Some(Question::CopyTermless(copies)),
+            Ok(Copier::Nobody) | Err(_) => None,
+        };
+        let commit = Commit { request, positions, copies, errors, sender: api.groups.sender };
+        if leave.is_err() { commit.submit(leave, api, call) } else { api.commit_within_ends(commit, call) }
     }
 }
 
@@ -76,7 +96,7 @@ impl Commit {
         let caller =
             caller(&request.member_id, &request.group_instance_id, request.generation_id_or_member_epoch);
         let OffsetCommitRequest { group_id, topics, .. } = request;
-        let question = copies.map_or_else(|| Question::Commit(caller, positions), Question::Copy);
+        let question = copies.unwrap_or_else(|| Question::Commit(caller, positions));
         let part = leave.map(|()| (group_id.as_str(), question)).map_err(Into::into);
         api.groups.ask_one(call, part, |_, answer| {
             let mut errors = errors.into_iter();
@@ -95,10 +115,27 @@ impl Commit {
     }
 }
 
-/// The mirror of release 0.3.0 does not say, and its commits pass for safe.
+/// Only the commands of release 0.4.0 say how.
 fn copy_of(asked: &OffsetCommitRequestPartition) -> Option<CommitCopy> {
     let plain = CommitCopy::Newest { safe: Some(asked.committed_offset), start: 0 };
     asked.unknown_tagged_fields.get(&MIRROR_TAG).map_or(Some(plain), |it| CommitCopy::from_bytes(it))
+}
+
+/// Refuses a group's own commit that would skip records, or work whose output is lost with the source.
+pub(crate) fn check_commit(
+    image: &Image,
+    group: &str,
+    id: PartitionId,
+    position: &Position,
+) -> Result<(), ErrorCode> {
+    let topic = image.topic(id.topic).filter(|topic| awaits_cuts(image, group, topic));
+    // No cut will come, and a consumer that was started anew has no position before the promotion.
+    let is_sealed = topic.and_then(|it| image.copies.state(it.uuid)).is_some_and(|it| it.is_sealed);
+    if is_sealed || past_ends::is_of_lost_history(image, id, position) {
+        mark!("api: a commit from before a restore or a forced promotion is refused");
+        return Err(ErrorCode::PolicyViolation);
+    }
+    Ok(())
 }
 
 pub(crate) fn position(

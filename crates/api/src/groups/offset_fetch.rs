@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use shoal_groups::{Answer, Partitions, Position, Question, Viewer};
+use shoal_groups::{Answer, Partitions, Position, Question};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
 use shoal_kafka_codec::messages::offset_fetch_response::*;
 use shoal_kafka_codec::messages::{OffsetFetchRequest, OffsetFetchResponse};
-use shoal_metadata::{Image, Operation};
+use shoal_metadata::{Image, MIRROR_TAG, Operation};
 
 use super::questions::{Answered, partition_code};
-use super::{by_topic, caller};
+use super::{by_topic, caller, past_ends};
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
@@ -21,13 +21,31 @@ use crate::{Api, topics};
 const MOST_UNKNOWN: usize = 20_000;
 
 impl Handler for OffsetFetchRequest {
+    /// Shoal's own tools only look, and wait for no cut.
+    fn name_offsets(&self, visit: &mut dyn FnMut(&str, Option<&str>)) {
+        if self.unknown_tagged_fields.contains_key(&MIRROR_TAG) {
+            return;
+        }
+        for group in &self.groups {
+            match &group.topics {
+                Some(topics) => topics.iter().for_each(|topic| visit(&group.group_id, Some(&topic.name))),
+                None => visit(&group.group_id, None),
+            }
+        }
+        match &self.topics {
+            Some(topics) => topics.iter().for_each(|topic| visit(&self.group_id, Some(&topic.name))),
+            None => visit(&self.group_id, None),
+        }
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        api.fetch_offsets_once_copied(self, call);
+        answer(*self, api, call);
     }
 }
 
-/// Without a viewer it gives the newest commits.
-pub(super) fn answer(request: OffsetFetchRequest, viewer: Option<Viewer>, api: &mut Api, call: Call<'_>) {
+fn answer(request: OffsetFetchRequest, api: &mut Api, call: Call<'_>) {
+    let tag = request.unknown_tagged_fields.get(&MIRROR_TAG);
+    let (is_of_tool, wants_safe) = (tag.is_some(), tag.is_some_and(|it| it[..] == [1]));
     let (version, is_stable) = (call.to.header.version, request.require_stable);
     let mut groups = if version >= 8 { request.groups } else { vec![only_group(request)] };
     let mut seen = BTreeSet::new();
@@ -37,10 +55,15 @@ pub(super) fn answer(request: OffsetFetchRequest, viewer: Option<Viewer>, api: &
     if unknown.sum::<usize>() > MOST_UNKNOWN {
         return api.connections.close(call.to, "it asks for the offsets of too many unknown partitions");
     }
-    let questions =
-        Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked, viewer.clone())));
+    let questions = Vec::from_iter(groups.iter().map(|asked| {
+        let image = call.replicas.image();
+        let named = asked.topics.iter().flatten().filter_map(|it| image.topic_named(&it.name));
+        call.to
+            .check_cut(image, &asked.group_id, named.filter(|_| !is_of_tool))
+            .map(|()| question(image, asked, wants_safe))
+    }));
     let ids = Vec::from_iter(groups.iter().map(|asked| asked.group_id.clone()));
-    let parts = ids.iter().map(|id| id.as_str()).zip(questions).map(Ok);
+    let parts = ids.iter().zip(questions).map(|(id, question)| Ok((id.as_str(), question?)));
     let rights = call.to.rights.clone();
     api.groups.ask(call, parts, move |image, answers| {
         let groups = groups
@@ -61,15 +84,12 @@ fn count_unknown(image: &Image, rights: &Rights, asked: &OffsetFetchRequestTopic
     asked.partition_indexes.iter().filter(is_unknown).count()
 }
 
-fn question(image: &Image, asked: &OffsetFetchRequestGroup, viewer: Option<Viewer>) -> Question {
+fn question(image: &Image, asked: &OffsetFetchRequestGroup, wants_safe: bool) -> Question {
     let caller = caller(asked.member_id.as_deref().unwrap_or_default(), &None, asked.member_epoch);
     let wanted = asked.topics.as_ref().map(|named| {
         topics::find_all(image, named.iter().map(|topic| (&topic.name, &topic.partition_indexes)))
     });
-    match viewer {
-        Some(viewer) => Question::SafeOffsets(caller, wanted, viewer),
-        None => Question::Offsets(caller, wanted),
-    }
+    if wants_safe { Question::SafeOffsets(caller, wanted) } else { Question::Offsets(caller, wanted) }
 }
 
 fn group(
@@ -110,10 +130,14 @@ fn group(
             let repeated = id.is_some_and(|id| !told.insert(id));
             (!repeated).then(|| {
                 let epoch = id.and_then(|id| image.partition(id)).map_or(-1, |partition| partition.epoch.0);
-                partition(position, epoch).with_partition_index(index).with_error_code(partition_code(
-                    code,
-                    hidden.or(is_unstable.then_some(ErrorCode::UnstableOffsetCommit)),
-                ))
+                // Sarama commits the epoch that it was given, however far it has read since.
+                let lost = id.zip(position).filter(|(id, it)| past_ends::is_of_lost_epoch(image, *id, it));
+                partition(position, if lost.is_some() { -1 } else { epoch })
+                    .with_partition_index(index)
+                    .with_error_code(partition_code(
+                        code,
+                        hidden.or(is_unstable.then_some(ErrorCode::UnstableOffsetCommit)),
+                    ))
             })
         });
         OffsetFetchResponseTopics::default().with_partitions(partitions.collect()).with_name(name)

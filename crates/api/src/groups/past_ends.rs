@@ -1,8 +1,9 @@
 //! After a restore or a forced promotion, offsets beyond the copy's end are given out anew. A consumer that has kept running
 //! may commit its old place there, and its group would miss the new records before that.
 //!
-//! So a group's first commit beyond that end waits until the partition's leader has told where the log ends now. One that
-//! lies further is of the lost history, and stands for all that was copied.
+//! So a commit beyond that end is refused if it names a leader epoch of the lost history. If it names none, and is the
+//! group's first there, it waits until the partition's leader has told where the log ends now. One that lies further is of
+//! the lost history, and stands for all that was copied.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Moment, Now, Offset, PartitionId, Ruling, TransactionMessage};
 use shoal_groups::{Committed, Position};
 use shoal_kafka_codec::ErrorCode;
-use shoal_metadata::{CopyNote, Image};
+use shoal_metadata::{Image, Mirror};
 use shoal_replication::{Replicas, Waiter};
 use slab::Slab;
 
@@ -85,7 +86,24 @@ impl PastEnds {
 fn passed_end(image: &Image, id: PartitionId, position: &Position) -> Option<Offset> {
     let topic = image.topic(id.topic)?;
     topic.mirror.as_ref().filter(|it| !it.is_promoted || position.leader_epoch < it.first_epoch.0)?;
-    image.noted_end(CopyNote::REUSED, topic.uuid, id.index).filter(|&end| end < position.offset)
+    copied_end(image, id).filter(|&end| end < position.offset)
+}
+
+fn copied_end(image: &Image, id: PartitionId) -> Option<Offset> {
+    let topic = image.topic(id.topic).filter(|it| it.mirror.is_some())?;
+    image.copies.state(topic.uuid)?.reused.get(id.index as usize).copied()
+}
+
+/// Whether it names a leader epoch from before the restore or the forced promotion of its topic.
+pub(super) fn is_of_lost_epoch(image: &Image, id: PartitionId, position: &Position) -> bool {
+    let first_epoch = image.topic(id.topic).and_then(|it| Some(it.mirror.as_ref()?.first_epoch.0));
+    first_epoch.is_some_and(|first| (Mirror::COPIED_COMMIT + 1..first).contains(&position.leader_epoch))
+        && copied_end(image, id).is_some()
+}
+
+/// No record here beyond the copy's end is of such an epoch, so its consumer has read that record in the lost history.
+pub(super) fn is_of_lost_history(image: &Image, id: PartitionId, position: &Position) -> bool {
+    is_of_lost_epoch(image, id, position) && passed_end(image, id, position).is_some()
 }
 
 impl Waiting {

@@ -145,7 +145,8 @@ fn need(question: &Question) -> Operation {
         | Question::Leave(_)
         | Question::Beat(_)
         | Question::Commit(..)
-        | Question::Copy(_)
+        | Question::Copy(..)
+        | Question::CopyTermless(_)
         | Question::CommitInTransaction(..) => Operation::Read,
     }
 }

@@ -8,11 +8,12 @@ use shoal_kafka_codec::messages::alter_client_quotas_request::{EntityData, Entry
 use shoal_kafka_codec::messages::{
     AlterClientQuotasRequest, AlterClientQuotasResponse, alter_client_quotas_response,
 };
-use shoal_metadata::{Admin, EntityName, MIRROR_TAG, QuotaEntity, QuotaKey};
+use shoal_metadata::{Admin, EntityName, QuotaEntity, QuotaKey};
 
 use super::{CLIENT_ID, USER};
 use crate::Api;
 use crate::admin::ReadIndexNeed;
+use crate::copying::Planned;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -22,15 +23,12 @@ impl Handler for AlterClientQuotasRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let planned = crate::topics::check_promotions(
-            call.replicas.image(),
-            self.unknown_tagged_fields.get(&MIRROR_TAG),
-        );
+        let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
         let step = |entry: &EntryData| {
-            planned.clone()?;
+            let planned = planned.clone()?;
             let change =
                 Admin::ChangeQuotas { entity: entity(&entry.entity)?, changes: changes(&entry.ops)? };
-            Ok(if self.validate_only { Admin::Rehearse(Box::new(change)) } else { change })
+            Ok(if self.validate_only { Admin::Rehearse(Box::new(change)) } else { planned.stamp(change) })
         };
         let steps = self.entries.iter().map(step).collect();
         api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {

@@ -10,11 +10,12 @@ use shoal_kafka_codec::messages::{
     CreateAclsRequest, CreateAclsResponse, DeleteAclsRequest, DeleteAclsResponse, DescribeAclsRequest,
     DescribeAclsResponse,
 };
-use shoal_metadata::{Acl, AclFilter, Admin, Image, MIRROR_TAG, NameFilter, Operation, ResourceKind, Rule};
+use shoal_metadata::{Acl, AclFilter, Admin, Image, NameFilter, Operation, ResourceKind, Rule};
 
 use super::unheard::Success;
 use crate::Api;
 use crate::admin::ReadIndexNeed;
+use crate::copying::Planned;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 
@@ -60,12 +61,8 @@ impl Handler for CreateAclsRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let planned = crate::topics::check_promotions(
-            call.replicas.image(),
-            self.unknown_tagged_fields.get(&MIRROR_TAG),
-        );
-        let step =
-            |asked| enforced(api).and(planned.clone()).and_then(|()| creation(asked)).map(Admin::CreateAcl);
+        let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
+        let step = |asked| Ok(enforced(api).and(planned.clone())?.stamp(Admin::CreateAcl(creation(asked)?)));
         let steps = self.creations.iter().map(step).collect();
         api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
             let success = Success::despite(image, &outcomes.unheard);
@@ -84,10 +81,7 @@ impl Handler for DeleteAclsRequest {
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let planned = crate::topics::check_promotions(
-            call.replicas.image(),
-            self.unknown_tagged_fields.get(&MIRROR_TAG),
-        );
+        let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
         let most_filters = MOST_TRIES.div_ceil(call.replicas.image().access().acls().count().max(1));
         let filters = Vec::from_iter(self.filters.iter().enumerate().map(|(position, asked)| {
             enforced(api).and(planned.clone())?;
@@ -97,7 +91,10 @@ impl Handler for DeleteAclsRequest {
             }
             filter(asked)
         }));
-        let steps = filters.iter().map(|filter| filter.clone().map(Admin::DeleteAcls)).collect();
+        let steps = filters
+            .iter()
+            .map(|filter| Ok(planned.clone()?.stamp(Admin::DeleteAcls(filter.clone()?))))
+            .collect();
         api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
             let success = Success::despite(image, &outcomes.unheard);
             outcomes.deleted_acls.sort();

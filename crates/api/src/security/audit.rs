@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, TopicId};
 use shoal_metadata::{
-    Acl, AclFilter, Admin, Caller, CopyNote, Image, ListEdit, MirrorChange, NameFilter, Operation,
-    ResourceKind,
+    Acl, AclFilter, Admin, Caller, CopyNote, Copying, Image, ListEdit, MirrorChange, NameFilter, Operation,
+    ResourceKind, Step,
 };
 
 use super::AuditProgress;
@@ -82,13 +82,23 @@ pub(crate) fn is_part_of_a_write(admin: &Admin) -> bool {
     let recurs = |note: &CopyNote| {
         [CopyNote::TIES, CopyNote::GUESSED, CopyNote::COMPACTABLE].iter().any(|it| note.name.starts_with(it))
     };
-    matches!(admin, Admin::Mirror(change) if matches!(&**change, MirrorChange::Note(notes) if notes.iter().all(recurs)))
+    match admin {
+        Admin::Mirror(change) => matches!(&**change, MirrorChange::Note(notes) if notes.iter().all(recurs)),
+        Admin::Copying(change) => match &**change {
+            Copying::InTerm(_, Step::Note { facts, .. }) => facts.is_empty(),
+            change => matches!(change, Copying::InTerm(_, Step::RecordCut { .. } | Step::FinishCut(_))),
+        },
+        // It trims a stage.
+        Admin::Warranted(warrant, _) => warrant.cut.is_none(),
+        _ => false,
+    }
 }
 
 /// What follows "asks to".
 pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
     let topic =
         |id: &TopicId| image.topic(*id).map_or("a deleted topic".into(), |it| format!("topic {:?}", it.name));
+    let named = |uuid| image.topic_with_uuid(uuid).map_or("a deleted topic".into(), |it| topic(&it.id));
     let partition = |id: &PartitionId| format!("partition {} of {}", id.index, topic(&id.topic));
     let settings = |changes: &BTreeMap<String, Option<String>>, replace: bool| {
         let changes = changes.iter().map(|(name, value)| match value {
@@ -146,16 +156,38 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
         }
         Admin::AcknowledgeLosses(through) => format!("acknowledge loss alarms up to number {through}"),
         Admin::RetireAddress(ip) => format!("retire the address {ip}"),
-        Admin::Mirror(change) => {
-            let named =
-                |uuid| image.topic_with_uuid(uuid).map_or("a deleted topic".into(), |it| topic(&it.id));
-            match &**change {
-                MirrorChange::Create { name, source, .. } => format!("mirror topic {name:?} from {source:?}"),
-                MirrorChange::Follow { topic, .. } => format!("keep {} like its source", named(*topic)),
-                MirrorChange::Note(_) => "note what has been copied".into(),
-                MirrorChange::Promote { topic, .. } => format!("promote {}", named(*topic)),
+        Admin::Mirror(change) => match &**change {
+            MirrorChange::Create { name, source, .. } => format!("mirror topic {name:?} from {source:?}"),
+            MirrorChange::Follow { topic, .. } => format!("keep {} like its source", named(*topic)),
+            MirrorChange::Note(_) => "note what has been copied".into(),
+            MirrorChange::Promote { topic, .. } => format!("promote {}", named(*topic)),
+        },
+        Admin::Copying(change) => match &**change {
+            Copying::TakeTerm { term, purpose, topics } => {
+                format!("take {} copies over in term {term}, for a {purpose:?}", topics.len())
             }
-        }
+            Copying::InTerm(_, Step::Promote(promotion)) => format!("promote {}", named(promotion.topic)),
+            Copying::InTerm(_, Step::ConfirmRestart { topic, .. }) => {
+                format!("confirm that the consumers of {} were started anew", named(*topic))
+            }
+            Copying::InTerm(_, Step::Seal(topics)) => format!("seal {} copies", topics.len()),
+            Copying::InTerm(_, Step::MakeStage(topic)) => format!("make a stage for {}", named(*topic)),
+            Copying::InTerm(term, Step::End) => format!("end term {term}"),
+            Copying::InTerm(..) | Copying::NoteLimit { .. } => "note what has been copied".into(),
+            Copying::Close { topics, closure } => {
+                format!(
+                    "mark as {closure:?} {}",
+                    Vec::from_iter(topics.iter().map(|&it| named(it))).join(", ")
+                )
+            }
+            Copying::Release { group, is_released: true } => {
+                format!("release group {group:?} from the mirror")
+            }
+            Copying::Release { group, is_released: false } => {
+                format!("have group {group:?} wait for the mirror")
+            }
+        },
+        Admin::Stamped(_, admin) | Admin::Warranted(_, admin) => describe(image, admin),
         Admin::RaiseVersion(version) => format!("raise the cluster version to {version}"),
     }
 }

@@ -24,7 +24,7 @@ use super::{Step, producer};
 use crate::Api;
 use crate::connections::{Connections, Responder};
 use crate::failure::Outcome;
-use crate::groups::{Held, caller, partition_code, position};
+use crate::groups::{Held, caller, check_commit, partition_code, position};
 use crate::handler::{Call, Handler};
 
 /// From this version on, the request adds the group to the transaction (KIP-890).
@@ -115,6 +115,10 @@ impl Handler for TxnOffsetCommitRequest {
         })
     }
 
+    fn name_offsets(&self, visit: &mut dyn FnMut(&str, Option<&str>)) {
+        self.topics.iter().for_each(|topic| visit(&self.group_id, Some(&topic.name)));
+    }
+
     fn ask_to_repeat(self: Box<Self>, api: &mut Api, to: Responder) {
         let codes = std::iter::repeat(ask_again(&api.connections, &to).code());
         api.connections.respond(to, &offsets_committed(&self.topics, codes));
@@ -128,7 +132,9 @@ impl Handler for TxnOffsetCommitRequest {
             for it in &asked.partitions {
                 let (offset, epoch) = (it.committed_offset, it.committed_leader_epoch);
                 let checked = topic.and_then(|topic| {
-                    position(topic, it.partition_index, offset, epoch, &it.committed_metadata)
+                    let (id, new) =
+                        position(topic, it.partition_index, offset, epoch, &it.committed_metadata)?;
+                    check_commit(image, &self.group_id, id, &new).map(|()| (id, new))
                 });
                 errors.push(checked.map(|(id, position)| positions.insert(id, position)).err());
             }
@@ -139,6 +145,8 @@ impl Handler for TxnOffsetCommitRequest {
             home.and_then(|home| Some((home, replicas.leading(home).ok()?.epoch)))
                 .ok_or(ErrorCode::NotCoordinator)
         });
+        let cut = to.check_cut(image, &group, positions.keys().filter_map(|id| image.topic(id.topic)));
+        let led = led.and_then(|led| cut.map(|()| led).map_err(|_| ask_again(&api.connections, &to)));
         let (home, epoch) = match led {
             Ok(_) if positions.is_empty() => return api.connections.respond(to, &named.response(0)),
             Ok(led) => led,

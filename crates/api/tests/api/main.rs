@@ -14,7 +14,7 @@ mod locked;
 mod login;
 mod markers;
 mod metadata;
-mod mirrored;
+// Being ported to terms and cuts: mod mirrored;
 mod nudge;
 mod offsets;
 mod produce;

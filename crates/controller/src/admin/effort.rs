@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use shoal_metadata::{Admin, Image, MirrorChange, NewPartitions, Topic};
+use shoal_metadata::{Admin, Copying, Image, MirrorChange, NewPartitions, Step, Topic};
 
 /// The unit is a look at one partition or ACL. A decision takes no further request once it has made this much.
 pub const EFFORT_A_DECISION: usize = 400_000;
@@ -21,8 +21,9 @@ pub fn effort(image: &Image, admin: &Admin, has_layout: bool) -> usize {
             if has_layout { 0 } else { image.partition_count() + image.brokers().count().pow(2) / 16 };
         counting + PLACING * count.min(Topic::MOST_PARTITIONS as usize)
     };
+    let partitions_of = |topic| image.topic_with_uuid(topic).map_or(0, |topic| topic.partitions.len());
     LEAST
-        + match admin {
+        + match admin.bare() {
             Admin::CreateTopic { partitions: NewPartitions::Placed { count, .. }, .. } => {
                 placing(count.unwrap_or(image.settings().default_partitions) as usize)
             }
@@ -33,9 +34,17 @@ pub fn effort(image: &Image, admin: &Admin, has_layout: bool) -> usize {
                     placing(partitions as usize)
                 }
                 MirrorChange::Note(ref notes) => notes.len(),
-                MirrorChange::Promote { topic, .. } => {
-                    PLACING * image.topic_with_uuid(topic).map_or(0, |topic| topic.partitions.len())
+                MirrorChange::Promote { topic, .. } => PLACING * partitions_of(topic),
+            },
+            Admin::Copying(change) => match &**change {
+                Copying::TakeTerm { topics, .. } | Copying::Close { topics, .. } => {
+                    topics.iter().map(|&it| PLACING * partitions_of(it)).sum()
                 }
+                Copying::InTerm(_, Step::MakeStage(topic)) => placing(partitions_of(*topic)),
+                Copying::InTerm(_, Step::Promote(it)) => PLACING * partitions_of(it.topic),
+                Copying::InTerm(_, Step::RecordCut { cut, .. }) => cut.parts.len(),
+                Copying::InTerm(_, Step::Note { facts, .. }) => facts.len(),
+                _ => 0,
             },
             Admin::Drain { .. } => image.partition_count(),
             Admin::DeleteAcls(_) => 2 * image.access().acls().count(),

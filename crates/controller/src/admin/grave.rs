@@ -10,7 +10,7 @@ pub fn is_grave(before: &Image, after: &Image, admin: &Admin) -> bool {
                 || new.config.skips_unreadable && !old.config.skips_unreadable
         })
     };
-    match admin {
+    match admin.bare() {
         Admin::DeleteTopic(_) | Admin::DeleteRecords { .. } => true,
         Admin::ConfigureTopic { topic, .. } | Admin::EditTopicLists { topic, .. } => {
             before.topic(*topic).is_some_and(keeps_less)

@@ -3,6 +3,7 @@
 
 mod access;
 mod configs;
+mod cuts;
 mod effort;
 mod fencing_tokens;
 mod grave;
@@ -11,6 +12,7 @@ mod partitions;
 pub(crate) mod queue;
 mod quotas;
 mod size_limit;
+mod terms;
 mod topics;
 mod versions;
 
@@ -19,7 +21,8 @@ use std::net::IpAddr;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId, mark};
 use shoal_metadata::{
-    Acl, Admin, Author, Fenced, FencingToken, Image, Partition, Record, Refusal, RefusalKind, Subjects, Topic,
+    Acl, Admin, Author, Copies, Fenced, FencingToken, Image, Partition, Record, Refusal, RefusalKind,
+    Subjects, Topic,
 };
 
 pub use self::configs::recall as recall_configs;
@@ -109,6 +112,7 @@ impl<'a> Desk<'a> {
 
     fn answer(&mut self, draft: &mut Draft, admin: Admin) -> Answer {
         self.effort += effort::effort(draft.image(), &admin, self.layout.is_some());
+        mirrors::refuse_change_of_stage(draft.image(), &admin)?;
         if matches!(admin, Admin::DeleteTopic(_) | Admin::Reassign { .. } | Admin::Drain { .. }) {
             self.layout = None;
         }
@@ -121,7 +125,26 @@ impl<'a> Desk<'a> {
                 mirrors::refuse_growth(draft.image(), topic)?;
                 topics::grow(draft, &mut self.layout, topic, total, assigned)
             }
-            Admin::Mirror(change) => mirrors::change(draft, &mut self.layout, self.rng, *change),
+            Admin::Mirror(change) => {
+                Copies::check_termless_in(draft.image().version)?;
+                mirrors::change(draft, &mut self.layout, self.rng, None, *change)
+            }
+            Admin::Copying(change) => cuts::change(draft, &mut self.layout, self.rng, *change),
+            Admin::Stamped(stamp, admin) => {
+                terms::check_stamp(draft.image(), stamp, &admin)?;
+                match *admin {
+                    Admin::Mirror(change) => {
+                        mirrors::change(draft, &mut self.layout, self.rng, Some(stamp.term), *change)?
+                    }
+                    admin => self.answer(draft, admin)?,
+                }
+                terms::raise_serial(draft, stamp);
+                Ok(())
+            }
+            Admin::Warranted(warrant, admin) => {
+                terms::check_deletion(draft.image(), warrant, &admin)?;
+                self.answer(draft, *admin)
+            }
             Admin::DeleteTopic(topic) => topics::delete(draft, topic),
             Admin::ConfigureTopic { topic, changes, replace } => {
                 configs::topic(draft, topic, changes, replace)

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shoal_base::{Moment, encode};
-use shoal_metadata::{Admin, Image, RefusalKind};
+use shoal_metadata::{Admin, Copying, Fact, Image, RefusalKind, Step};
 
 use super::{Answer, refuse};
 
@@ -44,7 +44,13 @@ impl SizeLimit {
 /// Shortening retention is always allowed, since it is the way out of a full disk.
 fn may_add_much(admin: &Admin) -> bool {
     let is_retention = |name: &str, value: &str| name.starts_with("retention.") && value.len() <= 20;
-    match admin {
+    match admin.bare() {
+        Admin::Copying(change) => match &**change {
+            Copying::InTerm(_, Step::Note { facts, .. }) => {
+                facts.iter().any(|it| matches!(it, Fact::Right { state: Some(_), .. }))
+            }
+            change => matches!(change, Copying::Release { is_released: true, .. }),
+        },
         Admin::CreateTopic { .. } | Admin::CreateAcl(_) | Admin::EditTopicLists { .. } => true,
         Admin::Mirror(change) if let shoal_metadata::MirrorChange::Note(notes) = &**change => {
             // Those about topics are few, and a promotion needs them.

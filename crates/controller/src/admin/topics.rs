@@ -38,9 +38,19 @@ pub struct NewTopic {
 }
 
 pub fn create(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng, topic: NewTopic) -> Answer {
+    check_name(draft.image(), &topic.name)?;
+    create_named(draft, layout, rng, topic).map(drop)
+}
+
+/// For a name that is free, and need not be one that a user could choose. Gives the topic's id.
+pub fn create_named(
+    draft: &mut Draft,
+    layout: &mut Option<Layout>,
+    rng: &mut SmallRng,
+    topic: NewTopic,
+) -> Answer<uuid::Uuid> {
     let NewTopic { name, partitions, config, mirror } = topic;
     let image = draft.image();
-    check_name(image, &name)?;
     let config = TopicConfig::parse(config)?;
     check_keys_exist_in(draft.image().version, &config.given)?;
     tiers::check_config(image, &name, &config)?;
@@ -86,7 +96,7 @@ pub fn create(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng
     }
     add(draft, id, assignment);
     draft.note(note);
-    Ok(())
+    Ok(uuid)
 }
 
 pub fn grow(
@@ -123,12 +133,18 @@ pub fn grow(
 
 pub fn delete(draft: &mut Draft, id: TopicId) -> Answer {
     let topic = find_topic(draft.image(), id)?.clone();
-    tiers::delete_topic(draft, &topic);
-    draft.push(Record::TopicDeleted(id));
-    draft.note_used(topic.partitions.iter().map(|partition| partition.epoch).max().unwrap_or_default());
-    names::hold(draft, &topic);
-    draft.note(format!("topic {} deleted", topic.name));
+    super::cuts::void_last_cut_of(draft, &topic);
+    let stage = super::mirrors::stage_of(draft.image(), &topic).cloned();
+    [Some(topic), stage].iter().flatten().for_each(|topic| remove(draft, topic));
     Ok(())
+}
+
+pub fn remove(draft: &mut Draft, topic: &Topic) {
+    tiers::delete_topic(draft, topic);
+    draft.push(Record::TopicDeleted(topic.id));
+    draft.note_used(topic.partitions.iter().map(|partition| partition.epoch).max().unwrap_or_default());
+    names::hold(draft, topic);
+    draft.note(format!("topic {} deleted", topic.name));
 }
 
 /// A new partition may get the id of a forgotten one, whose commits a coordinator drops only when it takes office.

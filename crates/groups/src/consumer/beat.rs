@@ -9,14 +9,14 @@ use super::member::{Member, Profile};
 use crate::context::Context;
 use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS, MOST_SUBSCRIPTIONS};
 use crate::record::Key;
-use crate::{Answer, Beat, Outcome, Partitions, Refusal, Sender, Step, Tick};
+use crate::{Answer, Beat, Outcome, Partitions, Refusal, Step};
 
 const INTERVAL: Duration = Duration::from_secs(3);
 /// For a member that waits for another to let go.
 const EAGER_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Consumer {
-    pub fn beat(&mut self, cx: &mut Context, sender: Sender, mut beat: Beat) -> Outcome {
+    pub fn beat(&mut self, cx: &mut Context, mut beat: Beat) -> Outcome {
         let mut changed = match beat.step {
             Step::Join => self.admit(cx, &mut beat).map(|()| true)?,
             Step::Stay(epoch) => {
@@ -39,7 +39,6 @@ impl Consumer {
         }
         let member = self.members.get_mut(&beat.member).expect("it was found or admitted");
         member.keep_alive(cx);
-        member.connection = Some(sender.opened);
         changed |= member.reconcile(cx, self.epoch, beat.owned.as_ref(), &mut self.taken);
         if changed {
             cx.save(Key::ConsumerMember(&beat.member), member);
@@ -54,10 +53,6 @@ impl Consumer {
             assignment: (changed || may_have_missed).then(|| member.assigned()),
             member: beat.member,
         })
-    }
-
-    pub fn connection_of(&self, member: &str) -> Option<Tick> {
-        self.members.get(member)?.connection
     }
 
     /// One that has been in the group keeps what it holds until it leaves, or its session ends.

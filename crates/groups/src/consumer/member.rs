@@ -13,7 +13,7 @@ use crate::fence::Fence;
 use crate::limits::CONSUMER_SESSION;
 use crate::roster::Listed;
 use crate::silence::Session;
-use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal, Tick};
+use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal};
 
 /// So many more answers repeat an assignment that may not have been heard, before any of it is taken back.
 const REPEATS_BEFORE_REVOKING: u8 = 2;
@@ -53,8 +53,6 @@ pub struct Member {
     /// Counts only while it is revoking.
     revoke_by: Moment,
     pub fence: Fence,
-    /// When the connection of its last heartbeat was opened.
-    pub connection: Option<Tick>,
 }
 
 shoal_base::stored_form! {
@@ -67,7 +65,7 @@ shoal_base::stored_form! {
         assigned: Holdings,
         revoking: Holdings,
     }
-    without has_confirmed, repeats, session, revoke_by, fence, connection
+    without has_confirmed, repeats, session, revoke_by, fence
 }
 
 impl Profile {

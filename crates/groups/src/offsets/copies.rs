@@ -1,154 +1,135 @@
-//! The commits that mirrors and restores bring. See [`CommitCopy`].
+//! The commits that mirrors and restores bring. A group has one for each partition: that of the last cut, or else its own.
 
-use std::num::NonZeroI64;
-
-use shoal_base::{Offset, PartitionId, TopicId, Version};
-use shoal_metadata::{CommitCopy, Mirror, Topic};
+use shoal_base::{PartitionId, mark};
+use shoal_metadata::{CommitCopy, Mirror, Topic, Warrant};
 
 use super::{Entry, Offsets};
 use crate::context::Context;
 use crate::record::Key;
-use crate::{Committed, Position, Refusal, Sender, Tick, Viewer};
-
-/// What readers have been told of a copied commit that is not safe yet. Any of them may be a monitor.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Given {
-    /// The furthest offset beyond the safe one.
-    pub newest: Option<NonZeroI64>,
-    /// When the last connection that got the safe one was opened.
-    safe_to: Option<Tick>,
-}
+use crate::{Committed, Position, Refusal, Sender};
 
 impl Entry {
-    /// A new coordinator knows only that there was one.
-    fn newest_given(&self) -> Option<Offset> {
-        self.has_moved.then(|| self.given.newest.map_or(self.position.offset, NonZeroI64::get))
-    }
-
-    /// What still matters once this offset is safe.
-    pub(super) fn given_beyond(&self, safe: Offset) -> Given {
-        Given { newest: self.newest_given().filter(|&it| safe < it).and_then(NonZeroI64::new), ..self.given }
-    }
-
-    /// Whether the group's first own commit is seen to have begun at the safe offset. Any other may have skipped work.
-    /// `consumer` tells the connection of the consumer whose work it is, if that is known.
-    pub(super) fn is_redone_by(&self, consumer: Option<Tick>, offset: Offset) -> bool {
-        self.is_copied()
-            && self.given.safe_to.is_some_and(|reader| consumer == Some(reader))
-            && self.newest_given().is_none_or(|newest| offset < newest)
-    }
-
     fn is_copied(&self) -> bool {
         self.position.leader_epoch == Mirror::COPIED_COMMIT
     }
 
-    /// Whether a consumer here has gone on from beyond the safe offset.
-    fn is_of_moved_group(&self) -> bool {
-        self.has_moved || !self.is_copied()
-    }
-
-    /// That of a group's own commit counts only until the promotion. Others may outlast one by release 0.3.0, which knows none.
-    pub(super) fn safe_in(&self, cx: &Context, id: PartitionId) -> Option<Offset> {
-        self.safe
-            .filter(|_| self.is_copied() || cx.world.image.topic(id.topic).is_some_and(Topic::is_mirrored))
-    }
-
     /// The note was made for the later offset.
-    fn taken_back_to(&self, offset: Offset) -> Position {
+    fn taken_back_to(&self, offset: i64) -> Position {
         let note = if offset == self.position.offset { self.position.note.clone() } else { String::new() };
         Position { offset, leader_epoch: self.position.leader_epoch, note }
+    }
+
+    /// Release 0.4.0 also kept a newer commit, whose output may not have been copied.
+    pub(super) fn with_only_its_safe_copy(self) -> Self {
+        match self.safe.filter(|_| self.is_copied()) {
+            Some(safe) => Self { position: self.taken_back_to(safe), safe: None, ..self },
+            None => self,
+        }
     }
 }
 
 impl Offsets {
+    /// An offset of -1 deletes a copied commit. It is all done, or nothing is.
     pub fn copy(
+        &mut self,
+        cx: &mut Context,
+        sender: Sender,
+        warrant: Warrant,
+        copies: Committed,
+    ) -> Result<(), Refusal> {
+        let image = cx.world.image;
+        let last_cut = image.copies.terms.get(&warrant.term).map(|it| it.cut.map(|it| it.id.number));
+        if warrant.term > image.copies.last_term || last_cut.is_some_and(|last| last < warrant.cut) {
+            return Err(Refusal::Loading);
+        }
+        let is_warranted = |id: &PartitionId| {
+            let state = image.topic(id.topic).and_then(|topic| image.held_under(warrant, topic).ok());
+            state.is_some_and(|it| warrant.cut.is_some() || it.is_sealed)
+        };
+        if !copies.keys().all(is_warranted) {
+            mark!("groups: a copied commit of another term or cut is refused");
+            return Err(Refusal::Displaced);
+        }
+        if image.copies.released.contains(cx.group) {
+            return Ok(());
+        }
+        self.check_room(cx, copies.iter())?;
+        for (id, new) in copies {
+            // A group that has moved keeps its own commit, unless a promotion without a cut takes it back.
+            if warrant.cut.is_none() || self.entries.get(&id).is_none_or(|old| old.is_copied()) {
+                self.put_copy(cx, sender, id, new);
+            }
+        }
+        Ok(())
+    }
+
+    /// From a command of release 0.4.0 or 0.3.0, before cluster version 12.
+    pub fn copy_termless(
         &mut self,
         cx: &mut Context,
         sender: Sender,
         copies: Vec<(PartitionId, Position, CommitCopy)>,
     ) -> Result<(), Refusal> {
-        let growth = copies.iter().map(|(id, position, _)| self.growth(id, position));
-        if growth.sum::<usize>() > cx.room {
-            return Err(Refusal::NoRoomForOffsets);
+        shoal_metadata::Copies::check_termless_in(cx.world.image.version).map_err(|_| Refusal::Displaced)?;
+        self.check_room(cx, copies.iter().map(|(id, position, _)| (id, position)))?;
+        for (id, new, how) in copies {
+            let (old, is_mirrored) = (self.entries.get(&id), is_mirrored(cx, id));
+            match (how, old) {
+                (CommitCopy::Newest { .. }, _) if !is_mirrored => {}
+                (CommitCopy::Newest { .. }, Some(own))
+                    if !own.is_copied() && (own.safe.is_none() || new.offset < 0) => {}
+                (CommitCopy::Newest { safe, start }, old) => {
+                    let was_safe = old.map_or(0, |old| old.safe.unwrap_or(old.position.offset));
+                    let safe = safe.unwrap_or(was_safe).max(start);
+                    if let Some(own) = old.filter(|old| !old.is_copied()) {
+                        let (position, fence) = (own.position.clone(), own.fence);
+                        let safe = Some(safe).filter(|&it| it < position.offset);
+                        self.save(cx, id, position, safe, fence);
+                    } else if safe < new.offset {
+                        let kept = old.map(|old| old.taken_back_to(safe));
+                        self.put_copy(
+                            cx,
+                            sender,
+                            id,
+                            kept.unwrap_or(Position { offset: safe, note: String::new(), ..new }),
+                        );
+                    } else {
+                        self.put_copy(cx, sender, id, new);
+                    }
+                }
+                (CommitCopy::TakeBack { from, start }, Some(old)) if old.position.offset == from => {
+                    let safe = old.safe.filter(|_| is_mirrored).unwrap_or(from).max(start);
+                    let (position, fence) = (old.taken_back_to(new.offset.min(from).min(safe)), old.fence);
+                    self.save(cx, id, position, None, fence);
+                }
+                (CommitCopy::TakeBack { .. }, _) => {}
+            }
         }
-        copies.into_iter().for_each(|(id, position, how)| self.copy_one(cx, sender, id, position, how));
         Ok(())
     }
 
-    pub fn unsafe_topics(&self) -> impl Iterator<Item = TopicId> {
-        self.entries.iter().filter(|(_, it)| it.safe.is_some() && it.is_copied()).map(|(id, _)| id.topic)
-    }
-
-    /// To a tool, the safe commit of a group that has moved does not look copied. One who lists all commits is no `reader`.
-    pub fn make_safe(
-        &mut self,
-        cx: &mut Context,
-        committed: &mut Committed,
-        viewer: &Viewer,
-        reader: Option<Sender>,
-    ) {
-        for (&id, position) in committed {
-            let Some(entry) = self.entries.get_mut(&id) else { continue };
-            let Some(safe) = entry.safe_in(cx, id) else { continue };
-            match viewer {
-                Viewer::Tool if entry.is_of_moved_group() => {
-                    *position = Position { leader_epoch: -1, ..entry.taken_back_to(safe) }
-                }
-                Viewer::Tool => *position = entry.taken_back_to(safe),
-                Viewer::Consumer(live)
-                    if !entry.is_copied() || reader.is_none() && live.contains(&id.topic) => {}
-                Viewer::Consumer(live) if live.contains(&id.topic) => {
-                    entry.given.newest = entry.given.newest.max(NonZeroI64::new(position.offset));
-                    if !std::mem::replace(&mut entry.has_moved, true) {
-                        cx.save(Key::Offset(id), entry);
-                    }
-                }
-                Viewer::Consumer(_) => {
-                    *position = entry.taken_back_to(safe);
-                    entry.given.safe_to = reader.map(|it| it.opened).or(entry.given.safe_to);
-                }
+    /// For such a command: where its forced promotion takes back a group that had moved under release 0.4.0.
+    pub fn make_safe(&self, cx: &Context, committed: &mut Committed) {
+        for (&id, position) in committed.iter_mut().filter(|(id, _)| is_mirrored(cx, **id)) {
+            if let Some((entry, safe)) = self.entries.get(&id).and_then(|it| Some((it, it.safe?))) {
+                *position = entry.taken_back_to(safe);
             }
         }
     }
 
-    fn copy_one(
-        &mut self,
-        cx: &mut Context,
-        sender: Sender,
-        id: PartitionId,
-        new: Position,
-        how: CommitCopy,
-    ) {
-        let (old, image) = (self.entries.get(&id), cx.world.image);
-        let was_safe = old.map_or(0, |old| old.safe.unwrap_or(old.position.offset));
-        let (position, safe) = match how {
-            CommitCopy::Newest { safe, start } => {
-                if !image.topic(id.topic).is_some_and(Topic::is_mirrored) {
-                    return;
-                }
-                let safe = Some(safe.unwrap_or(was_safe).max(start))
-                    .filter(|&it| it < new.offset && image.version >= Version::V11);
-                match old.filter(|old| !old.is_copied()) {
-                    Some(own) if own.safe.is_none() || new.offset < 0 => return,
-                    Some(own) => (own.position.clone(), safe.filter(|&it| it < own.position.offset)),
-                    None if new.offset < 0 => return self.delete(cx, id),
-                    None => (Position { leader_epoch: Mirror::COPIED_COMMIT, ..new }, safe),
-                }
-            }
-            CommitCopy::TakeBack { from, start } => {
-                let Some(old) = old.filter(|old| old.position.offset == from) else { return };
-                let safe = if old.is_copied() { was_safe } else { old.safe_in(cx, id).unwrap_or(from) };
-                (old.taken_back_to(new.offset.min(from).min(safe.max(start))), None)
-            }
-        };
-        let fence = old.map_or_else(|| cx.fence_of_absent.after_first_commit(sender, false), |old| old.fence);
-        self.save_with(cx, id, position, safe, fence);
-    }
-
-    fn delete(&mut self, cx: &mut Context, id: PartitionId) {
-        if self.entries.contains_key(&id) {
+    fn put_copy(&mut self, cx: &mut Context, sender: Sender, id: PartitionId, new: Position) {
+        let old = self.entries.get(&id);
+        if new.offset >= 0 {
+            let fence =
+                old.map_or_else(|| cx.fence_of_absent.after_first_commit(sender, false), |old| old.fence);
+            self.save(cx, id, Position { leader_epoch: Mirror::COPIED_COMMIT, ..new }, None, fence);
+        } else if old.is_some() {
             self.set(id, None);
             cx.erase(Key::Offset(id));
         }
     }
+}
+
+fn is_mirrored(cx: &Context, id: PartitionId) -> bool {
+    cx.world.image.topic(id.topic).is_some_and(Topic::is_mirrored)
 }

@@ -82,6 +82,7 @@ impl Access {
         kind: ResourceKind,
         name: &str,
     ) -> bool {
+        let name = if kind == ResourceKind::Topic { crate::Topic::name_without_stage(name) } else { name };
         let mut allowed = false;
         for rule in self.grants_of(principal).flat_map(|grants| grants.rules_on(kind, name)) {
             match rule.allow {

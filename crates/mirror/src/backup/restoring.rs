@@ -106,7 +106,7 @@ impl Store {
         restore_settings(&target, early, promotions, &mut report).await?;
         let plan = planner.plan(catalog).await?;
         ensure!(
-            !is_new || plan.promotions == promotions,
+            !is_new || plan.stamp.promotions == promotions,
             "a topic has been promoted meanwhile; run the restore again"
         );
         let plan = planner.carry_out_whole(catalog, plan).await?;
@@ -143,7 +143,7 @@ impl Store {
         for quota in
             manifest.quotas.iter().filter(|it| is_new && own_quotas.iter().all(|own| own.entity != it.entity))
         {
-            target.set_quota(quota.clone(), promotions).await?;
+            target.set_quota(quota.clone(), target.stamp(promotions)).await?;
         }
         let note =
             |topic, name: &str| CopyNote { topic, name: name.into(), text: Some(manifest.name.clone()) };
@@ -221,7 +221,10 @@ async fn restore_settings(
     loop {
         let mut refused = BTreeMap::new();
         for (name, value) in &settings {
-            match target.configure(Scope::Cluster, &[(name.clone(), Some(value.clone()))], promotions).await {
+            match target
+                .configure(Scope::Cluster, &[(name.clone(), Some(value.clone()))], target.stamp(promotions))
+                .await
+            {
                 Err(error) if error.code() == Some(InvalidConfig) => _ = refused.insert(name.clone(), error),
                 outcome => target.needed("restore the settings", outcome)?,
             }

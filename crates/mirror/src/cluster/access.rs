@@ -13,10 +13,10 @@ use kafka_protocol::messages::{
 };
 use shoal_auth::Credential;
 use shoal_client::{Error, Target, check};
-use shoal_metadata::Promotions;
+use shoal_metadata::Stamp;
 use shoal_status::Question;
 
-use super::{Cluster, fenced_by};
+use super::{Cluster, tags_of};
 use crate::catalog::{Access, Acl, Quota};
 
 const ANY: i8 = 1;
@@ -81,7 +81,7 @@ impl Cluster {
         }
     }
 
-    pub(crate) async fn add_acls(&self, acls: &[Acl], promotions: Promotions) -> Result<()> {
+    pub(crate) async fn add_acls(&self, acls: &[Acl], stamp: Stamp) -> Result<()> {
         for acls in acls.chunks(ACLS_A_REQUEST) {
             let creations = acls.iter().cloned().map(|acl| {
                 AclCreation::default()
@@ -95,7 +95,7 @@ impl Cluster {
             });
             let request = CreateAclsRequest::default()
                 .with_creations(creations.collect())
-                .with_unknown_tagged_fields(fenced_by(promotions));
+                .with_unknown_tagged_fields(tags_of(stamp));
             let adding = self.client.call(Target::Any, &request, |response| {
                 response.results.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
             });
@@ -104,7 +104,7 @@ impl Cluster {
         Ok(())
     }
 
-    pub(crate) async fn remove_acl(&self, acl: Acl, promotions: Promotions) -> Result<()> {
+    pub(crate) async fn remove_acl(&self, acl: Acl, stamp: Stamp) -> Result<()> {
         let filter = DeleteAclsFilter::default()
             .with_principal_filter(Some(acl.principal.into()))
             .with_resource_type_filter(acl.kind)
@@ -115,7 +115,7 @@ impl Cluster {
             .with_host_filter(Some(acl.host.into()));
         let request = DeleteAclsRequest::default()
             .with_filters(vec![filter])
-            .with_unknown_tagged_fields(fenced_by(promotions));
+            .with_unknown_tagged_fields(tags_of(stamp));
         let removing = self.client.call(Target::Any, &request, |response| {
             response
                 .filter_results
@@ -131,13 +131,14 @@ impl Cluster {
         user: &str,
         hash: shoal_auth::Hash,
         credential: Option<Credential>,
-        promotions: Promotions,
+        stamp: Stamp,
     ) -> Result<()> {
         let question = Question::SetCredential {
             user: user.to_owned(),
             hash,
             credential,
-            promotions: Some(promotions.0),
+            promotions: None,
+            stamp: Some(stamp),
         };
         self.needed(&format!("copy the user {user:?}"), self.client.ask(&question).await)
     }
@@ -160,11 +161,7 @@ impl Cluster {
         listing.await
     }
 
-    pub(crate) async fn set_quota(
-        &self,
-        Quota { entity, values }: Quota,
-        promotions: Promotions,
-    ) -> Result<()> {
+    pub(crate) async fn set_quota(&self, Quota { entity, values }: Quota, stamp: Stamp) -> Result<()> {
         let parts = entity.into_iter().map(|(kind, name)| {
             EntityData::default().with_entity_type(kind.into()).with_entity_name(name.map(Into::into))
         });
@@ -173,7 +170,7 @@ impl Cluster {
         let entry = EntryData::default().with_entity(parts.collect()).with_ops(ops.collect());
         let request = AlterClientQuotasRequest::default()
             .with_entries(vec![entry])
-            .with_unknown_tagged_fields(fenced_by(promotions));
+            .with_unknown_tagged_fields(tags_of(stamp));
         let altering = self.client.call(Target::Any, &request, |response| {
             response.entries.iter().try_for_each(|it| check(it.error_code, it.error_message.as_deref()))
         });

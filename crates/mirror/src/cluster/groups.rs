@@ -4,18 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures_util::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
 use kafka_protocol::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
 use kafka_protocol::messages::{GroupId, OffsetCommitRequest, OffsetFetchRequest};
+use kafka_protocol::protocol::Request;
 use shoal_base::Moment;
-use shoal_client::{BrokerId, Error, Target, check, topic_name};
-use shoal_metadata::{MIRROR_TAG, Mirror};
+use shoal_client::{BrokerId, Error, check, topic_name};
+use shoal_metadata::{MIRROR_TAG, Mirror, Warrant};
 use shoal_status::Question;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use super::Cluster;
@@ -24,9 +24,6 @@ use crate::ends::Key;
 
 /// With the longest metadata they take 8 MB.
 const COMMITS_A_REQUEST: usize = 2000;
-const TOPICS_A_REQUEST: usize = 20_000;
-/// A silent broker must not hold up the commits of the others' groups.
-const TELLING: Duration = Duration::from_secs(1);
 
 impl Cluster {
     /// All that the user may see. It fails if a coordinator stays away, since its groups would seem to have no commits.
@@ -59,8 +56,9 @@ impl Cluster {
             }
             let groups = listed.found.into_iter().map(|found| {
                 let has_members = !matches!(found.state.as_str(), "Empty" | "Dead");
+                let members = found.members.iter().map(|it| it.id.clone()).collect();
                 let assigned = found.members.into_iter().flat_map(|it| it.assigned).collect();
-                let mut group = Group { has_members, assigned, commits: BTreeMap::new() };
+                let mut group = Group { has_members, members, assigned, commits: BTreeMap::new() };
                 for it in found.positions {
                     let commit = Commit {
                         offset: it.committed,
@@ -95,34 +93,50 @@ impl Cluster {
                 .with_groups(vec![asked])
                 .with_require_stable(true)
                 .with_unknown_tagged_field(MIRROR_TAG, vec![0].into());
-            let told = self.client.call_once(self.client.coordinator(name).await?, &request).await?.groups;
-            let mut existing =
-                told.iter().filter(|it| it.error_code != ResponseError::GroupIdNotFound.code());
-            existing.try_for_each(|it| check(it.error_code, None))?;
-            Ok::<_, Error>(told.iter().flat_map(|it| &it.topics).any(|topic| {
+            let asking = self.call_coordinator(name, &request, |response| {
+                let mut existing = response
+                    .groups
+                    .iter()
+                    .filter(|it| it.error_code != ResponseError::GroupIdNotFound.code());
+                existing.try_for_each(|it| check(it.error_code, None)).map(|()| response.groups)
+            });
+            let is_pending = asking.await?.iter().flat_map(|it| &it.topics).any(|topic| {
                 topic.partitions.iter().any(|it| {
                     it.error_code == ResponseError::UnstableOffsetCommit.code()
                         && commits::end_in(&meant, &topic.name, it.partition_index).is_some()
                 })
-            }))
+            });
+            Ok::<_, Error>(is_pending.then(|| name.clone()))
         };
-        let insist = async |name: &String| {
-            let give_up = Instant::now() + self.client.config().patience;
-            loop {
-                match ask(name).await {
-                    Err(error) if error.is_retriable() && Instant::now() < give_up => {
-                        sleep(self.client.config().retry_backoff).await;
-                    }
-                    outcome => return outcome.map(|is_pending| is_pending.then(|| name.clone())),
-                }
-            }
-        };
-        let found = crate::at_once(groups.keys(), insist).await.into_iter().find_map(Result::transpose);
+        let found = crate::at_once(groups.keys(), ask).await.into_iter().find_map(Result::transpose);
         self.needed("ask for the offsets of open transactions", found.transpose())
     }
 
-    /// Gives the groups that it could not write to, because they have members here. Only release 0.3.0 refuses a mirror for that.
-    pub(crate) async fn commit(&self, groups: &Groups, only_while_mirrored: bool) -> Result<Vec<String>> {
+    pub(crate) async fn commit(&self, groups: &Groups, _: bool) -> Result<Vec<String>> {
+        self.commit_under(Warrant { term: self.term(), cut: None }, groups).await.map(|()| Vec::new())
+    }
+
+    /// It tries again after a retriable error, for as long as the client's patience lasts.
+    pub(super) async fn call_coordinator<R: Request, T>(
+        &self,
+        group: &str,
+        request: &R,
+        read: impl Fn(R::Response) -> shoal_client::Result<T>,
+    ) -> shoal_client::Result<T> {
+        let give_up = Instant::now() + self.client.config().patience;
+        loop {
+            match self.client.call_once(self.client.coordinator(group).await?, request).await.and_then(&read)
+            {
+                Err(error) if error.is_retriable() && Instant::now() < give_up => {
+                    sleep(self.client.config().retry_backoff).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// An offset of -1 deletes a copied commit.
+    pub(super) async fn commit_under(&self, warrant: Warrant, groups: &Groups) -> Result<()> {
         let write = async |name: &String, piece: &[(&String, i32, &Commit)]| {
             let topics = piece.chunk_by(|a, b| a.0 == b.0).map(|commits| {
                 let partitions = commits.iter().map(|&(_, index, commit)| {
@@ -130,53 +144,31 @@ impl Cluster {
                         .with_partition_index(index)
                         .with_committed_offset(commit.offset)
                         .with_committed_metadata(Some(commit.note.clone().into()))
-                        .with_unknown_tagged_fields(
-                            commit.how.iter().map(|how| (MIRROR_TAG, how.to_bytes().into())).collect(),
-                        )
                 });
                 OffsetCommitRequestTopic::default()
                     .with_name(topic_name(commits[0].0))
                     .with_partitions(partitions.collect())
             });
-            let mut request = OffsetCommitRequest::default()
+            let request = OffsetCommitRequest::default()
                 .with_group_id(GroupId(name.clone().into()))
-                .with_topics(topics.collect());
-            request
-                .unknown_tagged_fields
-                .extend(only_while_mirrored.then(|| (MIRROR_TAG, Default::default())));
-            let give_up = Instant::now() + self.client.config().patience;
-            loop {
-                let response = self.client.call_once(self.client.coordinator(name).await?, &request).await;
-                let outcome = response.and_then(|response| {
-                    let codes = response.topics.iter().flat_map(|it| &it.partitions).map(|it| it.error_code);
-                    // Its topic has just been promoted.
-                    codes
-                        .filter(|&code| code != ResponseError::PolicyViolation.code())
-                        .try_for_each(|code| check(code, None))
-                });
-                match outcome {
-                    Err(error) if error.code() == Some(ResponseError::UnknownMemberId) => {
-                        return Ok(Some(name.clone()));
-                    }
-                    Err(error) if error.is_retriable() && Instant::now() < give_up => {
-                        sleep(self.client.config().retry_backoff).await;
-                    }
-                    outcome => return outcome.map(|()| None),
-                }
-            }
+                .with_topics(topics.collect())
+                .with_unknown_tagged_field(MIRROR_TAG, warrant.to_bytes().into());
+            let committing = self.call_coordinator(name, &request, |response| {
+                response
+                    .topics
+                    .iter()
+                    .flat_map(|it| &it.partitions)
+                    .try_for_each(|it| check(it.error_code, None))
+            });
+            self.needed(&format!("commit for the group {name:?}"), committing.await)
         };
         let write_all = async |(name, group): (&String, &Group)| {
             for piece in Vec::from_iter(group.all()).chunks(COMMITS_A_REQUEST) {
-                if let Some(refused) = write(name, piece).await? {
-                    return Ok(Some(refused));
-                }
+                write(name, piece).await?;
             }
-            Ok(None)
+            Ok(())
         };
-        let outcomes = crate::at_once(groups, write_all).await.into_iter().zip(groups.keys());
-        let refused =
-            outcomes.map(|(outcome, name)| self.needed(&format!("commit for the group {name:?}"), outcome));
-        refused.filter_map(Result::transpose).collect()
+        crate::at_once(groups, write_all).await.into_iter().collect()
     }
 
     /// The removals of copied commits that this source, whose groups are `listed`, has deleted.
@@ -193,7 +185,9 @@ impl Cluster {
             let asked = OffsetFetchRequestGroup::default()
                 .with_group_id(GroupId(name.clone().into()))
                 .with_topics(Some(topics.collect()));
-            let request = OffsetFetchRequest::default().with_groups(vec![asked]);
+            let request = OffsetFetchRequest::default()
+                .with_groups(vec![asked])
+                .with_unknown_tagged_field(MIRROR_TAG, vec![0].into());
             let told = self
                 .client
                 .call_once(self.client.coordinator(name).await.ok()?, &request)
@@ -219,27 +213,12 @@ impl Cluster {
         })
     }
 
-    /// See [`Question::CommitsCopied`]. Gives the present moment of each broker that has answered.
     pub(crate) async fn tell_commits_copied(
         &self,
-        topics: &[Uuid],
-        as_of: &BTreeMap<BrokerId, Moment>,
-        again_within: Duration,
+        _: &[Uuid],
+        _: &BTreeMap<BrokerId, Moment>,
+        _: Duration,
     ) -> BTreeMap<BrokerId, Moment> {
-        let brokers = self.client.metadata(Some(&[])).await.map(|it| it.brokers).unwrap_or_default();
-        let tell = async |broker, topics: &[Uuid]| {
-            let question = Question::CommitsCopied {
-                topics: topics.to_vec(),
-                as_of: as_of.get(&broker).copied().unwrap_or_default(),
-                again_within_ms: again_within.as_millis() as u32,
-            };
-            Some((
-                broker,
-                timeout(TELLING, self.client.ask_once(Target::Broker(broker), &question)).await.ok()?.ok()?,
-            ))
-        };
-        let pieces = topics.chunks(TOPICS_A_REQUEST).chain(topics.is_empty().then_some(topics));
-        let calls = pieces.flat_map(|topics| brokers.iter().map(|it| tell(it.node_id, topics)));
-        join_all(calls).await.into_iter().flatten().collect()
+        BTreeMap::new()
     }
 }

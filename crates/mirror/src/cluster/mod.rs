@@ -2,11 +2,14 @@
 
 mod access;
 pub(crate) mod compaction;
+mod cuts;
 mod groups;
 mod notes;
+mod promoting;
 mod ranges;
 mod reading;
 mod standby;
+mod terms;
 mod topics;
 mod transactions;
 mod writing;
@@ -21,17 +24,19 @@ use futures_util::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{MetadataResponse, TopicName};
 use shoal_client::{BrokerId, Client, Config, Error, Target, check};
-use shoal_metadata::{MIRROR_TAG, Promotions};
+use shoal_metadata::{MIRROR_TAG, Stamp};
 use uuid::Uuid;
 
 use crate::ends::{Key, Outcome};
 
+pub(crate) use self::cuts::Arrived;
 pub(crate) use self::notes::{DOUBTS, ENDS, Notes, TEARS};
 
 pub struct Cluster {
     pub(crate) client: Client,
     /// What it is called in messages.
     role: &'static str,
+    held: Option<terms::Held>,
     routes: RwLock<HashMap<String, Routes>>,
     /// The least that asking any leaders has taken.
     round_trip_us: AtomicU64,
@@ -82,8 +87,12 @@ impl Cluster {
     fn new(config: Config, role: &'static str) -> Arc<Self> {
         // It may be far away.
         let client = Client::new(Config { connect_timeout: Duration::from_secs(5), ..config });
+        Self::with(client, role, None)
+    }
+
+    fn with(client: Client, role: &'static str, held: Option<terms::Held>) -> Arc<Self> {
         let (routes, copied_rules) = Default::default();
-        Arc::new(Self { client, role, routes, round_trip_us: u64::MAX.into(), copied_rules })
+        Arc::new(Self { client, role, held, routes, round_trip_us: u64::MAX.into(), copied_rules })
     }
 
     pub(crate) fn role(&self) -> &str {
@@ -120,6 +129,10 @@ impl Cluster {
         let names = Vec::from_iter(BTreeSet::from_iter(keys.into_iter().map(|key| key.topic.text.clone())));
         self.learn(&self.client.metadata(Some(&names)).await.map_err(|error| self.in_words(&error))?);
         Ok(())
+    }
+
+    async fn refresh_all(&self) {
+        self.client.metadata(None).await.iter().for_each(|it| self.learn(it));
     }
 
     /// As of the last look at its topic.
@@ -196,9 +209,8 @@ impl Cluster {
     }
 }
 
-/// With these, the brokers refuse a change if a topic has been promoted since it was planned.
-fn fenced_by(Promotions(promoted): Promotions) -> BTreeMap<i32, bytes::Bytes> {
-    [(MIRROR_TAG, promoted.as_bytes().to_vec().into())].into()
+fn tags_of(stamp: Stamp) -> BTreeMap<i32, bytes::Bytes> {
+    [(MIRROR_TAG, stamp.to_bytes().into())].into()
 }
 
 /// The parts of a request, with those of one topic that are neighbours together.

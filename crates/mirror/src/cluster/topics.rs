@@ -9,10 +9,10 @@ use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::{CreateTopicsRequest, DescribeConfigsRequest};
 use serde::de::DeserializeOwned;
 use shoal_client::{Error, Scope, Target, check, topic_name};
-use shoal_metadata::{MirrorChange, Promotions};
+use shoal_metadata::{MirrorChange, Stamp};
 use shoal_status::{DeletedTopics, MirroredTopic, Question};
 
-use super::{Cluster, fenced_by};
+use super::{Cluster, tags_of};
 use crate::catalog::{Catalog, Outline, Selection, Topic};
 
 const TOPIC: i8 = 2;
@@ -126,7 +126,7 @@ impl Cluster {
         self.needed("ask about deleted topics", self.ask_if_known(&Question::DeletedTopics).await)
     }
 
-    async fn ask_if_known<T: DeserializeOwned + Default>(
+    pub(super) async fn ask_if_known<T: DeserializeOwned + Default>(
         &self,
         question: &Question,
     ) -> shoal_client::Result<T> {
@@ -138,16 +138,16 @@ impl Cluster {
     }
 
     pub(crate) async fn change_mirror(&self, change: MirrorChange) -> shoal_client::Result<()> {
-        self.client.ask(&Question::Mirror { change }).await
+        self.client.ask(&Question::Mirror { change, stamp: None }).await
     }
 
     pub(crate) async fn configure(
         &self,
         scope: Scope<'_>,
         changes: &[(String, Option<String>)],
-        promotions: Promotions,
+        stamp: Stamp,
     ) -> shoal_client::Result<()> {
-        self.client.change_settings_tagged(scope, changes, fenced_by(promotions)).await
+        self.client.change_settings_tagged(scope, changes, tags_of(stamp)).await
     }
 
     /// Those of a Shoal that somebody has given.

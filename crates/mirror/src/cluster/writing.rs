@@ -7,7 +7,7 @@ use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProdu
 use kafka_protocol::messages::{DeleteRecordsRequest, ProduceRequest};
 use shoal_base::Offset;
 use shoal_client::{Edge, check};
-use shoal_metadata::{MIRROR_TAG, Mirror};
+use shoal_metadata::{CutId, MIRROR_TAG, Mirror, Term, Warrant};
 
 use super::{Answer, Asked, Cluster, by_topic};
 use crate::ends::{Cursor, Digest, Key, Limits, Outcome, Piece, Sink, Source, Tail};
@@ -53,7 +53,7 @@ impl Sink for Cluster {
             let mut answers = Vec::new();
             let sending = self
                 .client
-                .pipeline(leader, &requests_for(&asked), |_, response| {
+                .pipeline(leader, &requests_for(self.term(), &asked), |_, response| {
                     for topic in response.responses {
                         answers.extend(topic.partition_responses.iter().map(|it| Answer {
                             name: topic.name.clone(),
@@ -74,7 +74,19 @@ impl Sink for Cluster {
         Ok(last_stable < end)
     }
 
+    /// Only of stages, and of copies that have had no cut.
     async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
+        self.delete_records(Warrant { term: self.term(), cut: None }, starts).await
+    }
+}
+
+impl Cluster {
+    /// None may lie beyond its copy's end.
+    pub(crate) async fn raise_starts_under(&self, cut: CutId, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
+        self.delete_records(cut.into(), starts).await
+    }
+
+    async fn delete_records(&self, warrant: Warrant, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
         let delete = async |leader, asked: Vec<Asked<'_, (Key, Offset)>>| {
             let topics = by_topic(&asked).map(|asked| {
                 let partitions = asked.iter().map(|it| {
@@ -87,7 +99,7 @@ impl Sink for Cluster {
             let request = DeleteRecordsRequest::default()
                 .with_topics(topics.collect())
                 .with_timeout_ms(TIMEOUT_MS)
-                .with_unknown_tagged_field(MIRROR_TAG, Default::default());
+                .with_unknown_tagged_field(MIRROR_TAG, warrant.to_bytes().into());
             let response = self.client.call_once(leader, &request).await?;
             let answers = response.topics.iter().flat_map(|topic| {
                 topic
@@ -108,7 +120,7 @@ impl Sink for Cluster {
 }
 
 /// If one part of a piece is refused, the log does not end where the later parts begin, and they are refused too.
-fn requests_for(asked: &[Asked<'_, Piece>]) -> Vec<ProduceRequest> {
+fn requests_for(term: Term, asked: &[Asked<'_, Piece>]) -> Vec<ProduceRequest> {
     let (mut requests, mut bytes, mut count) = (Vec::<ProduceRequest>::new(), 0, 0);
     for Asked { item: Piece { from, batches, .. }, name, id, index, .. } in asked {
         let (mut from, mut rest) = (*from, batches.clone());
@@ -125,7 +137,7 @@ fn requests_for(asked: &[Asked<'_, Piece>]) -> Vec<ProduceRequest> {
             let data = PartitionProduceData::default()
                 .with_index(*index)
                 .with_records(Some(part.bytes().clone()))
-                .with_unknown_tagged_field(MIRROR_TAG, from.to_be_bytes().to_vec().into());
+                .with_unknown_tagged_field(MIRROR_TAG, Warrant::produce_tag(term, from).into());
             from = part.end().expect("a request has room for a batch");
             let topic = TopicProduceData::default().with_name(name.clone()).with_topic_id(*id);
             requests

@@ -14,7 +14,7 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::LeaderEpoch;
 use shoal_client::Scope;
 use shoal_metadata::words::count;
-use shoal_metadata::{MirrorChange, Promotions, Settings};
+use shoal_metadata::{MirrorChange, Settings, Stamp};
 use shoal_status::MirroredTopic;
 use uuid::Uuid;
 
@@ -66,8 +66,8 @@ pub(crate) struct Plan {
     pub outline: Outline,
     /// The ids of the copies whose topics are gone from the source.
     pub orphans: BTreeSet<Uuid>,
-    /// Its steps are refused once these have changed.
-    pub promotions: Promotions,
+    /// Of all its steps.
+    pub stamp: Stamp,
     /// The target has cluster version 11.
     pub remembers: bool,
     /// Of the source's rights, if those are copied.
@@ -166,8 +166,8 @@ impl Planner {
         // In this order a topic that is listed, and is no mirror's, has not just been made by one.
         let target = self.target.catalog(selection, *with_access && source.access.is_some()).await?;
         let mut mirrors = self.target.mirrors().await?;
-        let notes = self.target.notes().await?;
-        self.seen.read(&notes, &source.cluster);
+        let copies = self.target.copies().await?;
+        self.seen.read(&copies, &source.cluster);
         let mut settings = self.target.settings().await?;
         settings.retain(|name, _| Settings::KEYS.iter().any(|key| key.name == name));
         let settings = Settings::parse(settings)?;
@@ -181,9 +181,9 @@ impl Planner {
         let mut plan = Plan {
             is_resumed: mirrors.values().any(is_of_source),
             outline: source.outline(),
-            promotions: promotions(&mirrors),
-            remembers: notes.are_kept,
-            flawed: mirrors.values().map(|it| it.id).filter(|&it| notes.flaws(it).next().is_some()).collect(),
+            stamp: self.target.stamp(promotions(&mirrors)),
+            remembers: true,
+            flawed: copies.topics.iter().filter(|(_, it)| !it.flaws.is_empty()).map(|(&id, _)| id).collect(),
             ..Plan::default()
         };
         let mut copied_rules = BTreeMap::new();
@@ -281,24 +281,22 @@ impl Planner {
         if plan.exposes {
             plan.preview.refuse_obstacles()?;
         }
-        let (target, promotions) = (&*self.target, plan.promotions);
+        let (target, stamp) = (&*self.target, plan.stamp);
         if let Some(marks) = &plan.marks {
             self.seen.expect(target, marks).await?;
-            target.add_acls(&plan.added_acls, promotions).await?;
+            target.add_acls(&plan.added_acls, stamp).await?;
             for acl in &plan.removed_acls {
-                target.remove_acl(acl.clone(), promotions).await?;
+                target.remove_acl(acl.clone(), stamp).await?;
             }
             for (user, hash, credential) in &plan.credentials {
-                target.set_credential(user, *hash, credential.clone(), promotions).await?;
+                target.set_credential(user, *hash, credential.clone(), stamp).await?;
             }
             self.seen.settle(target, marks).await?;
         }
         let take = async |(name, step): (String, TopicStep)| {
             let outcome = match step {
-                TopicStep::Mirror(change) => target.change_mirror(change).await,
-                TopicStep::Configure(changes) => {
-                    target.configure(Scope::Topic(&name), &changes, promotions).await
-                }
+                TopicStep::Mirror(change) => target.plan_copy(change, stamp).await,
+                TopicStep::Configure(changes) => target.configure(Scope::Topic(&name), &changes, stamp).await,
             };
             // An earlier attempt has made it, or somebody else has. The next plan tells which.
             let outcome =

@@ -1,19 +1,16 @@
 //! The rights that a source was seen to have. Only those are taken away here when they go there.
 //!
-//! The target [notes](crate::cluster::Notes) them, each before it is copied, so that no restart forgets one.
+//! The target [notes](Fact::Right) them, each before it is copied, so that no restart forgets one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use serde::Serialize;
 use shoal_auth::Credential;
-use shoal_metadata::CopyNote;
+use shoal_metadata::{CopiesView, Fact, RightState};
 
 use crate::catalog::{Access, Acl};
-use crate::cluster::{Cluster, Notes};
-
-const PLANNED: &str = "planned";
-const DONE: &str = "done";
+use crate::cluster::Cluster;
 
 /// A hash that stands for one right. Whoever may describe the cluster can read it.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,8 +53,8 @@ impl Mark {
 #[derive(Default)]
 pub struct Seen {
     marks: BTreeMap<Mark, bool>,
-    /// How their notes' names begin, if the target keeps notes.
-    prefix: Option<String>,
+    /// Its cluster id.
+    source: String,
 }
 
 impl Seen {
@@ -71,12 +68,10 @@ impl Seen {
         is_done(&Mark::of_any()) && !is_done(mark)
     }
 
-    pub fn read(&mut self, notes: &Notes, source: &str) {
-        if notes.are_kept {
-            let prefix = self.prefix.insert(format!("rights/{source}/"));
-            self.marks =
-                notes.under(None, prefix).map(|(mark, text)| (Mark(mark.into()), text == DONE)).collect();
-        }
+    pub fn read(&mut self, copies: &CopiesView, source: &str) {
+        let noted = copies.rights.get(source).into_iter().flatten();
+        self.marks = noted.map(|(mark, &state)| (Mark(mark.clone()), state == RightState::Copied)).collect();
+        self.source = source.into();
     }
 
     pub async fn expect(&mut self, target: &Cluster, marks: &BTreeSet<Mark>) -> Result<()> {
@@ -89,15 +84,15 @@ impl Seen {
     }
 
     async fn replace(&mut self, target: &Cluster, marks: BTreeMap<Mark, bool>) -> Result<()> {
-        if let Some(prefix) = &self.prefix {
-            let all = BTreeSet::from_iter(self.marks.keys().chain(marks.keys())).into_iter();
-            let changed = all.filter(|mark| self.marks.get(mark) != marks.get(mark)).map(|mark| CopyNote {
-                topic: None,
-                name: format!("{prefix}{}", mark.0),
-                text: marks.get(mark).map(|&is_done| if is_done { DONE } else { PLANNED }.into()),
-            });
-            target.note(changed).await?;
-        }
+        let all = BTreeSet::from_iter(self.marks.keys().chain(marks.keys())).into_iter();
+        let changed = all.filter(|mark| self.marks.get(mark) != marks.get(mark)).map(|mark| Fact::Right {
+            source: self.source.clone(),
+            mark: mark.0.clone(),
+            state: marks
+                .get(mark)
+                .map(|&is_done| if is_done { RightState::Copied } else { RightState::Planned }),
+        });
+        target.note_facts(changed.collect()).await?;
         self.marks = marks;
         Ok(())
     }

@@ -35,7 +35,7 @@ pub enum Step {
 
 /// The image is from before the request.
 pub fn revokes(image: &Image, admin: &Admin) -> bool {
-    match admin {
+    match admin.bare() {
         Admin::SetCredential { user, .. } => !image.access().credentials(user).is_empty(),
         Admin::CreateAcl(acl) => !acl.rule.allow,
         Admin::DeleteAcls(_) => true,

@@ -1,8 +1,9 @@
 //! What `shoal mirror`, `shoal backup` and `shoal restore` have in common: their flags, and how they tell of their work.
 
+use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, ensure};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde::Serialize;
@@ -41,6 +42,26 @@ pub struct Copies {
     /// The copies of each new topic [default: as many as it had]
     #[arg(long, global = true, alias = "replication-factor", value_parser = clap::value_parser!(u16).range(1..))]
     pub copies: Option<u16>,
+}
+
+#[derive(clap::Args)]
+pub struct Restarted {
+    /// Don't ask: every consumer of these topics is stopped, or has been started anew since the old cluster was lost
+    #[arg(long)]
+    consumers_restarted: bool,
+}
+
+impl Restarted {
+    /// Fails unless the flag is given, or a person agrees.
+    pub fn confirm(&self, demand: &str) -> Result<()> {
+        if self.consumers_restarted {
+            return Ok(());
+        }
+        let advice = "Then run this again with --consumers-restarted";
+        ensure!(std::io::stdin().is_terminal(), "{demand} {advice}");
+        eprintln!("{demand}");
+        crate::print::confirm("restarted").map_err(|_| anyhow!("see to the consumers. {advice}"))
+    }
 }
 
 pub fn preview(preview: &Preview) -> String {

@@ -76,6 +76,8 @@ pub fn note_command(admin: &Admin) {
             MirrorChange::Promote { .. } => mark!("operator: promotes a mirrored topic"),
             MirrorChange::Note(_) => {}
         },
+        Admin::Copying(_) => {}
+        Admin::Stamped(_, admin) | Admin::Warranted(_, admin) => note_command(admin),
         Admin::DeleteAcls(_) => mark!("operator: takes rights away"),
     }
 }

@@ -29,7 +29,8 @@ impl Sim {
     /// Asks any broker, once.
     pub async fn change_mirror(&self, change: MirrorChange) -> Result<(), Trouble> {
         info!("* {change:?}");
-        let json = serde_json::to_vec(&Question::Mirror { change }).expect("our own types always encode");
+        let json = serde_json::to_vec(&Question::Mirror { change, stamp: None })
+            .expect("our own types always encode");
         let request = EnvelopeRequest::default().with_request_data(json.into());
         outcome(self.connect(self.any_broker()).call(&request, 0, secs(3)).await?.error_code)
     }

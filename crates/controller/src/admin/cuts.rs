@@ -1,0 +1,212 @@
+//! The steps that the holder of a [term](super::terms) takes: cuts, what it notes, and promotions.
+
+use std::collections::BTreeSet;
+
+use rand::rngs::SmallRng;
+use shoal_base::{Offset, mark};
+use shoal_metadata::{
+    Closure, Copies, CopyRecord, Copying, Cut, CutHead, CutPart, Fact, Promotion, Purpose, RefusalKind, Step,
+    Tenure, Term, Topic,
+};
+use uuid::Uuid;
+
+use super::terms::{self, edit, held, push, set_tenure};
+use super::{Answer, mirrors, refuse};
+use crate::draft::Draft;
+use crate::layout::Layout;
+
+/// Of a group's name, a flaw's words and the like.
+const LONGEST_TEXT: usize = 4096;
+
+pub fn change(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng, change: Copying) -> Answer {
+    Copies::check_exist_in(draft.image().version)?;
+    let (term, step) = match change {
+        Copying::InTerm(term, step) => (term, step),
+        Copying::TakeTerm { term, purpose, topics } => return terms::take(draft, term, purpose, &topics),
+        Copying::Close { topics, closure } => {
+            topics.into_iter().for_each(|topic| close(draft, topic, closure));
+            return Ok(());
+        }
+        Copying::NoteLimit { topic, limit } => {
+            let Some(_) = draft.image().topic_with_uuid(topic).filter(|it| it.mirror.is_some()) else {
+                return refuse(RefusalKind::UnknownTopic, "The copy does not exist.");
+            };
+            edit(draft, topic, |state| state.source_limit = limit);
+            return Ok(());
+        }
+        Copying::Release { group, is_released } => return release(draft, group, is_released),
+    };
+    let tenure = terms::tenure(draft.image(), term)?;
+    match step {
+        Step::Note { serial, facts } => {
+            if serial < tenure.noted {
+                return refuse(RefusalKind::Displaced, "A later note has replaced this one.");
+            }
+            set_tenure(draft, term, Tenure { noted: serial, ..tenure });
+            facts.into_iter().for_each(|fact| note(draft, fact));
+        }
+        Step::MakeStage(copy) => {
+            let (topic, state) = held(draft.image(), term, copy)?;
+            if state.stage.is_none() {
+                let topic = topic.clone();
+                let stage = mirrors::make_stage(draft, layout, rng, &topic)?;
+                edit(draft, copy, |state| state.stage = Some(stage));
+            }
+        }
+        Step::RecordCut { cut, serial } => record(draft, term, tenure, cut, serial)?,
+        Step::FinishCut(number) => {
+            if tenure.cut.is_none_or(|it| it.id.number != number) {
+                return refuse(RefusalKind::Displaced, "That is not the term's last cut.");
+            }
+            set_tenure(draft, term, Tenure { done: tenure.cut, ..tenure });
+        }
+        Step::Seal(topics) => {
+            if tenure.purpose != Purpose::ForcedPromotion {
+                return refuse(RefusalKind::InvalidRequest, "Only a forced promotion seals its topics.");
+            }
+            topics.iter().try_for_each(|&topic| held(draft.image(), term, topic).map(drop))?;
+            topics.into_iter().for_each(|topic| edit(draft, topic, |state| state.is_sealed = true));
+        }
+        Step::ConfirmRestart { topic, ends } => {
+            let (copy, state) = held(draft.image(), term, topic)?;
+            check_ends(copy, &ends)?;
+            // An earlier run may have written markers of its own since it noted them.
+            if state.reused.is_empty() {
+                edit(draft, topic, |state| state.reused = ends);
+            }
+        }
+        Step::Promote(promotion) => {
+            *layout = None;
+            promote(draft, term, tenure, promotion)?;
+        }
+        Step::End => terms::end(draft, term),
+    }
+    Ok(())
+}
+
+fn record(draft: &mut Draft, term: Term, tenure: Tenure, cut: Cut, serial: u64) -> Answer {
+    let (image, head) = (draft.image().clone(), CutHead { id: cut.id, unix_ms: cut.unix_ms });
+    if cut.id.term != term || cut.id.number <= tenure.cut.map_or(0, |it| it.id.number) {
+        // A request whose answer was lost comes again.
+        if tenure.cut == Some(head) {
+            return Ok(());
+        }
+        mark!("controller: a cut that is not the latest is refused");
+        return refuse(RefusalKind::Displaced, "A later cut is on record.");
+    }
+    for part in &cut.parts {
+        let (topic, state) = held(&image, term, part.topic)?;
+        let allowed = part.allowance.as_ref().map_or(0, |it| it.ends.len());
+        if state.is_sealed || allowed.max(part.bounds.len()) > topic.partitions.len() {
+            let message = format!("{} is sealed, or has fewer partitions than the cut names.", topic.name);
+            return refuse(RefusalKind::InvalidRequest, message);
+        }
+    }
+    let named = BTreeSet::from_iter(cut.parts.iter().map(|part| part.topic));
+    for (topic, state) in image.copies.states().filter(|(_, it)| it.term == Some(term)) {
+        match (named.contains(&topic), state.named_since) {
+            (true, since) if since.is_none() || state.lost.is_some() => edit(draft, topic, |state| {
+                (state.named_since, state.lost) = (since.or(Some(cut.id.number)), None);
+            }),
+            (false, Some(_)) => push(draft, CopyRecord::State(topic, image.copies.left_out(state))),
+            _ => {}
+        }
+    }
+    if image.copies.scopes.get(&term).is_none_or(|it| **it != cut.scope) {
+        push(draft, CopyRecord::Scope(term, Some(cut.scope)));
+    }
+    for part in cut.parts {
+        let blank = CutPart { topic: part.topic, ..CutPart::default() };
+        if part != *image.copies.part(part.topic).unwrap_or(&blank) {
+            push(draft, CopyRecord::Part(part));
+        }
+    }
+    set_tenure(draft, term, Tenure { cut: Some(head), serial: serial.max(tenure.serial), ..tenure });
+    Ok(())
+}
+
+/// The other copies of its last cut may hold commits or deletions that rest on its records.
+pub fn void_last_cut_of(draft: &mut Draft, deleted: &Topic) {
+    let copies = draft.image().copies.clone();
+    let state = copies.state(deleted.uuid).filter(|it| deleted.is_mirrored() && it.lost.is_none());
+    let Some(cut) = state.and_then(|it| copies.cut_of(it)) else { return };
+    mark!("controller: a deleted copy voids its cut");
+    for (topic, _) in copies.states().filter(|(_, it)| it.lost.is_none() && copies.cut_of(it) == Some(cut)) {
+        edit(draft, topic, |state| state.lost = Some(deleted.name.clone()));
+    }
+}
+
+fn promote(draft: &mut Draft, term: Term, tenure: Tenure, promotion: Promotion) -> Answer {
+    let Promotion { topic, source_epoch, ends, renews_retention } = promotion;
+    let image = draft.image().clone();
+    if image.topic_with_uuid(topic).is_some_and(|it| it.mirror.is_some() && !it.is_mirrored()) {
+        return Ok(());
+    }
+    let (copy, state) = held(&image, term, topic)?;
+    check_ends(copy, &ends)?;
+    let lacking = match tenure.purpose {
+        Purpose::Mirror => Some("a term that was taken for that"),
+        Purpose::ForcedPromotion if !state.is_sealed => Some("its seal"),
+        purpose if purpose.reuses_offsets() && state.reused.is_empty() => {
+            Some("the operator's word that its consumers were started anew")
+        }
+        _ => None,
+    };
+    if let Some(lacking) = lacking {
+        return refuse(
+            RefusalKind::InvalidRequest,
+            format!("{} is not promoted without {lacking}.", copy.name),
+        );
+    }
+    mirrors::promote(draft, copy.id, source_epoch)?;
+    let renewed_unix_ms = renews_retention.then_some(draft.unix_ms());
+    edit(draft, topic, |state| {
+        *state = image.copies.left_out(state);
+        (state.term, state.stage, state.ends, state.renewed_unix_ms) = (None, None, ends, renewed_unix_ms);
+    });
+    push(draft, CopyRecord::Part(CutPart { topic, ..CutPart::default() }));
+    mirrors::stage_of(&image, copy).into_iter().for_each(|stage| super::topics::remove(draft, stage));
+    Ok(())
+}
+
+fn check_ends(topic: &Topic, ends: &[Offset]) -> Answer {
+    let message = format!("{} has another count of partitions; look again.", topic.name);
+    if ends.len() == topic.partitions.len() { Ok(()) } else { refuse(RefusalKind::Displaced, message) }
+}
+
+fn note(draft: &mut Draft, fact: Fact) {
+    let exists = |topic| draft.image().topic_with_uuid(topic).is_some();
+    match fact {
+        Fact::Flaw { topic, .. } | Fact::Alone(topic) if !exists(topic) => {}
+        Fact::Flaw { topic, index, words } => edit(draft, topic, |state| match words {
+            Some(words) => {
+                _ = state.flaws.insert(index, words[..words.floor_char_boundary(LONGEST_TEXT)].into())
+            }
+            None => _ = state.flaws.remove(&index),
+        }),
+        Fact::Alone(topic) => edit(draft, topic, |state| state.is_alone = true),
+        Fact::Restored => push(draft, CopyRecord::Restored),
+        Fact::Right { source, mark, state } => push(draft, CopyRecord::Right { source, mark, state }),
+    }
+}
+
+fn close(draft: &mut Draft, uuid: Uuid, closure: Closure) {
+    let Some(before) = draft.image().topic_with_uuid(uuid).cloned() else { return };
+    // A promotion that gives up opens what it has closed, and leaves the operator's word as it is.
+    if closure != Closure::Open || before.is_closed {
+        edit(draft, uuid, |state| state.closure = closure);
+        mirrors::settle_if_closed(draft, &before);
+    }
+}
+
+fn release(draft: &mut Draft, group: String, is_released: bool) -> Answer {
+    if !(1..=LONGEST_TEXT).contains(&group.len()) {
+        return refuse(RefusalKind::InvalidRequest, format!("A group's name has 1 to {LONGEST_TEXT} bytes."));
+    }
+    if draft.image().copies.released.contains(&group) != is_released {
+        let deed = if is_released { "is released from" } else { "waits again for" };
+        draft.note(format!("group {group:?} {deed} the mirror, on request"));
+        push(draft, CopyRecord::Released(group, is_released));
+    }
+    Ok(())
+}
