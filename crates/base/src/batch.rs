@@ -120,6 +120,12 @@ impl<'a> BatchHeader<'a> {
         self.is_transactional().then(|| self.producer())
     }
 
+    /// Whether it is the marker that aborts every open transaction of its log. Its header alone tells, so it still does
+    /// once compaction has emptied it.
+    pub fn aborts_all(self) -> bool {
+        self.is_control() && self.transactional_producer() == Some(ProducerEpoch::ALL)
+    }
+
     /// Whether compaction has taken records out of it.
     pub fn is_thinned(self) -> bool {
         i64::from(self.record_count()) != self.end_offset() - self.base_offset()

@@ -24,6 +24,12 @@ impl ProducerEpoch {
     }
 }
 
+impl ProducerEpoch {
+    /// Stands for every producer, in the abort marker that a mirror writes where its source has deleted records. No coordinator
+    /// gives this id out, so to a consumer the marker is an abort that ends nothing. It needs cluster version 12.
+    pub const ALL: Self = Self { id: i64::MAX, epoch: 0 };
+}
+
 /// The end of a transaction. It is sent only once the decision is durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marker {

@@ -94,15 +94,20 @@ pub fn backup_of(copy: &MirroredTopic) -> Option<&str> {
     Some(copy.mirror.source.rsplit_once('/')?.1.split_once('@')?.1)
 }
 
+/// How long a tombstone outlives the values that it deletes, in a topic of these configs. `None` unless it is compacted.
+pub fn tombstone_life(configs: &BTreeMap<String, String>) -> Option<Duration> {
+    let life = configs.get("delete.retention.ms").and_then(|ms| ms.parse().ok());
+    configs.get("cleanup.policy")?.contains("compact").then(|| Duration::from_millis(life.unwrap_or(0)))
+}
+
 impl Topic {
     pub fn is_compacted(&self) -> bool {
-        self.configs.get("cleanup.policy").is_some_and(|policy| policy.contains("compact"))
+        tombstone_life(&self.configs).is_some()
     }
 
     /// Whether a tombstone may come and go in so long.
     pub fn may_purge_within(&self, time: Duration) -> bool {
-        let life = self.configs.get("delete.retention.ms").and_then(|ms| ms.parse().ok());
-        self.is_compacted() && life.is_none_or(|ms| Duration::from_millis(ms) <= time)
+        tombstone_life(&self.configs).is_some_and(|life| life <= time)
     }
 
     pub fn keys(&self, name: &str, copy_id: Uuid) -> impl Iterator<Item = Key> + use<> {

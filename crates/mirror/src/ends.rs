@@ -23,6 +23,11 @@ pub trait Source: Send + Sync + 'static {
     /// Those that it takes for open, though it may have deleted their records.
     fn open_transactions(&self, key: &Key) -> impl Future<Output = Outcome<Vec<Open>>> + Send;
 
+    /// How long a tombstone outlives the values that it deletes. `None` if compaction removes nothing here.
+    fn tombstone_life(&self, _: &Key) -> impl Future<Output = Outcome<Option<Duration>>> + Send {
+        std::future::ready(Ok(None))
+    }
+
     /// Whether the sink would keep what has been read so far as the source does.
     fn confirm(&self, keys: &[Key]) -> impl Future<Output = Vec<Outcome<()>>> + Send {
         std::future::ready(vec![Ok(()); keys.len()])
@@ -31,6 +36,9 @@ pub trait Source: Send + Sync + 'static {
 
 /// Likewise. It can be read back.
 pub trait Sink: Source {
+    /// Whether a flow makes up the tombstones that compaction has removed from the source before they were copied.
+    const GETS_MISSED_TOMBSTONES: bool = true;
+
     fn tails(&self, keys: &[Key]) -> impl Future<Output = Vec<Outcome<Tail>>> + Send;
 
     /// What has succeeded is durable. What has failed may be there in part, but only without a hole.

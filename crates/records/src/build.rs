@@ -1,6 +1,6 @@
 //! Making batches: new ones from records, and thinner ones from those that compaction has sifted.
 
-use shoal_base::{Batch, BatchHeader, NewBatch, Sequence, crc32c};
+use shoal_base::{Batch, BatchHeader, NewBatch, Offset, Sequence, crc32c};
 
 use crate::{Codec, Compression, MAX_INFLATED_BYTES, Record, RecordError, Records, varint};
 
@@ -29,19 +29,9 @@ impl BatchBuilder {
             (self.first_timestamp, self.max_timestamp) = (timestamp, timestamp);
         }
         self.max_timestamp = self.max_timestamp.max(timestamp);
-        let record = &mut self.scratch;
-        record.clear();
-        record.push(0); // attributes
-        varint::put(record, timestamp.wrapping_sub(self.first_timestamp));
-        varint::put(record, self.count.into());
-        varint::put_bytes(record, key);
-        varint::put_bytes(record, value);
-        varint::put(record, headers.len() as i64);
-        for (name, value) in headers {
-            varint::put_bytes(record, Some(name.as_bytes()));
-            varint::put_bytes(record, Some(value));
-        }
-        varint::put_bytes(&mut self.records, Some(record));
+        let deltas = (timestamp.wrapping_sub(self.first_timestamp), self.count.into());
+        encode(&mut self.scratch, deltas, key, value, headers);
+        varint::put_bytes(&mut self.records, Some(&self.scratch));
         self.count += 1;
     }
 
@@ -61,6 +51,51 @@ impl BatchBuilder {
         NewBatch::copy_from(&refill(&blank, codec.into(), &self.records, self.count))
             .expect("it was just sealed")
     }
+}
+
+/// Makes `record` one with these deltas of its timestamp and its offset.
+fn encode(
+    record: &mut Vec<u8>,
+    (timestamp, offset): (i64, i64),
+    key: Option<&[u8]>,
+    value: Option<&[u8]>,
+    headers: &[(&str, &[u8])],
+) {
+    record.clear();
+    record.push(0); // attributes
+    varint::put(record, timestamp);
+    varint::put(record, offset);
+    varint::put_bytes(record, key);
+    varint::put_bytes(record, value);
+    varint::put(record, headers.len() as i64);
+    for (name, value) in headers {
+        varint::put_bytes(record, Some(name.as_bytes()));
+        varint::put_bytes(record, Some(value));
+    }
+}
+
+/// The batch with a tombstone for each of these keys, at its offset and with the batch's latest timestamp. The offsets must
+/// rise, and be among those that compaction has left free in the batch.
+pub fn with_tombstones(batch: &Batch, tombstones: &[(Offset, Vec<u8>)]) -> Result<Batch, RecordError> {
+    let (header, mut records) = (batch.header(), Records::of(batch)?);
+    let (mut lacking, mut plain, mut scratch) = (tombstones.iter().peekable(), Vec::new(), Vec::new());
+    let timestamp = header.max_timestamp().wrapping_sub(header.base_timestamp());
+    loop {
+        let record = records.next_record()?;
+        let before = record.map_or(header.end_offset(), |it| it.offset);
+        while let Some((offset, key)) = lacking.next_if(|(offset, _)| *offset < before) {
+            encode(&mut scratch, (timestamp, offset - header.base_offset()), Some(key), None, &[]);
+            varint::put_bytes(&mut plain, Some(&scratch));
+        }
+        assert!(
+            lacking.peek().is_none_or(|(offset, _)| record.is_some() && *offset > before),
+            "an offset is not free"
+        );
+        let Some(record) = record else { break };
+        varint::put_bytes(&mut plain, Some(record.encoded));
+    }
+    let count = header.record_count() + tombstones.len() as i32;
+    Ok(Batch::copy_from(&refill(batch, Codec::of(header)?.into(), &plain, count))?)
 }
 
 /// The batch with only the records that `keep` wants. It still spans the same offsets and sequences,

@@ -12,7 +12,7 @@ mod validate;
 mod varint;
 
 pub use allowance::Allowance;
-pub use build::{BatchBuilder, recompress, retain};
+pub use build::{BatchBuilder, recompress, retain, with_tombstones};
 pub use codec::{Codec, Compression};
 pub use compare::{Likeness, has_same_bytes, likeness, may_share_a_record};
 pub use marker::{marker_batch, marker_of};

@@ -82,7 +82,10 @@ impl Log {
 
     pub fn note_transaction(&mut self, batch: BatchHeader<'_>) {
         let Some(producer) = batch.transactional_producer() else { return };
-        if batch.is_control() {
+        if batch.aborts_all() {
+            self.open.clear();
+            self.began.clear();
+        } else if batch.is_control() {
             self.open.remove(&producer.id);
             self.began.remove(&producer.id);
         } else if self.open.insert(producer.id, batch.end_offset()).is_none() {

@@ -65,6 +65,9 @@ impl Records {
 }
 
 impl Sink for Records {
+    /// A backup can drop the values instead: see [`super::sifting`].
+    const GETS_MISSED_TOMBSTONES: bool = false;
+
     async fn tails(&self, keys: &[Key]) -> Vec<Outcome<Tail>> {
         let mut manifest = self.manifest();
         keys.iter()

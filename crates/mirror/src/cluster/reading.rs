@@ -13,11 +13,12 @@ use kafka_protocol::messages::{
     DescribeProducersRequest, FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest,
 };
 use shoal_base::{Offset, ProducerEpoch};
-use shoal_client::{BrokerId, Edge, check};
+use shoal_client::{BrokerId, Edge, Scope, check};
 use shoal_metadata::MIRROR_TAG;
 use tokio::time::{Instant, sleep};
 
 use super::{Answer, Asked, Cluster, by_topic};
+use crate::catalog::tombstone_life;
 use crate::ends::{Batches, Bounds, Cursor, Density, Fetched, Key, Limits, Located, Open, Outcome, Source};
 use crate::flow::Deletions;
 
@@ -66,6 +67,13 @@ impl Source for Cluster {
             true => self.read_apart(cursors, limits).await,
             false => self.fetch(cursors, limits).await,
         }
+    }
+
+    async fn tombstone_life(&self, key: &Key) -> Outcome<Option<Duration>> {
+        let configs = self.client.settings(Scope::Topic(&key.topic.text)).await;
+        let configs = configs.map_err(|error| self.in_words(&error))?;
+        let configs = configs.into_iter().map(|it| (it.name, it.value)).collect();
+        Ok(tombstone_life(&configs))
     }
 
     async fn confirm(&self, keys: &[Key]) -> Vec<Outcome<()>> {

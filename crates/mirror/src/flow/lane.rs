@@ -10,6 +10,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::Instant;
 
 use super::probe::Probe;
+use super::tombstones::Tombstones;
 use super::{Board, Partition, outcomes, skips};
 use crate::ends::{Cursor, Density, Digest, Fetched, Limits, Located, Outcome, Piece, Sink, Source, Tail};
 
@@ -34,6 +35,7 @@ pub(super) struct Track {
     /// The sink's last batch, until it has been compared with the source's.
     unchecked: Option<Digest>,
     density: Option<Density>,
+    tombstones: Tombstones,
 }
 
 impl Drop for Track {
@@ -44,13 +46,15 @@ impl Drop for Track {
 
 impl Track {
     pub fn new(partition: Arc<Partition>) -> Self {
-        Self { partition, epoch: -1, end: 0, read_at: 0, unchecked: None, density: None }
+        let tombstones = Tombstones::default();
+        Self { partition, epoch: -1, end: 0, read_at: 0, unchecked: None, density: None, tombstones }
     }
 
     pub fn begin(&mut self, Tail { bounds, last }: Tail, source: Located) {
         (self.epoch, self.end) = (source.epoch, bounds.end);
         self.unchecked = last.filter(|last| last.end == bounds.end && source.bounds.start < bounds.end);
         self.read_at = source.bounds.start.max(bounds.end - Offset::from(self.unchecked.is_some()));
+        self.tombstones = Tombstones::of_sink(bounds);
         if self.unchecked.is_none() {
             self.partition.state().join(self.epoch);
         }
@@ -95,9 +99,10 @@ impl Track {
         if !skips::hole_before(&piece, start).is_empty() {
             partition.state().hole_end = start;
         }
-        let piece = skips::prepare(source, sink, piece, start).await?;
+        let piece = skips::prepare(sink, piece, start).await?;
         let end = partition.state().source.end;
         let piece = outcomes::mend(&probe(start), sink, piece, end).await?;
+        let piece = self.tombstones.fill(&probe(start), sink, copied.start, piece).await?;
         self.end = piece.batches.end().expect("a piece has a batch");
         self.read_at = self.end;
         Ok(Some(piece))

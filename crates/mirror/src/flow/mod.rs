@@ -12,6 +12,7 @@ pub mod rehearsal;
 mod skips;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
@@ -349,7 +350,7 @@ async fn attach(tracks: Vec<Track>, source: Arc<impl Source>, sink: Arc<impl Sin
                     batches,
                     is_thinned: false,
                 };
-                match skips::prepare(&*source, &*sink, piece, start).await {
+                match skips::prepare(&*sink, piece, start).await {
                     Ok(piece) => emptied.push((piece, track)),
                     Err(words) => track.partition.state().copying.note(Err(words)),
                 }

@@ -84,19 +84,21 @@ async fn only_deletes_what_is_gone(
     source.has_only(0..end, |_| true, |record| record.key.is_none_or(|key| !keys.contains(key))).await
 }
 
+/// Whether the batch adds to this transaction's producer's records, or ends them.
+fn concerns(batch: BatchHeader<'_>, open: &Open) -> bool {
+    batch.aborts_all() || batch.transactional_producer().is_some_and(|it| it.id == open.producer.id)
+}
+
 /// A transaction needs its outcome by its producer's next batch.
 fn deadline(open: &Open, batches: &[Batch]) -> Offset {
-    let mut headers = batches.iter().map(Batch::header);
-    let next = headers.find(|it| it.transactional_producer().is_some_and(|it| it.id == open.producer.id));
+    let next = batches.iter().map(Batch::header).find(|&it| concerns(it, open));
     next.map_or(Offset::MAX, BatchHeader::base_offset)
 }
 
 /// Whether its producer's first marker among these is an abort.
-pub(super) fn is_aborted_next(open: &Open, batches: impl Iterator<Item = Batch>) -> bool {
-    let mut markers = batches.filter(|it| it.header().is_control());
-    let next =
-        markers.find(|it| it.header().transactional_producer().is_some_and(|it| it.id == open.producer.id));
-    next.and_then(|it| marker_of(&it)).is_some_and(|it| !it.commits)
+fn is_aborted_next(open: &Open, batches: &[Batch]) -> bool {
+    let next = batches.iter().find(|it| it.header().is_control() && concerns(it.header(), open));
+    next.and_then(|it| marker_of(it)).is_some_and(|it| !it.commits)
 }
 
 /// Each comes with whether it commits. Its stand-in takes the place of a marker that would end nothing else, or goes into a gap. `None` if there is no room.
@@ -104,12 +106,13 @@ fn with_outcomes(from: Offset, mut batches: Vec<Batch>, mut ended: Vec<(Open, bo
     ended.sort_by_cached_key(|(open, _)| deadline(open, &batches));
     let mut room = gaps(from, &batches).into_iter().flatten();
     for (open, commits) in ended {
-        if !commits && is_aborted_next(&open, batches.iter().cloned()) {
+        if !commits && is_aborted_next(&open, &batches) {
             continue;
         }
         let deadline = deadline(&open, &batches);
-        match batches.iter_mut().find(|it| it.header().base_offset() == deadline && it.header().is_control())
-        {
+        let is_its_marker =
+            |it: BatchHeader<'_>| it.base_offset() == deadline && it.is_control() && !it.aborts_all();
+        match batches.iter_mut().find(|it| is_its_marker(it.header())) {
             Some(marker) => {
                 *marker = stand_in(open.producer, commits, deadline, marker.header().leader_epoch())
             }
@@ -137,6 +140,9 @@ fn mend_emptied(batches: impl Iterator<Item = Batch>, held: &[Open]) -> Vec<Batc
             let mut plain = NewBatch::copy_from(&batch).expect("it has been verified");
             plain.clear_transactional();
             return plain.place(header.base_offset(), header.leader_epoch());
+        } else if header.aborts_all() {
+            open.clear();
+            return stand_in(producer, false, header.base_offset(), header.leader_epoch());
         } else if open.remove(&producer.id) && header.record_count() == 0 {
             return stand_in(producer, false, header.base_offset(), header.leader_epoch());
         }
@@ -165,6 +171,7 @@ fn open_across_gaps(batches: &[Batch]) -> Vec<Open> {
             );
         }
         match batch.transactional_producer() {
+            Some(_) if batch.aborts_all() => (open, fresh) = Default::default(),
             Some(producer) if batch.is_control() => {
                 _ = (open.remove(&producer.id), fresh.remove(&producer.id))
             }

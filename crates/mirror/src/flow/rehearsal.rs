@@ -78,6 +78,8 @@ impl<S: Sink> Source for Untouched<S> {
 }
 
 impl<S: Sink> Sink for Untouched<S> {
+    const GETS_MISSED_TOMBSTONES: bool = false;
+
     async fn tails(&self, keys: &[Key]) -> Vec<Outcome<Tail>> {
         self.0.tails(keys).await
     }

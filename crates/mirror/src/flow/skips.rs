@@ -6,10 +6,10 @@
 
 use std::ops::Range;
 
-use shoal_base::{LeaderEpoch, Offset, Skip};
+use shoal_base::{LeaderEpoch, Offset, ProducerEpoch, Skip};
 
-use super::outcomes::{is_aborted_next, stand_in};
-use crate::ends::{Batches, Open, Outcome, Piece, Sink, Source};
+use super::outcomes::stand_in;
+use crate::ends::{Batches, Outcome, Piece, Sink};
 
 pub(super) const GIVEN_UP: &str = "the source has given up records";
 
@@ -35,38 +35,21 @@ pub(super) fn hole_before(Piece { from, batches, .. }: &Piece, start: Offset) ->
 ///
 /// The sink keeps what it has before a hole, like all whose [deletion](super::deletions) must wait. It cannot wait there,
 /// since what lies behind the hole is among what that deletion waits for.
-pub(super) async fn prepare(
-    source: &impl Source,
-    sink: &impl Sink,
-    mut piece: Piece,
-    start: Offset,
-) -> Outcome<Piece> {
+///
+/// Any open transaction may have ended in the hole, so one marker at its first offset aborts them all. That loses nothing which
+/// the source still has: it has deleted all their records so far, and a later batch begins a transaction anew.
+pub(super) async fn prepare(sink: &impl Sink, mut piece: Piece, start: Offset) -> Outcome<Piece> {
     let hole = hole_before(&piece, start);
     if hole.is_empty() {
         return check(sink, &piece).await.map(|()| piece);
     }
     sink.note_hole(&piece.key).await?;
-    // These may have ended in the hole. Their markers have then left room for ours.
-    let mut open = sink.open_transactions(&piece.key).await?;
-    let room = usize::try_from(hole.end - hole.start).unwrap_or(usize::MAX);
-    if open.len() > room {
-        // Not all of them did, and those that need no abort come last.
-        let theirs = source.open_transactions(&piece.key).await?;
-        let needs_none = |ours: &Open| {
-            theirs.iter().any(|it| it.producer.id == ours.producer.id && it.offsets.start < hole.start)
-                || is_aborted_next(ours, piece.batches.clone().split())
-        };
-        if open.iter().filter(|it| !needs_none(it)).count() > room {
-            // Nothing tells which of them did, and a later marker must not commit what the source has aborted.
-            sink.raise_starts(&[(piece.key.clone(), piece.from)]).await.remove(0)?;
-            open = sink.open_transactions(&piece.key).await?;
-        }
-        open.sort_by_cached_key(needs_none);
+    if sink.open_transactions(&piece.key).await?.is_empty() {
+        return Ok(piece);
     }
-    let markers = open.into_iter().zip(hole).map(|(it, at)| stand_in(it.producer, false, at, LeaderEpoch(0)));
-    let markers = Batches::from_iter(markers);
-    piece.batches.take_while(|it| Some(it.base_offset()) < markers.end());
-    Ok(Piece { batches: Batches::concat(&[markers, piece.batches]), ..piece })
+    let marker = stand_in(ProducerEpoch::ALL, false, hole.start, LeaderEpoch(0));
+    piece.batches.take_while(|it| it.base_offset() <= hole.start);
+    Ok(Piece { batches: Batches::concat(&[marker.into(), piece.batches]), ..piece })
 }
 
 async fn check(sink: &impl Sink, Piece { key, from, batches, .. }: &Piece) -> Outcome<()> {

@@ -1,6 +1,7 @@
 //! A flow between logs in memory, whose calls fail by turns.
 
 mod overtaken;
+mod tombstones;
 
 use std::sync::atomic::AtomicU32;
 
@@ -19,6 +20,7 @@ struct Memory {
     fails_every: Option<u32>,
     calls: AtomicU32,
     is_compacted: bool,
+    tombstone_life: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -62,6 +64,7 @@ impl Source for Memory {
         let mut open = BTreeMap::new();
         for batch in self.log().batches.iter().map(Batch::header) {
             match batch.transactional_producer() {
+                Some(_) if batch.aborts_all() => open.clear(),
                 Some(producer) if batch.is_control() => _ = open.remove(&producer.id),
                 Some(producer) => {
                     _ = open
@@ -72,6 +75,10 @@ impl Source for Memory {
             }
         }
         self.answer(open.into_values().collect())
+    }
+
+    async fn tombstone_life(&self, _: &Key) -> Outcome<Option<Duration>> {
+        self.answer(self.tombstone_life)
     }
 
     async fn locate(&self, _: &[Key]) -> Vec<Outcome<Located>> {

@@ -159,13 +159,8 @@ impl Transactions {
     /// A marker that another cluster's compaction has emptied has no outcome. Nor has its transaction any records left.
     fn end(&mut self, producer: ProducerEpoch, header: BatchHeader<'_>, marker: Option<Marker>) {
         let (id, offset) = (producer.id, header.base_offset());
-        let (closed, replaced) = (self.open.remove(&id), self.last_markers.get(&id).copied());
-        self.endings.push_back(Ending { offset, producer: id, closed, replaced });
-        let Some(Marker { number, commits, coordinator_epoch, .. }) = marker else { return };
-        if let Some(OpenTransaction { first, epoch }) = closed.filter(|_| !commits) {
-            let stable = self.unstable.first().map_or(first, |&it| it);
-            self.aborted.push_back(Aborted { producer: id, first, marker: offset, epoch, stable });
-        }
+        let closed = self.close(id, offset, marker.is_some_and(|it| !it.commits));
+        let Some(Marker { number, coordinator_epoch, .. }) = marker else { return };
         let (epoch, timestamp) = (producer.epoch, header.max_timestamp());
         self.last_markers.insert(
             id,
@@ -174,6 +169,24 @@ impl Transactions {
         if self.last_markers.len() > MOST_LAST_MARKERS.get() + self.open.len() {
             self.forget_oldest_marker();
         }
+    }
+
+    /// See [`BatchHeader::aborts_all`]. It is nobody's last marker.
+    fn abort_all(&mut self, offset: Offset) {
+        for producer in Vec::from_iter(self.open.keys().copied()) {
+            self.close(producer, offset, true);
+        }
+    }
+
+    /// Gives the transaction that the marker at `offset` has ended, if the producer had one open.
+    fn close(&mut self, producer: i64, offset: Offset, aborts: bool) -> Option<OpenTransaction> {
+        let (closed, replaced) = (self.open.remove(&producer), self.last_markers.get(&producer).copied());
+        self.endings.push_back(Ending { offset, producer, closed, replaced });
+        if let Some(OpenTransaction { first, epoch }) = closed.filter(|_| aborts) {
+            let stable = self.unstable.first().map_or(first, |&it| it);
+            self.aborted.push_back(Aborted { producer, first, marker: offset, epoch, stable });
+        }
+        closed
     }
 
     fn forget_oldest_marker(&mut self) {
@@ -258,6 +271,8 @@ impl SharedTransactions {
         transactions.has_forgotten |= purged > 0;
         if !header.is_control() && header.base_offset() >= purged {
             transactions.begin(producer, header.base_offset());
+        } else if header.aborts_all() {
+            transactions.abort_all(header.base_offset());
         } else if header.is_control() {
             transactions.end(producer, header, marker_of(batch));
         }

@@ -45,11 +45,9 @@ impl Twin {
     /// The marker that ends the transaction of the batch here, if there is one before `end`.
     fn marker_after(&self, at: usize, end: Offset) -> Option<Marker> {
         let producer = self.0[at].header().transactional_producer();
-        self.0[..end as usize]
-            .iter()
-            .skip(at)
-            .filter_map(|it| marker_of(it))
-            .find(|it| Some(it.producer) == producer)
+        self.0[..end as usize].iter().skip(at).filter_map(|it| marker_of(it)).find(|it| {
+            Some(it.producer) == producer || producer.is_some() && it.producer == ProducerEpoch::ALL
+        })
     }
 
     fn last_stable(&self, log: &Log) -> Offset {
@@ -133,7 +131,8 @@ fn copy_of(leader: &mut Rig, by_transfer: bool) -> Rig {
     copy
 }
 
-fn run(retention: Retention) {
+/// With `aborts_all`, some markers abort every open transaction.
+fn run(retention: Retention, aborts_all: bool) {
     for_seeds(40, |seed| {
         let (mut rng, mut rig) = (SmallRng::seed_from_u64(seed), Rig::new(retention));
         let mut twin = Twin(Vec::new());
@@ -147,6 +146,7 @@ fn run(retention: Retention) {
                     );
                     twin.0.push(write(&mut rig, producer, rng.random_range(0..10), value));
                 }
+                20 if aborts_all => twin.0.push(end(&mut rig, ProducerEpoch::ALL.id, false)),
                 20..28 => twin.0.push(end(&mut rig, producer, rng.random())),
                 28..34 => rig.store.commit(P, rig.log().end() - rng.random_range(0..4)),
                 34..42 => rig.tick(Duration::from_secs(1)),
@@ -197,12 +197,18 @@ fn run(retention: Retention) {
 
 #[test]
 fn truncation_retention_power_cuts_and_copies_keep_what_is_stable_and_what_was_aborted() {
-    run(keep_all());
+    run(keep_all(), false);
 }
 
 #[test]
 fn so_does_compaction_which_leaves_only_last_values_and_last_markers() {
-    run(compacted());
+    run(compacted(), false);
+}
+
+#[test]
+fn one_marker_aborts_every_open_transaction_through_all_of_those() {
+    run(keep_all(), true);
+    run(compacted(), true);
 }
 
 #[test]

@@ -8,16 +8,16 @@ use shoal_records::{Records, marker_of, retain};
 
 use super::*;
 
-fn record(key: u8, value: &[u8], producer: Option<i64>) -> NewBatch {
+pub fn record(key: u8, value: Option<&[u8]>, producer: Option<i64>) -> NewBatch {
     let mut builder = BatchBuilder::default();
-    builder.push(1, Some(&[key]), Some(value));
+    builder.push(1, Some(&[key]), value);
     let mut batch = builder
         .finish(Codec::None, producer.map(|producer| Sequence { producer, epoch: 0, first: 0, last: 0 }));
     producer.inspect(|_| batch.set_transactional());
     batch
 }
 
-fn marker(id: i64, commits: bool) -> NewBatch {
+pub fn marker(id: i64, commits: bool) -> NewBatch {
     marker_batch(
         Marker { producer: ProducerEpoch { id, epoch: 0 }, number: 1, commits, coordinator_epoch: 0 },
         1,
@@ -25,17 +25,18 @@ fn marker(id: i64, commits: bool) -> NewBatch {
 }
 
 impl Log {
-    fn append(&mut self, batch: NewBatch) {
+    pub fn append(&mut self, batch: NewBatch) {
         self.batches.push(batch.place(self.bounds.end, LeaderEpoch(0)));
         self.bounds.end += 1;
     }
 
-    /// As a replica derives them: the keys of committed records by their offsets, and the last stable offset.
-    fn committed(&self) -> (BTreeMap<Offset, u8>, Offset) {
+    /// As a replica derives them: the keys of committed records by their offsets, each with whether it has a value, and the last stable offset.
+    pub fn committed(&self) -> (BTreeMap<Offset, (u8, bool)>, Offset) {
         let (mut open, mut ended) = (BTreeMap::<_, Vec<&Batch>>::new(), Vec::new());
         for batch in &self.batches {
             match batch.header().transactional_producer() {
                 None => ended.push(batch),
+                Some(_) if batch.header().aborts_all() => open.clear(),
                 Some(producer) if batch.header().is_control() => {
                     let commits = marker_of(batch).is_none_or(|it| it.commits);
                     ended.extend(open.remove(&producer.id).filter(|_| commits).into_iter().flatten());
@@ -43,18 +44,20 @@ impl Log {
                 Some(producer) => open.entry(producer.id).or_default().push(batch),
             }
         }
-        let keys = ended.iter().filter_map(|batch| {
-            Records::of(batch).unwrap().next_record().unwrap().map(|it| (it.offset, it.key.unwrap()[0]))
-        });
-        (
-            keys.collect(),
-            open.values().map(|it| it[0].header().base_offset()).fold(self.bounds.end, Offset::min),
-        )
+        let mut keys = BTreeMap::new();
+        for mut records in ended.iter().map(|batch| Records::of(batch).unwrap()) {
+            while let Some(record) = records.next_record().unwrap() {
+                keys.insert(record.offset, (record.key.unwrap()[0], record.value.is_some()));
+            }
+        }
+        (keys, open.values().map(|it| it[0].header().base_offset()).fold(self.bounds.end, Offset::min))
     }
 
-    fn values(&self) -> BTreeMap<u8, Offset> {
+    pub fn values(&self) -> BTreeMap<u8, Offset> {
         let (keys, stable) = self.committed();
-        keys.range(..stable).map(|(&offset, &key)| (key, offset)).collect()
+        let last =
+            keys.range(..stable).map(|(&offset, &(key, has_value))| (key, has_value.then_some(offset)));
+        BTreeMap::from_iter(last).into_iter().filter_map(|(key, offset)| Some((key, offset?))).collect()
     }
 
     /// Whether some transaction that is open in this copy must be aborted before an offset, and the source leaves too few free.
@@ -80,8 +83,8 @@ impl Log {
         deadlines.into_iter().enumerate().any(|(earlier, deadline)| free_before(deadline) <= earlier)
     }
 
-    /// A marker goes only after its records. Any batch that is emptied may stay as a header, and the last does.
-    fn compact(&mut self, rng: &mut SmallRng) {
+    /// Tombstones go at once, and a marker only after its records. Any batch that is emptied may stay as a header, and the last does.
+    pub fn compact(&mut self, rng: &mut SmallRng) {
         let (values, stable, mut awaited) = (self.values(), self.committed().1, BTreeSet::new());
         self.batches.retain_mut(|batch| {
             let (header, offset) = (batch.header(), batch.header().base_offset());
@@ -110,8 +113,8 @@ async fn a_copy_has_the_outcomes_of_its_source_or_stops_and_says_so() {
         for _ in 0..80 {
             let producer = rng.random_range(1..=3);
             match rng.random_range(0..20) {
-                0..7 => source.log().append(record(rng.random_range(0..6), b"", Some(producer))),
-                7..9 => source.log().append(record(rng.random_range(0..6), b"", None)),
+                0..7 => source.log().append(record(rng.random_range(0..6), Some(b""), Some(producer))),
+                7..9 => source.log().append(record(rng.random_range(0..6), Some(b""), None)),
                 9..14 => source.log().append(marker(producer, rng.random())),
                 14..16 => source.log().compact(rng),
                 16 => running = None,
@@ -162,5 +165,27 @@ async fn another_history_is_noticed_though_compaction_has_removed_the_batch_at_t
     for history in ["first", "second"] {
         let (source, sink) = (Memory::of([1, 2, 30], history), Memory::of(0..20, "first"));
         assert_eq!(flow(&source, &sink, Some(31)).finish(drop).await.is_ok(), history == "first");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hole_of_one_offset_aborts_any_number_of_transactions_and_deletes_nothing() {
+    let [source, sink, chained] =
+        [(); 3].map(|()| Arc::new(Memory { is_compacted: true, ..Memory::default() }));
+    let open_three = |log: &mut Log| (1..=3).for_each(|id| log.append(record(id as u8, Some(b""), Some(id))));
+    for side in [&source, &sink] {
+        side.log().append(record(0, Some(b""), None));
+        open_three(&mut side.log());
+    }
+    // Nothing tells whose abort was at offset 4.
+    source.log().append(marker(2, false));
+    source.log().bounds.start = 5;
+    open_three(&mut source.log());
+    (1..=3).for_each(|id| source.log().append(marker(id, true)));
+    keeping_flow(&source, &sink, Some(11)).finish(drop).await.unwrap();
+    keeping_flow(&sink, &chained, Some(11)).finish(drop).await.unwrap();
+    for copy in [sink, chained] {
+        assert_eq!(copy.log().bounds, Bounds { start: 0, end: 11 });
+        assert_eq!(Vec::from_iter(copy.log().committed().0.into_keys()), [0, 5, 6, 7]);
     }
 }

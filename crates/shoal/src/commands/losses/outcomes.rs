@@ -37,7 +37,12 @@ impl<'a> Outcomes<'a> {
         }
         log.end = header.end_offset();
         let Some(producer) = header.transactional_producer() else { return };
-        if header.is_control() {
+        if header.aborts_all() {
+            std::mem::take(&mut log.open)
+                .into_values()
+                .flatten()
+                .for_each(|at| self.of_batches[at] = Some(false));
+        } else if header.is_control() {
             let commits = marker_of(batch.bytes()).map(|marker| marker.commits);
             log.open.remove(&producer.id).into_iter().flatten().for_each(|at| self.of_batches[at] = commits);
         } else {
