@@ -20,6 +20,7 @@ mod plan;
 mod promote;
 mod status;
 mod trailing;
+mod uncopied;
 mod verify;
 mod whole;
 

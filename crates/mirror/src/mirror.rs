@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use shoal_base::Offset;
 use shoal_metadata::CommitCopy;
-use shoal_metadata::words::{count, number};
+use shoal_metadata::words::number;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
@@ -95,17 +95,10 @@ impl Mirror {
 
     pub(crate) async fn first_look(&mut self) -> Result<(Catalog, Plan)> {
         let source = self.source.clone();
-        let (looked, quotas) = tokio::join!(self.look(), source.quotas());
+        let (looked, uncopied) = tokio::join!(self.look(), source.uncopied());
         let (catalog, mut plan) = looked?;
         self.planner.options.selection.check_names("the source", catalog.topics.keys())?;
-        let quotas = match quotas.map(|quotas| quotas.len()) {
-            Ok(0) => None,
-            Ok(quotas) => Some(format!("{}: not copied; see `shoal quota set`", count(quotas, "quota"))),
-            Err(error) => {
-                Some(format!("quotas: not copied, and the source does not tell of its own ({error})"))
-            }
-        };
-        plan.preview.differences.extend(quotas);
+        plan.preview.differences.extend(uncopied);
         Ok((catalog, plan))
     }
 

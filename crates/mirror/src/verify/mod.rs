@@ -34,7 +34,7 @@ pub struct Verdict {
     pub commits: usize,
     /// Those that the preview has told of.
     pub expected: Vec<String>,
-    /// If there is none, both sides are equal.
+    /// If there is none, all that a mirror copies is equal.
     pub differences: Vec<String>,
 }
 

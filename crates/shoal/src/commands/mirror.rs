@@ -208,7 +208,8 @@ fn in_words(Verdict { topics, partitions, records, commits, expected, difference
     lines.extend(expected.iter().map(|difference| format!("Differs as foreseen: {difference}")));
     lines.extend(differences.iter().take(MOST_SHOWN).map(|difference| format!("DIFFERS: {difference}")));
     lines.push(match differences.len() {
-        0 => "Both sides are equal.".to_owned(),
+        0 if expected.is_empty() => "Both sides are equal.".to_owned(),
+        0 => format!("What is copied is equal, with {}.", count(expected.len(), "foreseen difference")),
         found => format!("Found {}.", count(found, "difference")),
     });
     lines.join("\n")

@@ -88,7 +88,7 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     producer.await_more("wrote", 500);
     lingerer.await_more("wrote", 20);
 
-    terminal.says(&guide.next("shoal mirror verify"), "Both sides are equal.");
+    terminal.says(&guide.next("shoal mirror verify"), "What is copied is equal");
     terminal.says("shoal topic settings orders | grep ^retention.ms", "2592000000");
     terminal.refuses("shoal mirror promote --wait 0s", "still being written to");
 
@@ -100,7 +100,7 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     terminal.says(&guide.next("shoal mirror promote"), "Promoted 6 topics");
     guide.end();
     has(&mirror.succeeds(), "Every topic has been promoted.");
-    terminal.says("shoal mirror verify", "Both sides are equal.");
+    terminal.says("shoal mirror verify", "What is copied is equal");
     terminal.says("shoal consume trimmed --count 1 --json", "\"offset\":777,");
     terminal.says("echo new | shoal produce emptied\nshoal consume emptied --json", "\"offset\":1000,");
 

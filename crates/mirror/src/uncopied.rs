@@ -1,0 +1,54 @@
+//! Names what a source has and no mirror copies, so that nobody learns of it after the move.
+
+use std::collections::BTreeSet;
+
+use futures_util::future::try_join_all;
+use kafka_protocol::messages::ListGroupsRequest;
+use shoal_client::{Target, check};
+use shoal_metadata::words::count;
+
+use crate::cluster::Cluster;
+
+const SHARE: &str = "not copied, since Shoal has no share groups; let it finish its records at the source";
+const STREAMS: &str = "its commits are copied, but Shoal lacks its protocol; start the application here with group.protocol=classic";
+
+impl Cluster {
+    /// A sentence for each thing, and for each kind that this source does not tell of.
+    pub(crate) async fn uncopied(&self) -> Vec<String> {
+        let untold = |what, error| {
+            vec![format!("{what}: not copied, and the source does not tell of its own ({error})")]
+        };
+        let (quotas, groups) = tokio::join!(self.quotas(), self.kinds_of_groups());
+        let quotas = match quotas.map(|quotas| quotas.len()) {
+            Ok(0) => Vec::new(),
+            Ok(quotas) => vec![format!("{}: not copied; see `shoal quota set`", count(quotas, "quota"))],
+            Err(error) => untold("quotas", error),
+        };
+        let in_words = |(kind, name): (String, String)| match kind.as_str() {
+            "" | "classic" | "consumer" => None,
+            "share" => Some(format!("share group {name:?}: {SHARE}")),
+            "streams" => Some(format!("Streams group {name:?}: {STREAMS}")),
+            _ => Some(format!(
+                "group {name:?}: only its commits are copied, since Shoal has no groups of the type {kind:?}"
+            )),
+        };
+        let groups = match groups {
+            Ok(groups) => groups.into_iter().filter_map(in_words).collect(),
+            Err(error) => untold("share groups", error),
+        };
+        [quotas, groups].concat()
+    }
+
+    /// Each group's type and name. Before Kafka 3.8 the type is empty, and all are classic.
+    async fn kinds_of_groups(&self) -> shoal_client::Result<BTreeSet<(String, String)>> {
+        let (brokers, request) =
+            (self.client.metadata(Some(&[])).await?.brokers, ListGroupsRequest::default());
+        let lists = brokers.iter().map(|broker| {
+            self.client.call(Target::Broker(broker.node_id), &request, |it| {
+                check(it.error_code, None).map(|()| it.groups)
+            })
+        });
+        let groups = try_join_all(lists).await?.into_iter().flatten();
+        Ok(groups.map(|it| (it.group_type.to_lowercase(), it.group_id.to_string())).collect())
+    }
+}
