@@ -79,6 +79,10 @@ pub(super) fn admit_copy(
         Some(term) => image.held_in(term, topic)?.is_sealed && topic.is_stage(),
         None => {
             Copies::check_termless_in(image.version)?;
+            // An older replica would take it for the marker of one producer.
+            if copied.batches.iter().any(|it| it.header().aborts_all()) {
+                Copies::check_exist_in(image.version)?;
+            }
             image.copies.state(topic.uuid).is_some_and(|it| it.is_sealed)
                 && !copied.batches.iter().all(is_made_up)
         }
