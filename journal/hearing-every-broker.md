@@ -16,9 +16,10 @@ A controller that rests on restarted voters lists every broker as *unheard*, no 
 |---|---|
 | Any broker is unheard | Retention, compaction and the expiry of commits |
 | An unheard broker is live on record | Elections among restarted replicas, for up to 5 s |
+| The unheard could hold a whole ISR of a partition | Its election ([why](waiting-for-a-later-isr.md)) |
 | The alarm says that decisions are lost | Those elections, for every unheard broker and then 2 s, in which logs without a replica on record are reported. An unheard broker is no heir. |
 
-An absent broker is struck off by `shoal gone`, by `auto.gone.after.ms`, by a drain, and when the alarm is acknowledged. Without an alarm it is also struck off once any disk is fuller than `move.max.disk.percent`. A fixed time would be too long for a busy cluster and needlessly short for a quiet one.
+An absent broker is struck off by `shoal gone`, by `auto.gone.after.ms`, by a drain, and when the alarm is acknowledged. In 0.4.0 it was also struck off once any disk was fuller than `move.max.disk.percent`.
 
 **The alarm has no window.** The state keeps the last index of each of 1,000 terms, so a witness can be compared long after its entry has left the log.
 

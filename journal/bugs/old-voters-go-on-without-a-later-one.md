@@ -1,12 +1,6 @@
 # old-voters-go-on-without-a-later-one
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** If the voters go back to snapshots while every broker that knows better is away, old replicas give offsets out again. The records are set aside, with an alarm, when their holder returns. Lost users and ACLs stay lost, and so do configs unless a late voter has them.
-
-**Met:** in rare faults.
-
-**Test:** `old_replicas_wait_though_no_broker_that_is_up_knows_better`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -18,8 +12,8 @@ In `old-replicas-lead-beside-the-new-ones`, the voters went back to before a mov
 **The fix.** [Every broker is heard after a blackout](../hearing-every-broker.md). Nothing expires until then. Elections wait for all that are up, and for the absent ones too if any has shown that decisions are lost.
 The alarm comes however late the witness is, and a late voter that is sent a snapshot puts its configs back. Both cases hold.
 
-**Why the rest stays.** While every broker that knows better is away, those that are up see what they would after a plain blackout with dead machines, which must not stop the cluster.
+**The second fix.** While every broker that knew better was away, the old replicas still led. Their election now [waits while the unheard could hold a whole later ISR](../waiting-for-a-later-isr.md), and no full disk ends the wait of expiry. [One limit](voters-go-back-beside-one-dead-machine.md) remains.
 
-**The tests.** The two cases, `absentees::a_dead_broker_holds_expiry_after_a_blackout_only_until_a_disk_runs_short`, and four scripts in `lost_decisions.rs`.
+**The tests.** The two cases, `old_replicas_wait_though_no_broker_that_is_up_knows_better`, `a_dead_broker_holds_expiry_after_a_blackout_however_full_a_disk_is`, and four more scripts in `lost_decisions.rs`.
 
-**The cost.** After a blackout that a broker does not survive, leaders come up to 5 s later, and disks fill until `shoal gone` or until one runs short.
+**The cost.** After a blackout that a broker does not survive, leaders come up to 5 s later, and disks fill until `shoal gone`. Two dead machines in different racks stop every election until then.

@@ -148,7 +148,6 @@ impl Controller {
 
     pub fn handle_usage(&mut self, now: Now, image: &Image, from: Sender, report: &UsageReport) {
         self.parts.repair.handle_usage(now.at, image, from, report);
-        self.parts.witnesses.hear_usage(image, report.disk);
     }
 
     pub fn handle_health(

@@ -69,11 +69,18 @@ impl Reports {
     ) {
         let (stirred, mut recovered) = (mem::take(&mut self.stirred), Vec::new());
         stirred.iter().for_each(|&id| self.find_old_disks(draft, id));
+        let held_by_unheard = draft.image().unheard_could_hold();
         for id in stirred {
             let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
             let Some(before) = before.cloned() else { continue };
             absentees::give_up_overdue(draft, &before, self.waited(draft, id));
             if shortest.is_none_or(|shortest| self.waited(draft, id) < shortest) {
+                continue;
+            }
+            if before.lowest_min_isr() <= held_by_unheard
+                && !absentees::excuses_silence(draft, self.waited(draft, id))
+            {
+                mark!("controller: an election waits for unheard brokers that could hold a later ISR");
                 continue;
             }
             let Some((winner, report)) = self.winner(draft, resignations, id, &before) else { continue };

@@ -1,17 +1,18 @@
 //! Hearing every broker after a blackout, since any may know of decisions that the voters' disks have lost.
 //!
-//! Nothing expires while one is [unheard](Image::unheard). Restarted replicas elect no leader while an unheard broker may be
-//! up, nor while one is down if decisions are known to be lost. A dead machine stops nothing else, so expiry goes on
-//! without it once a disk runs short.
+//! Nothing expires while one is [unheard](shoal_metadata::Image::unheard), however full the disks are. Restarted replicas elect no leader:
+//!
+//! - for a few seconds, while an unheard broker may be up;
+//! - while the unheard [could hold](shoal_metadata::Image::unheard_could_hold) a whole later ISR of the partition;
+//! - while any is down, if decisions are known to be lost.
 
 use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Version};
-use shoal_metadata::{Broker, BrokerState, DiskUsage, Image, Record};
+use shoal_metadata::{Broker, Record};
 
 use crate::draft::Draft;
-use crate::words;
 
 /// By then a broker has answered or been fenced, unless it is cut off from the controller alone.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(5);
@@ -25,7 +26,6 @@ pub struct Witnesses {
     called_at: Moment,
     heard: Vec<BrokerId>,
     last_heard_at: Moment,
-    is_room_short: bool,
     due: Option<Moment>,
 }
 
@@ -36,13 +36,6 @@ impl Witnesses {
         self.heard = heard;
         if self.must_call_all || !self.heard.is_empty() {
             self.due = Some(Moment::START);
-        }
-    }
-
-    pub fn hear_usage(&mut self, image: &Image, disk: DiskUsage) {
-        let is_short = disk.stored_bytes > disk.capacity() / 100 * image.settings().move_disk_percent;
-        if is_short && !image.unheard().is_empty() {
-            (self.is_room_short, self.due) = (true, Some(Moment::START));
         }
     }
 
@@ -59,7 +52,7 @@ impl Witnesses {
             // A take-over has raised the alarm for all that the brokers from before it may know.
             unheard =
                 image.brokers().filter(|it| !image.is_gone(it.id()) && !image.has_leapt_since(it)).collect();
-            (self.called_at, self.is_room_short) = (draft.now(), false);
+            self.called_at = draft.now();
         } else if !heard.is_empty() {
             unheard.retain(|it| !heard.contains(&it.id()));
             self.last_heard_at = draft.now();
@@ -74,24 +67,15 @@ impl Witnesses {
         }
     }
 
-    fn excuse_absent(&mut self, draft: &mut Draft, unheard: &mut Vec<&Broker>) {
-        let (now, image) = (draft.now(), draft.image());
-        let is_full = |it: &Broker| it.health.broker_state == BrokerState::Full;
-        let is_room_short = self.is_room_short || image.brokers().any(is_full);
-        let wait = if is_room_short { Some(Duration::ZERO) } else { image.settings().gone_after };
-        let Some(wait) = wait else { return };
+    /// Does what `auto.gone.after.ms` says.
+    fn excuse_absent(&mut self, draft: &Draft, unheard: &mut Vec<&Broker>) {
+        let Some(wait) = draft.image().settings().gone_after else { return };
         let excused_at = |it: &Broker| match it.is_live() {
             true => draft.history.unchanged_for(it, wait).max(self.answers_due(draft)),
             false => draft.history.unchanged_for(it, wait),
         };
-        let excused = Vec::from_iter(unheard.extract_if(.., |it| excused_at(it) <= now).map(Broker::id));
+        unheard.retain(|it| draft.now() < excused_at(it));
         self.due = unheard.iter().map(|it| excused_at(it)).min();
-        if is_room_short && !excused.is_empty() {
-            let whom = words::brokers(&excused);
-            draft.note(format!(
-                "records expire again without word from {whom}, since a disk is short of room"
-            ));
-        }
     }
 
     fn answers_due(&self, draft: &Draft) -> Moment {

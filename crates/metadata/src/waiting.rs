@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, PartitionId};
 
-use crate::{BrokerState, Image, Partition, Replica};
+use crate::{Broker, BrokerState, Image, Partition, Replica};
 
 impl Image {
     /// The brokers that may hold a log of the partition, and are not in sync. They cannot win an election, but are heard.
@@ -41,11 +41,33 @@ impl Image {
         unheard.into_iter().flatten().copied()
     }
 
-    /// All such brokers, each with the number of partitions that wait for it.
+    /// The largest [`Partition::lowest_min_isr`] for which lost decisions could have put a whole ISR on the unheard brokers.
+    /// The old replicas of such a partition would give its offsets out again, so they elect no leader.
+    ///
+    /// An ISR of two is not on one broker, nor in one rack of three or more. So one dead machine or rack stops only the
+    /// partitions that have a single copy.
+    pub fn unheard_could_hold(&self) -> usize {
+        let mut racks = self.unheard().iter().filter_map(|&id| self.broker(id)).map(Broker::rack);
+        let Some(first) = racks.next() else { return 0 };
+        let has_three_racks = || {
+            let present = self.brokers().filter(|it| !self.is_gone(it.id()));
+            BTreeSet::from_iter(present.map(Broker::rack)).len() >= 3
+        };
+        if self.unheard().len() == 1 || racks.all(|it| it == first) && has_three_racks() { 1 } else { 2 }
+    }
+
+    /// The absent brokers that elections wait for, each with the number of partitions that wait for it.
     pub fn awaited(&self) -> BTreeMap<BrokerId, usize> {
         let mut counts = BTreeMap::new();
         for broker in self.partitions().flat_map(|(_, partition)| self.awaited_by(partition)) {
             *counts.entry(broker).or_default() += 1;
+        }
+        let held = self.unheard_could_hold();
+        let waiting =
+            self.partitions().filter(|(_, it)| it.leader.is_none() && it.lowest_min_isr() <= held).count();
+        let is_absent = |&broker: &BrokerId| self.broker_state(broker).is_some_and(BrokerState::is_absent);
+        for broker in self.unheard().iter().copied().filter(|it| waiting > 0 && is_absent(it)) {
+            counts.entry(broker).and_modify(|it| *it = waiting.max(*it)).or_insert(waiting);
         }
         counts
     }
@@ -94,6 +116,9 @@ impl Image {
             )
         } else if up.is_empty() {
             format!("waiting for {} to return: no in-sync replica is up", list(&down, "or"))
+        } else if awaited.is_empty() && partition.lowest_min_isr() <= self.unheard_could_hold() {
+            let unheard = list(&Vec::from_iter(self.unheard().iter().copied()), "and");
+            format!("waiting to hear from {unheard} since the blackout: the partition may have moved there")
         } else if awaited.is_empty() {
             let hearing = format!("waiting to hear how far the log reaches on {}", list(&up, "and"));
             let hearing = match down.is_empty() {

@@ -182,7 +182,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
                 words::brokers(&unheard)
             ),
             &format!(
-                "That ends by itself once a disk runs short. If no voter's disk was put back to a snapshot, `shoal gone {ids}` ends it now."
+                "Disks fill meanwhile. Bring back what is missing, or, if no voter's disk was put back to a snapshot, give `shoal gone {ids}`."
             ),
         );
     }
@@ -228,8 +228,9 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             );
         }
         let leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());
+        let held = from.image.unheard_could_hold();
         let (only_awaits, id) = leaderless
-            .map(|(id, it)| (!from.image.awaited_by(it).is_empty(), id))
+            .map(|(id, it)| (it.lowest_min_isr() <= held || !from.image.awaited_by(it).is_empty(), id))
             .min()
             .expect("it was counted");
         let (name, why) = (words::partitions(from.image, &[id]), from.image.waiting_for(id));

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch};
-use shoal_metadata::{Admin, LogReport, RefusalKind, Request};
+use shoal_base::{BrokerId, LeaderEpoch, Versions};
+use shoal_metadata::{Admin, LogReport, NewPartitions, RefusalKind, Request};
 
-use crate::world::{P, World};
+use crate::world::{P, World, ids};
 
 const AN_HOUR: u64 = 3_600_000;
 
@@ -161,22 +161,60 @@ fn an_heir_keeps_its_replica_state_but_not_its_epoch() {
     assert_eq!(world.show(), "1 2? 3");
 }
 
-#[test]
-fn a_dead_broker_holds_expiry_after_a_blackout_only_until_a_disk_runs_short() {
-    let mut world = world();
-    world.admin(Admin::RaiseVersion(shoal_base::Versions::SUPPORTED.newest)).unwrap();
-    for heard in [Vec::new(), crate::world::ids(0..3)] {
-        world.controller.handle_witnesses(true, heard);
-        world.commit();
-    }
-    world.fence([3]);
+/// Every broker but the `dead` restarts, and is heard.
+fn blackout(world: &mut World, dead: &[i32]) {
+    world.admin(Admin::RaiseVersion(Versions::SUPPORTED.newest)).unwrap();
+    world.controller.handle_witnesses(true, Vec::new());
+    world.commit();
+    let back = Vec::from_iter(world.image.brokers().map(|it| it.id().0).filter(|id| !dead.contains(id)));
+    world.restart(back.iter().copied());
+    world.controller.handle_witnesses(true, ids(back));
+    world.commit();
+    world.fence(dead.iter().copied());
     world.replace_controller();
+}
+
+#[test]
+fn a_dead_broker_holds_expiry_after_a_blackout_however_full_a_disk_is() {
+    let mut world = world();
+    blackout(&mut world, &[3]);
     world.capacities.insert(BrokerId(1), 1000);
-    for (bytes, is_held) in [(500, true), (950, false)] {
+    for bytes in [500, 950] {
         world.sizes.insert(P, bytes);
         world.report_disks();
         world.wait(AN_HOUR);
-        assert_eq!(world.image.holds_expiry(), is_held);
+        assert!(world.image.holds_expiry());
+    }
+    world.admin(gone(&world, 3)).unwrap();
+    assert!(!world.image.holds_expiry());
+}
+
+#[test]
+fn an_election_after_a_blackout_waits_while_the_unheard_could_hold_a_whole_isr() {
+    // Broker n stands in rack n % racks.
+    let table: [(i32, &[i32], &[i32], bool); 7] = [
+        (3, &[1, 2], &[4], false),
+        (1, &[1, 2], &[4], false),
+        (3, &[1, 2], &[3, 6], false),
+        (3, &[1, 2], &[4, 5], true),
+        (2, &[1, 2], &[3, 5], true),
+        (1, &[1, 2], &[3, 4], true),
+        (3, &[1], &[4], true),
+    ];
+    for (racks, replicas, dead, waits) in table {
+        let mut world = World::new(7, racks);
+        world.create_as("t", NewPartitions::Assigned(vec![ids(replicas.iter().copied())])).unwrap();
+        blackout(&mut world, dead);
+        let reports = Vec::from_iter(replicas.iter().map(|&it| (it, 0, 5)));
+        report_for_long(&mut world, &reports);
+        assert_eq!(world.p().leader.is_none(), waits, "{replicas:?} without {dead:?}, in {racks} racks");
+        if waits {
+            assert!(world.image.awaited().into_keys().eq(ids(dead.iter().copied())));
+            assert!(world.image.waiting_for(P).unwrap().starts_with("waiting to hear from broker"));
+            world.admin(gone(&world, dead[0])).unwrap();
+            report_for_long(&mut world, &reports);
+            assert!(world.p().leader.is_some());
+        }
     }
 }
 

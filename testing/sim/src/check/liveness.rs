@@ -3,7 +3,7 @@
 //! The first has conditions, which are judged here from the faults themselves and never from what the
 //! brokers believe. `progress` asks for more, of a cluster that is left in peace.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
@@ -46,6 +46,8 @@ pub struct Liveness {
     was_given_up: Vec<bool>,
     /// By broker: whether it has been steady beside a majority of the voters, which has lasted since.
     had_its_say: Vec<bool>,
+    /// By broker: when the metadata last listed it as unheard since a blackout.
+    unheard_at: Vec<Option<Duration>>,
     /// The first and the last sight of a fenced voter, with no gap that a controller is sure to have noticed.
     voters_fenced: Option<(Duration, Duration)>,
     /// Since when enough of the voters of the day have been among those.
@@ -63,6 +65,7 @@ impl Liveness {
         Self {
             excused_since: never.clone(),
             steady_since: never.clone(),
+            unheard_at: never.clone(),
             kept_out_at: never,
             has_exited: vec![false; brokers],
             was_given_up: vec![false; brokers],
@@ -93,6 +96,9 @@ impl World {
             let is_excused = self.goes_on_in_time() || self.checks.order.newest.is_gone(broker);
             let since = &mut self.checks.liveness.excused_since[broker.0 as usize];
             *since = is_excused.then(|| since.unwrap_or(now));
+            if self.checks.order.newest.unheard().contains(&broker) {
+                self.checks.liveness.unheard_at[broker.0 as usize] = Some(now);
+            }
             if self.is_kept_from_its_address(broker) || self.has_used_up_its_disk(broker) {
                 self.checks.liveness.kept_out_at[broker.0 as usize] = Some(now);
             }
@@ -247,6 +253,7 @@ impl World {
             if self.now - outage.0 > NEW_LEADER_WITHIN
                 && self.has_successor(id, partition)
                 && !self.may_have_moved(&image, id, partition)
+                && !self.awaits_the_unheard(partition)
                 && self.has_steady_majority()
             {
                 broken!(
@@ -257,6 +264,27 @@ impl World {
                 );
             }
         }
+    }
+
+    /// The brokers that have had no time to speak since a blackout, and are not given up, could hold a whole ISR.
+    fn awaits_the_unheard(&self, partition: &Partition) -> bool {
+        let is_silent = |&broker: &BrokerId| {
+            let unheard_at = self.checks.liveness.unheard_at[broker.0 as usize];
+            unheard_at.is_some_and(|at| self.now - at <= NEW_LEADER_WITHIN)
+                && !self.is_steady(broker)
+                && !self.is_excused(broker)
+        };
+        let silent = Vec::from_iter(self.brokers().filter(is_silent));
+        let racks =
+            |brokers: &[BrokerId]| BTreeSet::from_iter(brokers.iter().map(|&it| self.rack_of(it))).len();
+        let image = &self.checks.order.newest;
+        let present = Vec::from_iter(image.brokers().map(|it| it.id()).filter(|&it| !image.is_gone(it)));
+        partition.leader.is_none()
+            && match silent.len() {
+                0 => false,
+                1 => partition.lowest_min_isr() == 1,
+                _ => partition.lowest_min_isr() == 1 || racks(&silent) > 1 || racks(&present) < 3,
+            }
     }
 
     /// Decisions are known to be lost, and a broker without a replica on record may have the latest log. Either it has one

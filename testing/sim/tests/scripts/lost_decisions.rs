@@ -2,7 +2,7 @@
 
 use shoal_base::BrokerId;
 use shoal_metadata::Topic;
-use shoal_sim::{Bookmark, Drive, JobKind, Sim, TopicPartition, secs};
+use shoal_sim::{Bookmark, Drive, JobKind, Setup, Sim, TopicPartition, secs};
 
 use crate::cast::*;
 use crate::restores::back_up;
@@ -136,9 +136,54 @@ fn old_replicas_do_not_lead_if_any_broker_that_is_up_knows_of_lost_decisions() {
 }
 
 #[test]
-#[should_panic(expected = "the old replicas lead")]
 fn old_replicas_wait_though_no_broker_that_is_up_knows_better() {
     forget_a_move(&[A, B, C]);
+}
+
+#[test]
+fn a_rack_that_stays_dead_after_a_blackout_stops_no_partition_that_has_no_replica_there() {
+    apart_on(Setup { racks: 5, ..Setup::of(8) }, async |sim| {
+        let (_, mut producer) = written(sim, "t", &[A, B]).await;
+        let dead = sim.rack_of(C);
+        blackout(sim);
+        start_all_but(sim, &dead);
+        sim.sleep(secs(5)).await;
+        sim.excuse_absent_voters().await.unwrap();
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+        assert!(sim.image().unheard().contains(&C) && sim.image().holds_expiry());
+    });
+}
+
+/// A limit: `journal/bugs/voters-go-back-beside-one-dead-machine.md`. Until A returns, both histories look the same.
+#[test]
+fn one_dead_machine_is_not_waited_for_and_sets_aside_what_all_others_have_forgotten() {
+    for have_gone_back in [false, true] {
+        apart_on(Setup::of(6), async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[BrokerId(0), BrokerId(1)]).await;
+            let backups = back_up(sim);
+            if have_gone_back {
+                sim.reassign(&partition, Some(&[BrokerId(0), A])).await.unwrap();
+                sim.sleep(secs(5)).await;
+                assert_eq!(producer.write().await, 1);
+                sim.sleep(secs(3)).await;
+            }
+            blackout(sim);
+            if have_gone_back {
+                sim.waive_all();
+                sim.restore_all_metadata(&backups[..A.0 as usize]);
+                backups[..A.0 as usize].iter().for_each(|backup| sim.restore(backup, &[Drive::Logs]));
+            }
+            start_all_but(sim, &[A]);
+            let mut another = sim.producer(&partition).await;
+            assert_eq!(sim.within(FAILOVER, "writes resume", another.write()).await, 1);
+            assert_eq!(sim.image().losses().open(), 0);
+            sim.start(A);
+            sim.sleep(FOR_GOOD).await;
+            let image = sim.image();
+            assert_eq!(image.losses().are_settings_in_doubt(), have_gone_back);
+            assert_eq!(image.broker(A).unwrap().set_aside.committed_files, u32::from(have_gone_back));
+        });
+    }
 }
 
 #[test]
