@@ -4,3 +4,4 @@
 |---|---|---|
 | `a_dead_broker_holds_expiry_after_a_blackout_only_until_a_disk_runs_short` | Replaced by `a_dead_broker_holds_expiry_after_a_blackout_however_full_a_disk_is` | [That excuse is deleted](../waiting-for-a-later-isr.md). The new test demands the hold at both sizes, and its end by `shoal gone`. |
 | The simulator's check of a new leader within 15 s | One more exception, `awaits_the_unheard` | P23 is narrower. The exception covers only brokers that have not been well for 15 s, and are not gone. |
+| Three scripts of `forgotten_uploads.rs`, and `the_second_copy_of_a_partition_that_is_being_widened_does_not_lead_on_its_own_word` | An operator says that the dead broker is gone. No assertion has changed. | Their partition has a single copy, which now waits for any broker that is unheard since a blackout. |

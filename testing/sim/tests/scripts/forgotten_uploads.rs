@@ -28,9 +28,12 @@ async fn forget_a_move(sim: &Sim) -> TopicPartition {
     partition
 }
 
+/// A single copy waits for any broker that is unheard since a blackout.
 async fn go_on_without_b(sim: &Sim) {
     sim.all_but(&[B]).into_iter().for_each(|broker| sim.start(broker));
-    sim.sleep(secs(8)).await;
+    sim.sleep(secs(6)).await;
+    sim.say_gone(B).await.unwrap();
+    sim.sleep(secs(2)).await;
 }
 
 async fn expect_them_set_aside(sim: &Sim) {

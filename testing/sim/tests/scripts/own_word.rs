@@ -26,6 +26,7 @@ fn the_second_copy_of_a_partition_that_is_being_widened_does_not_lead_on_its_own
         sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
         assert!(waiting_for(sim, &partition).starts_with("waiting for broker 5 to return"));
 
+        sim.say_gone(C).await.unwrap();
         sim.start(A);
         assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, last + 1);
     });
