@@ -172,3 +172,4 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
+- [cases-by-subject](cases-by-subject.md): 927 cases filed by subject, with their marks beside them.

@@ -2,7 +2,7 @@
 
 **The problem.** The Compose file and the StatefulSet promise that a client outside can reach the brokers, and nothing had ever run either. No machine of ours has a container runtime.
 
-Most of what can be wrong in such a file is Shoal's own part: a variable's name, an advertised address, a probe, the order of a rollout. So `lab/cases/containers.py` reads the files themselves, and gives each broker
+Most of what can be wrong in such a file is Shoal's own part: a variable's name, an advertised address, a probe, the order of a rollout. So `lab/cases/operations/deployment.py` reads the files themselves, and gives each broker
 a network, an `/etc/hosts` and a `/dev/shm` of its own, the image's user, and only the file's variables. It runs the commands of the file's comment. kcat then writes and reads as a user whose packets reach only the published ports.
 
 | Tried | Result |

@@ -13,11 +13,11 @@ No simulator, audit or planted bug reached the crate `mirror`. Release 0.3.0 had
 
 - **The simulator.** The crate is a client on tokio, with real sockets and an object store. It would have to be rewritten as a state machine, or the simulator's own mirror would be tested in its place. That was not tried.
 - **Signals at random times.** The independent check of 0.3.0 had such a storm. A pause by the clock almost never falls between the planning of a rare change and its sending, which is where the fences matter.
-- **Signals at chosen requests,** which was chosen. `lab/cases/trapped.c` is preloaded into the unchanged command. It kills or pauses it just before its Nth request, or its first of some kind, or lets one kind fail.
+- **Signals at chosen requests,** which was chosen. `lab/cases/programs/preload/trapped.c` is preloaded into the unchanged command. It kills or pauses it just before its Nth request, or its first of some kind, or lets one kind fail.
 
 ## What it does
 
-`lab/cases/copy_storm.py` runs two clusters with logins and object stores. Each transaction spans a plain, a compacted and two tiered topics, and one that is compacted and later tiered, since no topic may be both at one time.
+`lab/cases/mirror/storm.py` runs two clusters with logins and object stores. Each transaction spans a plain, a compacted and two tiered topics, and one that is compacted and later tiered, since no topic may be both at one time.
 
 A seed orders the faults, and each comes once: a crash and a pause of a broker on either side, two mirrors that are killed and two that are paused, and an absence that lasts until compaction has purged tombstones that the copy lacks.
 Beside each runs a backup with a trap of its own, sometimes after an object was damaged. Six mirrors are then paused, each before another kind of change, and go on once the promoted cluster is in use.

@@ -74,7 +74,7 @@ All 302 cases of that commit ran, each once, and each reached its verdict. Those
 | Cases | Result |
 |---|---|
 | The 280 that are expected to hold | All held. |
-| The 22 that are [expected to fail](../lab/cases/known-failures.txt) | 21 failed. `busy-partition-never-catches-up`, which is marked as a matter of luck, held. |
+| The 22 that are expected to fail | 21 failed. `busy-partition-never-catches-up`, which is marked as a matter of luck, held. |
 | Two that were added after `4764f56`, for bugs that other independent checks found in it | Both failed on `4764f56`, and both lose acknowledged records. They are [`stale-proof-after-a-freeze`](bugs/stale-proof-after-a-freeze.md) and [`leap-into-a-dispute`](bugs/clocks-wrong-together.md). |
 
 In `restore-strands-consumers` the Java consumer read none of its 20 partitions, where it had read 13 when [that bug](bugs/restore-strands-consumers.md) was found.

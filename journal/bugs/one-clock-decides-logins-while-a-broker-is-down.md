@@ -10,6 +10,6 @@
 
 **The fix.** It lapses only if most of the clocks in hand are nearer to the broker's own.
 
-**The tests.** `but_it_does_while_one_of_its_clocks_answers`, and the three cases of `lab/cases/one_wrong_clock.py`. All failed before.
+**The tests.** `but_it_does_while_one_of_its_clocks_answers`, and the three cases of a stopped broker in `lab/cases/security/clocks.py`. All failed before.
 
 **The cost.** None that we know of.

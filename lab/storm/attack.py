@@ -8,8 +8,8 @@ import struct
 import sys
 import time
 
-from doors import apart, flood
-from rig import Cluster, frame, host
+from support.floods import apart, flood
+from support.rig import Cluster, frame, host
 
 Cluster.network = "10.9.0"
 ADDRESS, TARGET, SECONDS = "10.9.0.253", host(int(sys.argv[1])), float(sys.argv[2])

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from nemesis import CUTS
-from rig import host
+from support.rig import host
 from shoal_rig.disk import put_back
 from shoal_rig.shell import sh, until
 from talk import in_sync, note, now, producer_id

@@ -7,7 +7,7 @@ import struct
 from contextlib import suppress
 from pathlib import Path
 
-from rig import connect, frame
+from support.rig import connect, frame
 from shoal_rig.client import call
 from shoal_rig.codec import NO_ANSWER, batch, string
 from shoal_rig.codec import listing

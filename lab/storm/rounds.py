@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from rig import Cluster
+from support.rig import Cluster
 from shoal_rig.shell import PRIVATE, sh
 
 

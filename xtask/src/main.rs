@@ -23,7 +23,7 @@ name a task:
   cargo xtask fetch            only fetch what the tests need
   cargo xtask python           only lint and type-check the Python
   cargo xtask fresh [NUMBER]   try new inputs in the property tests, the simulator and the fuzzers, which CI never does
-  cargo xtask cases [CASES]    show on real processes that the known bugs stay fixed (see lab/cases/cases)
+  cargo xtask cases [WORDS]    run every case on real processes, or those of a subject, a file or a name
   cargo xtask bugs             write the index of bugs and docs/known-issues.md from journal/bugs/*.md
   cargo xtask old-clusters     build the commits whose folders are no longer opened, and mirror a cluster of each
   cargo xtask package          build a static tarball and a Debian package, in target/dist

@@ -79,12 +79,12 @@ fn the_manuals_index_names_every_page() {
 
 #[test]
 fn the_promises_name_only_cases_that_exist() {
-    let files = fs::read_dir(root().join("lab/cases")).unwrap().map(|file| file.unwrap().path());
-    let sources = String::from_iter(files.filter_map(|file| fs::read_to_string(file).ok()));
+    let listed = Command::new(root().join("lab/cases/cases")).arg("--list").output().unwrap();
+    let cases = String::from_utf8(listed.stdout).unwrap();
     let promises = fs::read_to_string(root().join("docs/promises.md")).unwrap();
     let lists = promises.split(" case: ").skip(1).filter_map(|rest| rest.split([';', '|']).next());
     for case in lists.flat_map(|list| list.split([' ', ','])).filter(|word| word.contains('-')) {
-        assert!(sources.contains(&format!("@case\ndef {}(", case.replace('-', "_"))), "no case is {case}");
+        assert!(cases.lines().any(|it| it == case), "no case is {case}");
     }
 }
 

@@ -9,13 +9,12 @@ use super::{UNSHOWN, pages, read_all};
 use crate::{output, root};
 
 fn failing_cases() -> BTreeSet<String> {
-    cases_in("known-failures.txt")
+    cases_in("--failing")
 }
 
-fn cases_in(list: &str) -> BTreeSet<String> {
-    let list = fs::read_to_string(root().join("lab/cases").join(list)).unwrap();
-    let names = list.lines().filter_map(|line| line.split([' ', ':', '#']).next());
-    names.filter(|name| !name.is_empty()).map(String::from).collect()
+fn cases_in(filter: &str) -> BTreeSet<String> {
+    let mut list = Command::new(root().join("lab/cases/cases"));
+    output(list.args(["--list", filter])).unwrap().lines().map(String::from).collect()
 }
 
 /// The file and the name of each function whose last attribute begins so.
@@ -68,10 +67,8 @@ fn every_case_that_is_expected_to_fail_has_an_open_bug() {
 
 #[test]
 fn every_fixed_loss_or_wrong_answer_has_a_test_that_ci_runs() {
-    let (cases, tests) = (
-        &cases_in("every-run.txt") - &failing_cases(),
-        ["test]", "tokio::test"].map(functions_with).concat(),
-    );
+    let (cases, tests) =
+        (&cases_in("--ci") - &failing_cases(), ["test]", "tokio::test"].map(functions_with).concat());
     let is_run = |words: &str| {
         let wanted = words.rsplit("::").next().unwrap();
         let is_meant = |(file, name): &(String, String)| match wanted.strip_suffix('…') {
@@ -87,8 +84,5 @@ fn every_fixed_loss_or_wrong_answer_has_a_test_that_ci_runs() {
     let fixed =
         read_all().unwrap().into_iter().filter(|bug| bug.status.ends_with("fixed") && bug.kind <= "B");
     let untested = Vec::from_iter(fixed.map(|bug| bug.name).filter(has_none));
-    assert!(
-        untested.is_empty(),
-        "name a Rust test in each entry, or add its case to every-run.txt: {untested:#?}"
-    );
+    assert!(untested.is_empty(), "name a Rust test in each entry, or mark its case `ci=True`: {untested:#?}");
 }

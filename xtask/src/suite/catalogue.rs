@@ -68,7 +68,7 @@ pub fn as_root(tests: fn() -> Result<Vec<Test>>) -> Result<Vec<Test>> {
 
 /// With three short audits, and a short run of the harder target.
 pub fn cases_of_every_run() -> Result<Vec<Test>> {
-    let mut tests = cases("target/debug/shoal", "--every-run --known-failures")?;
+    let mut tests = cases("target/debug/shoal", "--ci")?;
     for (name, flags) in [
         ("audit", "--seed 1 --seconds 75 --flood 2000"),
         (

@@ -10,7 +10,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 
-/** For lab/cases/stock_admins.py. */
+/** For lab/cases/admin/stock_admins.py. */
 public class LongLivedAdmin {
     public static void main(String[] arguments) throws InterruptedException {
         try (var admin = Admin.create(Map.<String, Object>of("bootstrap.servers", arguments[0]))) {

@@ -1,4 +1,4 @@
-//! A folder that an earlier version has left is read as that version read it. `lab/cases/upgrade` does more, with both binaries.
+//! A folder that an earlier version has left is read as that version read it. `lab/cases/upgrade/stories` does more, with both binaries.
 
 use std::fs;
 

@@ -1,4 +1,4 @@
-// A long-lived admin client of KafkaJS, for lab/cases/stock_admins.py.
+// A long-lived admin client of KafkaJS, for lab/cases/admin/stock_admins.py.
 
 const { createInterface } = require('readline')
 const { ConfigResourceTypes, Kafka, logLevel } = require('kafkajs')

@@ -1,4 +1,4 @@
-"""A long-lived admin client of librdkafka, for lab/cases/stock_admins.py."""
+"""A long-lived admin client of librdkafka, for lab/cases/admin/stock_admins.py."""
 
 import sys
 

@@ -1,4 +1,4 @@
-// A long-lived admin client of Sarama or franz-go, for lab/cases/stock_admins.py.
+// A long-lived admin client of Sarama or franz-go, for lab/cases/admin/stock_admins.py.
 package main
 
 import (

@@ -1,0 +1,191 @@
+"""Backups of a standby."""
+
+import itertools
+import threading
+import time
+from collections import Counter
+
+from confluent_kafka import Producer
+from shoal_rig.shell import sh, until
+from support.commands import addresses, do, put_lines, said
+from support.groups import committed, member, take
+from support.paths import LAST_RELEASE
+from support.rig import FAULT, case
+from support.standbys import mirror, second_cluster
+from support.stock_clients import EAGER, everything, last_values, servers
+from support.stories import back_up_between_markers, lose_site_amid_a_backlog, output_lags
+from support.transactions import backlog, begin, committed_values, producer, transact
+
+
+@case(ci=True)
+def backup_of_a_standby_hides_its_flaw(cluster):
+    """M4, N83. A standby that is known to have missed a tombstone is backed up. In the control it is made again first."""
+    cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}")
+    (writer := Producer(servers(cluster))).produce("t", "v", "gone"), writer.flush(20)
+    do(second := second_cluster(cluster), copy := f"mirror --once --from {addresses(cluster)}")
+    writer.produce("t", None, "gone")
+    for _ in range(100):
+        writer.produce("t", "v", "other"), writer.flush(20), time.sleep(0.2)
+    second.cli(copy)
+    assert second.cli(f"mirror verify --from {addresses(cluster)}").returncode, "the copy has no flaw"
+    FAULT or (do(second, "topic delete t --yes"), do(second, copy))
+    if (made := second.cli(f"backup --to {cluster.folder}/backups")).returncode or "warning" in made.stderr:
+        return None
+    do(cluster, "topic delete t --yes"), do(cluster, f"restore --from {cluster.folder}/backups")
+    return b"gone" in last_values(cluster, "t") and f"the deleted key is back: {said(made)}"
+
+
+def unless_backed_up_whole(cluster, standbys_program, is_slow):
+    made = back_up_between_markers(cluster, standbys_program, is_slow)
+    [do(cluster, f"restore --from {cluster.folder}/backups --topics t,u") for _ in range(2)]
+    until(10, lambda: committed_values(cluster, "u"))
+    found = [it for it in "tu" if "both" in committed_values(cluster, it)]
+    return len(found) < 2 and f"the transaction is restored only in {found}: {said(made)}"
+
+
+@case(ci=True)
+def backup_of_a_standby_may_tear_a_transaction(cluster):
+    """M8. In the control both markers are copied."""
+    return unless_backed_up_whole(cluster, cluster.shoal, FAULT)
+
+
+@case(fails="restored only in .* may hold a transaction in part")
+def backup_of_an_unsure_standby_only_warns(cluster):
+    """M8. The same at an upgraded standby whose version is not raised yet. In the control it has version 11."""
+    return unless_backed_up_whole(cluster, LAST_RELEASE if FAULT else cluster.shoal, is_slow=True)
+
+
+@case
+def backups_of_a_busy_standby_are_whole(cluster):
+    """M8. A standby is backed up eight times while four producers commit. In the control they have stopped."""
+    cluster.grow(1), cluster.create("t", "--partitions 6")
+    running, stop = mirror(addresses(cluster), second := second_cluster(cluster)), threading.Event()
+    writers = [threading.Thread(target=transact, args=(servers(cluster), it, "t", stop)) for it in "abcd"]
+    [it.start() for it in writers]
+    try:
+        assert until(90, lambda: len(second.cli("consume t").stdout.splitlines()) > 100), "nothing is copied"
+        FAULT or (stop.set(), time.sleep(5))
+        [do(second, f"backup --to {cluster.folder}/backups") for _ in range(8)]
+    finally:
+        stop.set(), [it.join() for it in writers], running.kill()
+    for number in range(1, 9):
+        do(cluster, "topic delete t --yes")
+        do(cluster, f"restore --from {cluster.folder}/backups --topics t --backup {number}"), time.sleep(6)
+        read = Counter(it[2].decode() for it in everything(servers(cluster), "t").values())
+        assert read, "nothing is restored"
+        if torn := {name: count for name, count in read.items() if count != int(name.split()[2])}:
+            return f"backup {number} has a part of these transactions: {torn}"
+
+
+@case(ci=True)
+def backup_of_a_standby_keeps_a_moved_groups_place(cluster):
+    """M5. A group moves ahead of its invoices, and the standby is backed up. In the control the group has not committed there."""
+    running, second = output_lags(cluster)
+    put_lines(cluster, "t", [100])
+    assert take(moved := member(servers(second), **{"enable.auto.commit": False}), 1) == [100]
+    FAULT and moved.commit(asynchronous=False)
+    moved.close(), running.kill(), cluster.end(1, 2, 3, 4), sh("nft flush ruleset")
+    do(second, f"backup --to {(store := cluster.folder / 'backups')}"), do(second, "mirror promote --force --yes")
+    safe = committed(servers(second))[0]
+    [do(second, f"topic delete {it} --yes") for it in ("t", "out")]
+    do(second, f"restore --from {store} --topics t,out")
+    if (found := committed(servers(second))[0]) > (made := len(second.read("out"))):
+        return f"the restored group goes on at {found}, with {made} invoices; the promotion took it back to {safe}"
+
+
+def unless_backed_up_after_a_backlog(cluster, is_once):
+    ours, cluster.shoal = cluster.shoal, LAST_RELEASE
+    cluster.grow(1)
+    cluster.shoal = ours
+    [cluster.create(it) for it in "tuv"]
+    second, slow = second_cluster(cluster), producer(cluster, "slow", **{"transaction.timeout.ms": 600_000})
+    begin(slow, "done", "v"), slow.commit_transaction(20)
+    begin(slow, "open", "v"), FAULT or slow.commit_transaction(20)
+    backlog(cluster)
+    if is_once:
+        do(second, f"mirror --once --from {addresses(cluster)}")
+    else:
+        mirror(addresses(cluster), second)
+    assert until(60, lambda: all(len(second.cli(f"consume {it}").stdout.splitlines()) >= 1200 for it in "tu"))
+    made = second.cli(f"backup --to {cluster.folder}/backups", seconds=90)
+    return made.returncode and f"all is copied, and: {said(made)}"
+
+
+@case
+def finished_backlog_fails_backups(cluster):
+    """A mirror of 0.3.0's cluster has caught up, beside one open transaction. In the control that has ended."""
+    return unless_backed_up_after_a_backlog(cluster, is_once=False)
+
+
+@case(ci=True)
+def single_copy_leaves_its_backlog_note(cluster):
+    """Likewise, with `mirror --once`."""
+    return unless_backed_up_after_a_backlog(cluster, is_once=True)
+
+
+@case
+def backup_of_a_standby_takes_the_unsafe_commit(cluster):
+    """M5, M6. Backups are made of the standby, and one is restored. In the control the copy has caught up."""
+    running, second = output_lags(cluster)
+    FAULT or (sh("nft flush ruleset"), until(60, lambda: second.read("out")))
+    do(second, f"backup --to {cluster.folder}/backups"), running.kill(), cluster.end(1, 2, 3, 4)
+    [do(second, f"topic delete {it} --yes") for it in ("t", "u", "out")]
+    do(second, f"restore --from {cluster.folder}/backups")
+    if len(redone := take(member(servers(second)), 100)) + len(second.read("out")) < 100:
+        return f"there is no invoice, and the group does {len(redone)} of 100 orders again"
+
+
+@case
+def backup_amid_a_backlog_passes_for_whole(cluster):
+    """M8. The standby is backed up after that. In the control it has caught up."""
+    made = lose_site_amid_a_backlog(cluster).cli(f"backup --to {cluster.folder}/backups", seconds=120)
+    return (made.returncode, "a backlog" in made.stdout + made.stderr) != (FAULT, FAULT) and said(made)
+
+
+def transact_without_rest(cluster, workers, seconds):
+    """Each worker begins a transaction as soon as its last has ended."""
+
+    def work(writer, delay):
+        time.sleep(delay)
+        for turn in itertools.count():
+            begin(writer, str(turn), "tu"[turn % 2]), time.sleep(seconds), writer.commit_transaction(30)
+
+    for it in range(workers):
+        threading.Thread(target=work, args=(producer(cluster, f"w{it}"), it * seconds / workers), daemon=True).start()
+
+
+@case(ci=True)
+def standby_beside_long_transactions_gets_no_backup(cluster):
+    """M4. The standby of a busy source of 0.3.0 is backed up three times. Transactions take 20 s, and in the control 2 s."""
+    ours, cluster.shoal = cluster.shoal, LAST_RELEASE
+    cluster.grow(1), cluster.create("t"), cluster.create("u")
+    cluster.shoal, store = ours, cluster.folder / "backups"
+    mirror(addresses(cluster), second := second_cluster(cluster))
+    transact_without_rest(cluster, 6, 20 if FAULT else 2), time.sleep(40)
+    for _ in range(3):
+        if not (made := second.cli(f"backup --to {store} --keep 1", seconds=70)).returncode:
+            return None
+    status = second.cli(f"mirror status --from {addresses(cluster)}").returncode
+    restored = said(second.cli(f"restore --from {store}"))[-50:]
+    return f"three backups fail, though the mirror's status ends with {status}: {said(made)} A restore: {restored}"
+
+
+@case(ci=True)
+def doubt_of_a_deleted_topic_fails_every_backup(cluster):
+    """M4. A copy has a hole, its topic is deleted at the source, and the standby catches up. The control keeps the topic."""
+    running, second = output_lags(cluster)
+    (
+        running.kill(),
+        put_lines(cluster, "t", range(100, 103)),
+        cluster.delete_records("t", 103),
+        put_lines(cluster, "t", [103, 104]),
+    )
+    mirror(addresses(cluster), second)
+    assert until(30, lambda: any("104" in it for it in second.read("t")))
+    FAULT and do(cluster, "topic delete t --yes")
+    sh("nft flush ruleset")
+    assert until(90, lambda: len(second.read("out")) == 100)
+    time.sleep(15)
+    made = second.cli(f"backup --to {cluster.folder}/backups", seconds=70)
+    status = second.cli(f"mirror status --from {addresses(cluster)}").returncode
+    return made.returncode and f"the standby has all, its status ends with {status}, and its backup says: {said(made)}"

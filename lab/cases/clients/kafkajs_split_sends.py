@@ -1,0 +1,319 @@
+"""A `send()` of KafkaJS that goes to several brokers."""
+
+import os
+import subprocess
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from shoal_rig.codec import pack, string
+from shoal_rig.shell import until
+from support.commands import addresses
+from support.groups import coordinator
+from support.paths import PROGRAMS, TARGET
+from support.placement import hand_over, lay_out, lead, place
+from support.rig import FAULT, ask, case
+from support.stock_clients import kafkajs
+
+TRANSACT_AFTER_A_MOVE = "transaction().then(it => it.send({{ topic: 't', messages: {} }}).then(() => it.commit()))"
+SENDER = """const { Kafka, Partitioners, logLevel } = require('kafkajs')
+const [brokers, name, traits, calls] = process.argv.slice(1)
+const is = (trait) => traits.split(' ').includes(trait)
+const kafka = new Kafka({ brokers: brokers.split(','), logLevel: logLevel.NOTHING })
+const producer = kafka.producer({
+  createPartitioner: Partitioners.DefaultPartitioner, idempotent: is('idempotent'), ...(is('once') && { retry: { retries: 0 } })
+})
+let isOver = false, call = 0
+process.stdin.on('end', () => (isOver = true)).resume()
+async function sends() {
+  while (!isOver && call < +calls) {
+    const id = call++, began = Date.now()
+    const values = [...Array(is('keyed') ? 6 : is('keyless') ? 4 : 1).keys()].map((n) => `${name}.${id}.${n}`)
+    const messages = values.map((value) => (is('keyless') ? { value } : { key: value, value }))
+    const outcome = await producer.send({ topic: 't', messages }).then(() => 'ok', (e) => e.type || e.name)
+    console.log(outcome, Date.now() - began, ...values)
+    await new Promise((wake) => setTimeout(wake, is('parallel') ? 100 * Math.random() : 10))
+  }
+}
+producer.connect().then(() => Promise.all([...Array(is('parallel') ? 20 : 1)].map(sends))).then(() => process.exit())"""
+
+
+class Sender:
+    def __init__(self, cluster, name, kind, calls=10**9):
+        self.out = cluster.folder / f"{name}.out"
+        self.process = subprocess.Popen(
+            ["node", "-e", SENDER, addresses(cluster), name, kind, str(calls)],
+            stdin=subprocess.PIPE,
+            stdout=self.out.open("w"),
+            env=os.environ | {"NODE_PATH": f"{TARGET}/node-client/node_modules"},
+        )
+
+    def wait(self):
+        assert self.process.wait(60) == 0
+        return [line.split() for line in self.out.read_text().splitlines()]
+
+    def end(self):
+        self.process.stdin.close()
+        return self.wait()
+
+
+def tally(cluster, sends):
+    stored = Counter(line.split()[-1] for line in cluster.read("t"))
+    confirmed = [value for outcome, _, *values in sends if outcome == "ok" for value in values]
+    return {
+        "confirmed": len(confirmed),
+        "lost": sum(not stored[value] for value in confirmed),
+        "doubled": sum(stored[value] > 1 for value in confirmed),
+        "failed sends": dict(Counter(outcome for outcome, *_ in sends if outcome != "ok")),
+    }
+
+
+def unless_clean(counts):
+    return (counts["lost"] or counts["doubled"] or counts["failed sends"]) and str(counts)
+
+
+def with_another_topic(cluster):
+    """Gives what moves the leader of that other topic. Those of `t` stay where they are."""
+    cluster.grow(3), cluster.create("t", "--partitions 3"), cluster.grow(4), place(cluster, "other", [4, 2, 3])
+    return lambda: (FAULT and cluster.stop(4), time.sleep(5))
+
+
+@case(ci=True)
+def another_topics_move_makes_kafkajs_lose_records(cluster):
+    """P2. KafkaJS sends four records without keys in each call. A broker that has no part in its topic is stopped."""
+    move = with_another_topic(cluster)
+    sender = Sender(cluster, "a", "keyless")
+    time.sleep(4), move()
+    return unless_clean(tally(cluster, sender.end()))
+
+
+@case
+def new_kafkajs_loses_records_after_a_move(cluster):
+    """P2. Ten such producers start one after another, 20 s after a restart is over, and each sends once."""
+    with_another_topic(cluster)()
+    FAULT and cluster.start(4)
+    assert cluster.healthy()
+    time.sleep(20)
+    return unless_clean(tally(cluster, [it for n in range(10) for it in Sender(cluster, f"p{n}", "keyless", 1).wait()]))
+
+
+def split_sends_through(cluster, stop):
+    cluster.grow(3), cluster.create("t", "--partitions 12")
+    kinds = [
+        "single",
+        "keyed",
+        "keyless",
+        "keyed parallel",
+        "keyless parallel",
+        "keyed idempotent",
+        "keyless idempotent",
+    ]
+    senders = {kind: Sender(cluster, kind.replace(" ", "-"), kind) for kind in kinds}
+    for broker in (1, 2, 3):
+        time.sleep(6)
+        if FAULT:
+            stop(broker), cluster.start(broker)
+            assert cluster.healthy()
+    time.sleep(10)
+    sends = {kind: sender.end() for kind, sender in senders.items()}
+    counts = {kind: tally(cluster, it) | {"goes on": it[-1][0] == "ok"} for kind, it in sends.items()}
+    wrong = {
+        kind: it
+        for kind, it in counts.items()
+        if it["lost"] or not it["goes on"] or kind == "single" and it["failed sends"]
+    }
+    return wrong and f"confirmed records are lost, or sends fail for no reason: {wrong}"
+
+
+@case
+def split_sends_lose_records_in_a_rolling_restart(cluster):
+    """P2. Seven producers of KafkaJS write with and without keys, idempotence and parallel sends, while each broker is restarted.
+    Each must go on, and one that sends a record at a time must see no error."""
+    return split_sends_through(cluster, cluster.stop)
+
+
+@case
+def split_sends_lose_records_in_crashes(cluster):
+    """The same, but the brokers are killed."""
+    return split_sends_through(cluster, lambda broker: (cluster.end(broker), time.sleep(3)))
+
+
+@case(ci=True)
+def needless_refusal_tears_a_transaction_of_kafkajs(cluster):
+    """X1. No fault. A leader is moved away while KafkaJS sends single records, and later back. The client then gets new metadata of its
+    own accord (here after 3 s, by default after 5 min), and sends four records without keys in each transaction.
+    In the control it sends nothing while the leader is away."""
+    cluster.grow(3), lay_out(cluster, "t", [1, 2, 3], [2, 3, 1], [3, 1, 2])
+    coordinator(cluster, "biller", 1), time.sleep(2)
+    step, confirmed = kafkajs([1, 2, 3], '{"transactionalId": "biller", "metadataMaxAge": 3000}'), []
+
+    def transact(count, **more):
+        values = [f"invoice-{len(confirmed) + n}" for n in range(count)]
+        assert (said := step(TRANSACT_AFTER_A_MOVE.format([{"value": it, **more} for it in values]))) == "ok", said
+        confirmed.extend(values)
+
+    transact(1, partition=0), hand_over(cluster, 3, [2, 1, 3]), time.sleep(0.2)
+    FAULT and transact(1, partition=0)
+    hand_over(cluster, 3, [1, 2, 3]), time.sleep(6)
+    transact(4), transact(4), time.sleep(2)
+    read = Counter(cluster.read("t"))
+    missing, twice = [it for it in confirmed if not read[it]], [it for it in confirmed if read[it] > 1]
+    return (missing or twice) and f"every commit is confirmed, but {missing} are lost, and {twice} are there twice"
+
+
+def kafkajs_loses_records(cluster, stop, *words, brokers=3):
+    cluster.grow(brokers), cluster.create("t", "--partitions 6")
+    environment = os.environ | {"NODE_PATH": f"{TARGET}/node-client/node_modules"}
+    with open(told := cluster.folder / "confirmed", "w") as out:
+        line = ["node", f"{PROGRAMS}/kafkajs/sender.js", addresses(cluster), *words]
+        sender = subprocess.Popen(line, stdin=subprocess.PIPE, stdout=out, env=environment)
+    for broker in (1, 2, 3) * 2:
+        time.sleep(6)
+        if FAULT:
+            stop(broker), cluster.start(broker)
+            assert cluster.healthy()
+    sender.stdin.close(), sender.wait(60)
+    assert len(confirmed := set(told.read_text().split())) > 600
+    missing = confirmed - set(cluster.read("t"))
+    return missing and f"{len(missing)} of {len(confirmed)} confirmed records are not in the log"
+
+
+@case
+def kafkajs_loses_records_in_a_rolling_restart(cluster):
+    """Stock KafkaJS sends to six partitions in each call, while each broker is stopped cleanly and started, twice."""
+    return kafkajs_loses_records(cluster, cluster.stop)
+
+
+@case
+def kafkajs_skips_records(cluster):
+    """The same, but the brokers are killed."""
+    return kafkajs_loses_records(cluster, lambda broker: (cluster.end(broker), time.sleep(3)))
+
+
+@case
+def idempotent_kafkajs_skips_records(cluster):
+    """They are stopped cleanly, and the producer is idempotent."""
+    return kafkajs_loses_records(cluster, cluster.stop, "idempotent")
+
+
+@case(fails="confirmed records are not in the log", flaky=True)
+def thinly_split_send_loses_records(cluster):
+    """They are stopped cleanly, and each of six brokers leads one partition."""
+    return kafkajs_loses_records(cluster, cluster.stop, brokers=6)
+
+
+@case(fails="confirmed records are not in the log", flaky=True)
+def thinly_split_send_skips_records(cluster):
+    """The same, but they are killed."""
+    return kafkajs_loses_records(cluster, lambda broker: (cluster.end(broker), time.sleep(3)), brokers=6)
+
+
+@case(ci=True)
+def first_split_send_after_a_move_loses_records(cluster):
+    """P2. KafkaJS has sent single records. A leader moves, and it then sends to two partitions at each broker.
+    In the control it has made such a send before the move too."""
+    cluster.grow(3), lay_out(cluster, "t", *[[1, 2, 3], [2, 3, 1], [3, 1, 2]] * 2)
+    step = kafkajs([1, 2, 3])
+    for partitions in range(6) if FAULT else ["0, 1, 2, 3, 4, 5"]:
+        assert step(f"send(to('t', 'early', {partitions}))") == "ok"
+    lead(cluster, [2, 1, 3]), time.sleep(3)
+    said = step("send(to('t', 'late', 0, 1, 2, 3, 4, 5))")
+    missing = sorted({f"late{n}" for n in range(6)} - set(cluster.read("t")))
+    return said == "ok" and missing and f"the send was confirmed, and {missing} are not in the log"
+
+
+@case
+def send_to_two_topics_loses_records(cluster):
+    """P2. Each sendBatch() goes to two partitions of t at broker 1, and two of another topic at broker 2.
+    One of t then moves to broker 2. In the control nothing moves."""
+    cluster.grow(3), lay_out(cluster, "t", *[[1, 2, 3]] * 2), lay_out(cluster, "other", *[[2, 3, 1]] * 2)
+    step = kafkajs([1, 2, 3])
+    both = "sendBatch({{ topicMessages: [to('t', '{0}', 0, 1), to('other', '{0}', 0, 1)] }})".format
+    assert step(both("early")) == "ok"
+    FAULT and lead(cluster, [2, 1, 3])
+    time.sleep(3)
+    said = step(both("late"))
+    missing = sorted({"late0", "late1"} - set(cluster.read("t")))
+    return said == "ok" and missing and f"the send was confirmed, and {missing} are not in the log"
+
+
+@case(fails="are not in the log", flaky=True)
+def bystander_lets_a_split_send_lose_records(cluster):
+    """P2. Brokers 1 and 2 each lead two partitions of t, and get both in each send. Twelve producers have also written
+    to a topic at broker 3. One leader of t moves. In the control they write only to t."""
+    cluster.grow(3), lay_out(cluster, "t", *[[1, 2, 3], [2, 3, 1]] * 2), place(cluster, "other", [3, 1, 2])
+    steps = [kafkajs([1, 2]) for _ in range(12)]
+    for step in steps:
+        assert not FAULT or step("send(to('other', 'early', 0))") == "ok"
+        assert step("send(to('t', 'early', 0, 1, 2, 3))") == "ok"
+    lead(cluster, [2, 1, 3]), time.sleep(3)
+    confirmed = [n for n, step in enumerate(steps) if step(f"send(to('t', '{n}.', 0, 1, 2, 3))") == "ok"]
+    missing = sorted({f"{n}.{it}" for n in confirmed for it in range(4)} - set(cluster.read("t")))
+    return missing and f"{len(confirmed)} sends were confirmed, and {missing} are not in the log"
+
+
+@case(ci=True)
+def added_partitions_fail_a_send_of_kafkajs(cluster):
+    """P59. A topic gets more partitions, and no leader moves. KafkaJS renews its metadata after 5 s, not 5 minutes."""
+    cluster.grow(3), cluster.create("t", "--partitions 6")
+    step = kafkajs([1, 2, 3], '{"metadataMaxAge": 5000}')
+    assert step("send(to('t', 'v', 0, 1, 2, 3, 4, 5))") == "ok"
+    FAULT and ask(1, 37, 0, pack("i", 1) + string("t") + pack("iiib", 9, -1, 5000, 0))
+    said = Counter(time.sleep(0.2) or step("send(to('t', 'v', 0, 1, 2, 3, 4, 5))") for _ in range(80))
+    return len(said) > 1 and f"sends fail in a healthy cluster: {dict(said)}"
+
+
+TRANSACT = """transaction().then(it => it.send(to('t', '{}', 0, 1, 2, 3, 4, 5)).then(() => it.commit(), \
+error => it.abort().catch(first => it.abort().catch(() => {{ throw Error(`abort: ${{first.message}}`) }})).then(() => {{ throw error }})))"""
+
+
+def transactional(cluster, home):
+    """Twelve producers whose coordinator is `home`. Gives what has each try a transaction, and abort it if its send fails."""
+    cluster.grow(3), lay_out(cluster, "t", *[[1, 2, 3], [2, 3, 1], [3, 1, 2]] * 2)
+    names = [name for name in map("p{}".format, range(99)) if coordinator(cluster, name, 1) == home][:12]
+    steps = [
+        kafkajs([1, 2, 3], f'{{"transactionalId": "{name}", "maxInFlightRequests": 1, "idempotent": true}}')
+        for name in names
+    ]
+
+    def transact(value):
+        with ThreadPoolExecutor(12) as pool:
+            return list(pool.map(lambda n: steps[n](TRANSACT.format(f"{value}.{n}.")), range(12)))
+
+    assert set(transact("early")) == {"ok"}
+    return transact
+
+
+@case(ci=True)
+def refused_metadata_ends_a_transactional_kafkajs(cluster):
+    """P59. One leader is moved away from the producers' coordinator, with every broker up. In the control nothing moves."""
+    transact = transactional(cluster, 1)
+    FAULT and lead(cluster, [2, 1, 3])
+    said = [time.sleep(0.5) or transact("late") for _ in range(10)]
+    stuck, aborts = [it for it in said[-1] if it != "ok"], {it for row in said for it in row if "abort:" in it}
+    return stuck and f"{len(stuck)} of 12 producers fail for good with {stuck[0]!r}, after {aborts}"
+
+
+def loses_records(cluster, transact):
+    confirmed = [n for n, said in enumerate(transact("late")) if said == "ok"]
+    time.sleep(3)
+    missing = sorted({f"late.{n}.{it}" for n in confirmed for it in range(6)} - set(cluster.read("t")))
+    return missing and f"{len(confirmed)} transactions were committed, and {missing} are not in the log"
+
+
+@case(fails="transactions were committed, and")
+def kafkajs_commits_half_a_split_send(cluster):
+    """P2. One leader moves between two transactions, with every broker up. In the control nothing moves."""
+    transact = transactional(cluster, 3)
+    FAULT and lead(cluster, [2, 1, 3])
+    return loses_records(cluster, transact)
+
+
+@case(ci=True)
+def send_after_a_refusal_commits_half_a_transaction(cluster):
+    """P2. Broker 1 is killed between two transactions. The next two fail, and it is back for the third. In the control it stays up."""
+    transact = transactional(cluster, 2)
+    if FAULT:
+        cluster.end(1), time.sleep(1), transact("failed"), transact("failed"), cluster.start(1)
+        assert until(20, lambda: cluster.http(1, "/readyz"))
+    return loses_records(cluster, transact)

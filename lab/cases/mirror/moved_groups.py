@@ -1,0 +1,175 @@
+"""Groups that move to the standby before its promotion."""
+
+import signal
+import time
+from contextlib import suppress
+
+from confluent_kafka import Consumer, KafkaException, TopicPartition
+from shoal_rig.codec import batch, string
+from shoal_rig.shell import sh, until
+from support.commands import addresses, do, put_lines, said
+from support.groups import commit, committed, coordinator, member, take
+from support.placement import place
+from support.rig import FAULT, ask, case, host
+from support.standbys import lags, mirror, second_cluster, standby
+from support.stock_clients import pad, servers
+from support.stories import output_lags
+from support.transactions import begin, commit_in_transaction, producer
+
+
+@case
+def moved_group_is_forgotten_in_a_failover(cluster):
+    """M6. As `moved-group-outruns-its-output`, but the standby's coordinator restarts before the group's first commit there."""
+    running, second = output_lags(cluster)
+    put_lines(cluster, "t", [100])
+    assert take(moved := member(servers(second), **{"enable.auto.commit": False}), 1) == [100]
+    if FAULT:
+        second.stop(home := coordinator(second, "g", 0)), second.start(home), second.healthy(10)
+
+    def commits():
+        moved.poll(0.5)
+        with suppress(KafkaException):
+            return moved.commit(offsets=[TopicPartition("t", 0, 101)], asynchronous=False)
+
+    assert until(40, commits), "the group cannot commit"
+    moved.close(), running.kill(), cluster.end(1, 2, 3, 4)
+    do(second, "mirror promote --force --yes")
+    if (found := committed(servers(second))[0]) != 0:
+        return f"the standby has {len(second.read('out'))} of 100 invoices, and the group goes on at {found}"
+
+
+@case
+def static_member_that_moves_during_the_first_copy_misses_records(cluster):
+    """M2. A consumer with group.instance.id is stopped, and is started at the copy 15 s later. Another topic is still being copied. The control has no instance id."""
+    (
+        cluster.grow(3),
+        cluster.create("t"),
+        cluster.create("large"),
+        put_lines(cluster, "t", range(100)),
+        pad(cluster, "large", 2000),
+    )
+    static = {"group.instance.id": "pod-0"} if FAULT else {}
+    reader = member(servers(cluster), **static)
+    assert take(reader, 20) == list(range(20))
+    reader.commit(asynchronous=False), do(cluster, "quota set --for-client * --consume 300000")  # a narrow link
+    mirror(addresses(cluster), second := second_cluster(cluster))
+    assert until(60, lambda: len(second.read("t")) == 100), "nothing is copied"
+    reader.close(), time.sleep(15)
+    assert lags(cluster, second)["large"] > 0, "the first copy has ended"
+    offsets = take(member(servers(second), **static, **{"auto.offset.reset": "latest"}), 80, first=50)
+    return offsets != list(range(20, 100)) and f"the group gets {len(offsets)} of the 80 records that it had not read"
+
+
+@case(ci=True)
+def group_that_moves_at_once_loses_its_place(cluster):
+    """M2. A consumer is restarted with Shoal's address, as it may "at any time after step 3". The control waits for 5 s in between."""
+    second, _ = standby(cluster, 1000)
+    reader, offsets = member(servers(cluster)), []
+    for _ in range(14):
+        offsets += take(reader, 50)
+        time.sleep(0.5)
+    reader.close(), time.sleep(0 if FAULT else 5)
+    offsets += take(member(servers(second)), 1000)
+    return offsets != list(range(1000)) and f"the group gets {len(offsets)} records for 1000"
+
+
+@case(ci=True)
+def mirror_overwrites_a_commit_of_a_group_that_has_moved(cluster):
+    """N82, N4. A group commits at the copy while the source stalls for 3 s."""
+    second, _ = standby(cluster, 100)
+    commit(servers(cluster), 10)
+    assert until(20, lambda: committed(servers(second))[0] == 10)
+    for offset in range(20, 25):
+        group = {"group.id": f"g{offset}"}
+        theirs, ours = (Consumer({**servers(it), **group}) for it in (cluster, second))
+        ours.committed([TopicPartition("t", 0)], 10)
+        theirs.commit(offsets=[TopicPartition("t", 0, offset)], asynchronous=False)
+        FAULT and [it.send_signal(signal.SIGSTOP) for it in cluster.running.values()]
+        time.sleep(2)
+        ours.commit(offsets=[TopicPartition("t", 0, 100)], asynchronous=False)
+        time.sleep(1)
+        [it.send_signal(signal.SIGCONT) for it in cluster.running.values()]
+        assert cluster.healthy()
+        time.sleep(4)
+        if (found := ours.committed([TopicPartition("t", 0)], 10)[0].offset) != 100:
+            return f"the group has committed 100 here, and is back at {found}"
+
+
+@case(ci=True)
+def early_consumer_skips_work_at_a_forced_promotion(cluster):
+    """M6. The copy of a running group's output lags, and the site is lost. The group fails over before the operator promotes, and in the control after."""
+    cluster.grow(4), place(cluster, "t", [1, 2, 3]), commit(servers(cluster), 0)
+    far = next(broker for broker in (4, 3) if broker != ask(1, 10, 0, string("g")).take("hi")[1])
+    place(cluster, "out", [far, 1, 2]), put_lines(cluster, "t", range(100))
+    running = mirror(addresses(cluster), second := second_cluster(cluster))
+    assert len(take(worker := member(servers(cluster), **{"enable.auto.commit": False}), 100)) == 100
+    assert until(30, lambda: len(second.read("t")) == 100 and committed(servers(second))[0] == 0)
+    time.sleep(3)
+    chain = "add table ip far; add chain ip far in { type filter hook input priority 0; }"
+    sh(f"nft '{chain}; add rule ip far in ip saddr {host(far)} tcp sport 9092 meta length > 20000 drop'")
+    assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
+    worker.commit(asynchronous=False), time.sleep(4), running.kill(), cluster.end(1, 2, 3, 4)
+    FAULT or do(second, "mirror promote --force --yes")
+    redone = take(moved := member(servers(second)), 100)
+    if second.cli("mirror promote --force --yes").returncode:
+        moved.close(), do(second, "mirror promote --force --yes")
+        moved = member(servers(second))
+    put_lines(second, "t", [100])
+    redone += take(moved, 101)
+    moved.close()
+    if len(redone) + (invoices := len(second.read("out"))) < 101:
+        return f"the standby has {invoices} of 100 invoices, and its group read only {redone} and committed {committed(servers(second))[0]}"
+
+
+@case
+def transactional_member_that_began_at_its_safe_commit_stays(cluster):
+    """M6. A member fails over before the promotion, and does 60 orders again in a transaction. In the control it is of the
+    classic protocol."""
+    running, second = output_lags(cluster)
+    running.kill(), cluster.end(1, 2, 3, 4)
+    settings = {"enable.auto.commit": False, "group.protocol": "consumer" if FAULT else "classic"}
+    assert take(worker := member(servers(second), **settings), 60, 40) == list(range(60))
+    commit_in_transaction(second, worker, 60), do(second, "mirror promote --force --yes")
+    return (found := committed(servers(second))[0]) != 60 and f"the group has done 60 orders, and goes on at {found}"
+
+
+@case(ci=True)
+def moving_group_repeats_beside_a_deleted_topic(cluster):
+    """M2. A group reads t and t-old by a pattern, and moves while the mirror runs and u has an open transaction. The control keeps t-old."""
+    cluster.grow(3), [cluster.create(it) for it in ("t", "t-old", "u")]
+    put_lines(cluster, "t", range(100)), commit(servers(cluster), 0)
+    mirror(addresses(cluster), second := second_cluster(cluster))
+    assert until(30, lambda: len(second.read("t")) == 100)
+    FAULT and do(cluster, "topic delete t-old --yes")
+    time.sleep(5), begin(writer := producer(cluster, "a"), "open", "u")
+    assert len(take(reader := member(servers(cluster), "^t.*"), 100)) == 100
+    reader.close()
+    repeated = take(member(servers(second), "^t.*"), 100, 20)
+    writer.commit_transaction(20)
+    return repeated and f"the group gets {len(repeated)} of its 100 records again"
+
+
+@case(ci=True)
+def moved_group_outruns_its_output(cluster):
+    """M6. A group moves, and works on at the standby, while its last invoices are being copied. The site is then lost. In the control they arrive."""
+    running, second = output_lags(cluster)
+    put_lines(cluster, "t", [100])
+    assert take(moved := member(servers(second)), 1) == [100]
+    moved.commit(asynchronous=False)
+    FAULT or (sh("nft flush ruleset"), until(60, lambda: second.read("out")), time.sleep(5))
+    running.kill(), cluster.end(1, 2, 3, 4)
+    if (early := second.cli("mirror promote --force --yes")).returncode != int(FAULT):
+        return f"the group still runs, and the promotion says: {said(early)}"
+    moved.close(), do(second, "mirror promote --force --yes")
+    if (found := committed(servers(second))[0]) != (0 if FAULT else 101):
+        return f"the standby has {len(second.read('out'))} of 100 invoices, and the group goes on at {found}"
+
+
+@case(fails="the group had 60 records left, and gets 0")
+def group_that_moves_without_a_mirror_loses_its_place(cluster):
+    """M2. A group makes its first commit while the mirror is away, and moves before that is back. The control waits for it."""
+    cluster.grow(3), cluster.create("t"), put_lines(cluster, "t", range(100))
+    do(second := second_cluster(cluster), copy := f"mirror --once --from {addresses(cluster)}")
+    commit(servers(cluster), 40), FAULT or do(second, copy)
+    read = take(member(servers(second), **{"auto.offset.reset": "latest"}), 60)
+    return read != list(range(40, 100)) and f"the group had 60 records left, and gets {len(read)}"

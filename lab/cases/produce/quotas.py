@@ -1,0 +1,98 @@
+"""Quotas on producers and consumers."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+
+from confluent_kafka import Producer
+from shoal_rig.codec import batch
+from shoal_rig.shell import until
+from support.commands import succeeds
+from support.logins import locked_three, login_at, write_small
+from support.placement import place_with_configs, reassign, stock
+from support.requests import fill_megabytes, in_sync
+from support.rig import FAULT, case
+from support.stock_clients import fill_by_librdkafka, skipped_by_brod
+
+
+@case(in_memory=True)
+def quota_evaded(cluster):
+    """A user with a quota of 100 kB/s names a very long time-out, and connects anew for each write."""
+    leader, records, stored = locked_three(cluster), batch(b"k", b"v" * 1000, 500), 0
+    assert cluster.cli("quota set --for-user good --produce 100000").returncode == 0
+    time.sleep(1)
+    end = time.time() + 4
+    while time.time() < end:
+        stored += len(records) * (
+            write_small(login_at(leader, "good", 3), records, timeout_ms=2**31 - 1 if FAULT else 30_000) == 0
+        )
+    return stored > 5e6 and f"{stored / 1e6:.0f} MB were stored in 4 s"
+
+
+@case(in_memory=True)
+def quota_of_another(cluster):
+    """A client id has a quota. A user without rights uses that id, in 3 GB of writes that are all denied."""
+    leader = locked_three(cluster)
+    assert cluster.cli("quota set --for-client backfill --produce 5000000").returncode == 0
+    time.sleep(1)
+    for _ in range(31):
+        assert (
+            write_small(login_at(leader, "nobody"), bytes(99_000_000), "backfill" if FAULT else "other", 2**31 - 1) != 0
+        )
+    time.sleep(10)
+    error = write_small(login_at(leader, "good", 5), client="backfill")
+    return error and f"10 s later, the rightful user's write gives error {error}"
+
+
+@case
+def throttle_debt(cluster):
+    """An operator all but stops a move, with rebuild.bytes.per.second=1024, and 5 s later allows 100 MB a second."""
+    cluster.grow(4)
+    place_with_configs(cluster, "t", [1, 2, 3])
+    fill_megabytes(cluster, "t", 5)
+    assert succeeds(cluster, f"settings set rebuild.bytes.per.second={1024 if FAULT else 500_000}") and reassign(
+        "t", [1, 2, 4]
+    )
+    time.sleep(5)
+    assert succeeds(cluster, "settings set rebuild.bytes.per.second=100000000")
+    return (
+        not until(40, lambda: 4 in in_sync("t"))
+        and "40 s after the limit was raised to 100 MB/s, 5 MB have not been moved"
+    )
+
+
+@case(ci=True)
+def empty_answer_under_a_quota(cluster):
+    """A consumer with brod's habits reads under a quota."""
+    fill_by_librdkafka(cluster, 5000)
+    assert cluster.cli("quota set --for-client limited --consume 1000000").returncode == 0
+    return skipped_by_brod("t", 5000, "limited" if FAULT else "free")
+
+
+@case(ci=True)
+def quota_refuses_writes(cluster):
+    """Eight producers share 1 MB/s, with librdkafka's stock settings. Eight more have Sarama's time-out and retries."""
+    like_sarama = {"request_timeout_ms": 10000, "retries": 3, "retry_backoff_max_ms": 100, "max_in_flight": 1}
+    kinds = {"stock": {}, "three-retries": like_sarama}
+
+    def write(kind, number):
+        topic, failures = f"{kind}-{number}", []
+        cluster.create(topic)
+        producer = Producer(stock(cluster, client_id=kind, **kinds[kind]))
+        for n in range(8000):
+            value = (b"%07d" % n).ljust(1000)
+            producer.produce(topic, value, on_delivery=lambda error, _: error and failures.append(error))
+        failed = producer.flush(200) + len(failures)
+        stored = [int(line[:7]) for line in cluster.read(topic)]
+        back = sum(later < earlier for earlier, later in pairwise(stored))
+        is_wrong = failed or stored != list(range(8000))
+        return is_wrong and f"{topic}: {failed} failed, {len(stored)} are stored, and the log steps back {back} times"
+
+    cluster.grow(1)
+    for kind in kinds if FAULT else []:
+        assert cluster.cli(f"quota set --for-client {kind} --produce 1000000").returncode == 0
+    began = time.monotonic()
+    with ThreadPoolExecutor(16) as pool:
+        wrong = "; ".join(filter(None, pool.map(write, 8 * list(kinds), range(16))))
+    # Of 64 MB, one is the burst, fifteen may be owed, and one is the write that passes those.
+    return wrong or (FAULT and time.monotonic() - began < 47 and "the quota did not hold")

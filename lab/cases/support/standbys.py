@@ -1,0 +1,141 @@
+"""A second cluster, and a mirror that feeds it."""
+
+import json
+import os
+import subprocess
+from contextlib import suppress
+
+from confluent_kafka import KafkaException
+from shoal_rig.broker import join_list
+from shoal_rig.codec import batch
+from shoal_rig.shell import until
+from support.commands import addresses, do, put_lines, said
+from support.groups import commit, committed
+from support.logins import as_admin, enter, locked, log_in
+from support.paths import LAST_RELEASE
+from support.requests import write
+from support.rig import Cluster, host
+from support.stock_clients import EAGER, last_values, servers
+from support.transactions import begin, committed_values, producer
+
+COMPACT = "topic set c cleanup.policy=compact segment.ms=1000 max.compaction.lag.ms=1000"
+
+
+def second_cluster(cluster):
+    (cluster.folder / "second").mkdir()
+    second = Cluster(cluster.shoal, cluster.folder / "second")
+    second.environment = {
+        name: value for name, value in cluster.environment.items() if name != "SHOAL_OBJECT_STORE"
+    } | os.environ
+    second.size, second.seeds = 3, lambda: join_list(map(host, (7, 8, 9)))
+    for broker in 7, 8, 9:
+        second.harm(broker), second.start(broker)
+    assert second.found().returncode == 0 and second.healthy()
+    return second
+
+
+def access(cluster):
+    return ["billing" in do(cluster, f"{it} list") for it in ("user", "acl")]
+
+
+def restored(cluster, prepare):
+    cluster.grow(3), cluster.create("t"), put_lines(cluster, "t", range(100)), prepare()
+    do(cluster, f"backup --to {(store := cluster.folder / 'backups')}")
+    second = second_cluster(cluster)
+    cluster.end(1, 2, 3), do(second, f"restore --from {store}")
+    return second, store
+
+
+def lags(cluster, second):
+    done = second.cli(f"mirror status --json --from {addresses(cluster)}")
+    return done.returncode == 0 and {it["name"]: it["lag"] for it in json.loads(done.stdout)}
+
+
+def work(cluster, turn):
+    writer = producer(cluster, "a")
+    begin(writer, f"aborted-{turn}", "t", "c"), writer.abort_transaction(20)
+    begin(writer, f"kept-{turn}", "t", "c"), writer.commit_transaction(20), commit(servers(cluster), 4 * turn + 3)
+
+
+def try_committed(cluster):
+    """librdkafka does not ask again if the coordinator has just moved."""
+    with suppress(KafkaException):
+        return committed(servers(cluster))
+
+
+def state(cluster):
+    return committed_values(cluster, "t"), last_values(cluster, "c"), until(20, lambda: try_committed(cluster))
+
+
+def on_the_last_release(cluster):
+    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    cluster.grow(3), cluster.create("t"), cluster.create("c", f"--partitions 1 {EAGER}"), work(cluster, 0)
+    return new
+
+
+def gap(cluster):
+    cluster.create("c")
+    assert not cluster.cli(COMPACT).returncode
+    assert not cluster.cli("produce c -s =", "alice=old\nalice=new\n").returncode
+    assert until(40, lambda: put_lines(cluster, "c", ["other"]) or "old" not in cluster.read("c")), (
+        "nothing is compacted"
+    )
+
+
+def stays(second):
+    assert "new" in second.read("c"), "nothing is copied"
+    return (done := second.cli("mirror promote --force --yes")).returncode and f"a doubt stays: {said(done)}"
+
+
+def site(cluster, n, shoal=None):
+    (cluster.folder / f"s{n}").mkdir()
+    it = Cluster(shoal or cluster.shoal, cluster.folder / f"s{n}")
+    it.size, it.seeds = 1, lambda: join_list([host(n)])
+    it.harm(n), it.start(n)
+    assert it.found().returncode == 0 and it.healthy()
+    return it
+
+
+def mirror(source, target, flags=""):
+    with open(target.folder / "mirror.log", "a") as log:
+        line = [target.shoal, "mirror", "--from", source, "--bootstrap", addresses(target), *flags.split()]
+        return subprocess.Popen(line, stdout=log, stderr=log)
+
+
+def standby(cluster, records=10):
+    cluster.grow(3), cluster.create("t")
+    second = second_cluster(cluster)
+    assert cluster.write("t", batch(b"k", b"old", records))
+    running = mirror(addresses(cluster), second)
+    assert until(30, lambda: len(second.read("t")) == records), "nothing is copied"
+    return second, running
+
+
+def standby_founded_by(cluster, program):
+    """It is then upgraded, and its version is not raised."""
+    ours, cluster.shoal = cluster.shoal, program
+    second = second_cluster(cluster)
+    second.shoal = cluster.shoal = ours
+    for broker in (7, 8, 9) * (program != ours):
+        second.stop(broker), second.start(broker)
+        assert second.healthy()
+    return second
+
+
+def access_follows(cluster, copy, lists):
+    locked(cluster, 3), commit(as_admin(cluster), 1)
+    for words in (
+        "quota set --for-user good --produce 1000000",
+        "topic set t retention.ms=30d",
+        "settings set num.partitions=7",
+    ):
+        do(cluster, words)
+    copy(second := second_cluster(cluster))
+    for words in lists:
+        if do(cluster, words) != do(second, words):
+            return f"`shoal {words}` gives {do(second, words)}"
+    taken = [
+        user for user in ("good", "nobody") for broker in second.running if write(log_in(enter(broker), user)) == 0
+    ]
+    found = committed(as_admin(second))
+    return taken != ["good"] and f"{taken} can write" or found != (1, "a note") and f"the group's commit is {found}"
