@@ -43,7 +43,7 @@ impl Pause {
     /// Whether the question must wait for the pause to end.
     pub fn hold(&mut self, asked: &Asked) -> bool {
         let &Asked { ticket, account, connected, transactional_id, ref question } = asked;
-        let &Question::End { producer, commits: true, flow } = question else { return false };
+        let &Question::End { producer, commits: true, flow, .. } = question else { return false };
         let holds = self.until.is_some() && self.held.len() < MOST_HELD;
         if holds {
             self.held.push(Held {
@@ -73,7 +73,7 @@ impl Pause {
 impl Held {
     pub fn asked(&self) -> Asked<'_> {
         let &Self { ticket, account, connected, ref name, producer, flow } = self;
-        let question = Question::End { producer, commits: true, flow };
+        let question = Question::End { producer, commits: true, flow, may_abort_nothing: false };
         Asked { ticket, account, connected, transactional_id: name, question }
     }
 }

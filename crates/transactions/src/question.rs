@@ -38,6 +38,8 @@ pub enum Question {
         producer: ProducerEpoch,
         commits: bool,
         flow: Flow,
+        /// Its client aborts a transaction whose first request may have been lost, and cannot get over a refusal.
+        may_abort_nothing: bool,
     },
     Describe,
 }
@@ -132,8 +134,10 @@ pub enum Refusal {
     UnknownProducer,
     #[error("The producer has been fenced, by a newer one or because its transaction timed out.")]
     Fenced,
-    #[error("No transaction is open, and the last one did not end this way.")]
+    #[error("No transaction is open.")]
     NotOpen,
+    #[error("No transaction is open, and the last one did not end this way.")]
+    EndedOtherwise,
     #[error("The transaction, or its coordinator, has no room for more.")]
     Full,
     #[error("The request may be a late one, since its producer has gone on over a newer connection.")]

@@ -152,12 +152,16 @@ impl Shard {
                 world.expect_offsets(name, &entry.state, entry.lapses, partitions.iter());
                 Some(partitions)
             }
-            Question::End { producer, commits, flow } => {
+            Question::End { producer, commits, flow, may_abort_nothing } => {
                 let successor = self.change(world, name, |entry, cx| {
                     if flow == Flow::Explicit {
                         check_connection(entry, producer, connected)?;
                     }
-                    entry.state.end(cx, producer, commits, flow)
+                    match entry.state.end(cx, producer, commits, flow) {
+                        // An abort that follows a commit is refused, since it may mean the committed transaction.
+                        Err(Refusal::NotOpen) if may_abort_nothing && !commits => Ok(producer),
+                        outcome => outcome,
+                    }
                 })?;
                 return Ok(Output::Answer(ticket, Ok(Answer::Producer(successor))));
             }

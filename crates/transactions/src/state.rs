@@ -347,7 +347,7 @@ impl State {
         match (last.cause, cause) {
             (Cause::Committed, Cause::Committed) => Ok(last.successor),
             (Cause::Aborted | Cause::TimedOut, Cause::Aborted) if is_current => Ok(self.producer),
-            (Cause::Committed | Cause::Aborted, _) if is_current => Err(Refusal::NotOpen),
+            (Cause::Committed | Cause::Aborted, _) if is_current => Err(Refusal::EndedOtherwise),
             _ => Err(Refusal::Fenced),
         }
     }

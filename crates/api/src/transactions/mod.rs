@@ -206,7 +206,7 @@ impl From<Refusal> for Failure {
             Refusal::UnknownId => ErrorCode::TransactionalIdNotFound,
             Refusal::UnknownProducer => ErrorCode::InvalidProducerIdMapping,
             Refusal::Fenced => ErrorCode::ProducerFenced,
-            Refusal::NotOpen => ErrorCode::InvalidTxnState,
+            Refusal::NotOpen | Refusal::EndedOtherwise => ErrorCode::InvalidTxnState,
             Refusal::Full => ErrorCode::PolicyViolation,
             Refusal::LeftConnection => LEFT_CONNECTION,
         };

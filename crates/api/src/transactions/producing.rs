@@ -161,12 +161,9 @@ impl Handler for EndTxnRequest {
             producer: producer(self.producer_id, self.producer_epoch),
             commits: self.committed,
             flow,
+            may_abort_nothing: api.transactions.hang_ups.is_librdkafka(call.to.connection),
         };
-        // It aborts once it has sent an AddPartitionsToTxn, though that was lost, and never while a commit is in doubt.
-        let may_abort_nothing =
-            !self.committed && api.transactions.hang_ups.is_librdkafka(call.to.connection);
         api.ask_for_producer(call, &self.transactional_id, question, 2, move |code, successor| {
-            let code = if may_abort_nothing && code == ErrorCode::InvalidTxnState.code() { 0 } else { code };
             let ProducerEpoch { id, epoch } = if flow == Flow::Implicit { successor } else { NO_PRODUCER };
             EndTxnResponse::default()
                 .with_error_code(code)

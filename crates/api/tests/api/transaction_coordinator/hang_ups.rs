@@ -139,3 +139,23 @@ fn it_is_one_again_once_offsets_have_come_however_late() {
     assert_eq!(cluster.call(client, 3, &producer.adding_offsets()).error_code, 0);
     assert!(!is_closed_within(&mut cluster, client, 4000));
 }
+
+#[test]
+fn an_abort_of_nothing_succeeds_unless_it_may_mean_a_committed_transaction() {
+    let cluster = &mut cluster();
+    let mut producer = Producer::new(cluster, Explicit);
+    let abort = |cluster: &mut Cluster, producer: Producer| {
+        let client = greeted(cluster, LIBRDKAFKA);
+        outcome(producer.send_end(cluster, client, false).unwrap().error_code)
+    };
+    assert_eq!(abort(cluster, producer), Ok(()));
+    for (commits, answer) in [(true, Err(InvalidTxnState)), (false, Ok(()))] {
+        producer.write(cluster, 0).unwrap();
+        producer.end(cluster, commits).unwrap();
+        cluster.hand_over(cluster.home(), Some(commits.into()));
+        assert_eq!(abort(cluster, producer), answer);
+    }
+    producer.transact(cluster, &[0]);
+    let successor = Producer::new(cluster, Explicit);
+    assert_eq!(abort(cluster, successor), Ok(()));
+}
