@@ -217,6 +217,11 @@ impl Fence {
         }
     }
 
+    /// Its request has been held back unread, and counts as if the network had delayed it until this tick.
+    pub fn arrive_anew(&mut self, tick: Tick) {
+        self.last.tick = tick;
+    }
+
     fn ends_silence(&self) -> bool {
         self.last.at - self.quiet_since.at >= YOUTH
     }

@@ -141,12 +141,8 @@ impl Group {
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
             Question::Beat(beat) => self.consumer.beat(cx, beat),
-            Question::Copy(warrant, copies) => {
-                self.offsets.copy(cx, sender, warrant, copies).map(|()| Answer::Done)
-            }
-            Question::CopyTermless(copies) => {
-                self.offsets.copy_termless(cx, sender, copies).map(|()| Answer::Done)
-            }
+            Question::Copy(warrant, copies) => self.offsets.copy(cx, warrant, copies).map(|()| Answer::Done),
+            Question::CopyTermless(copies) => self.offsets.copy_termless(cx, copies).map(|()| Answer::Done),
             // It was let in before a promotion closed the topic, which may since have had its last look at the offsets.
             Question::Commit(_, positions) | Question::CommitInTransaction(_, positions, _)
                 if positions
@@ -237,18 +233,24 @@ impl Group {
     /// Forgets the offsets of deleted topics, and what nobody has used for a long time. The setting that says
     /// how long may have been raised behind our back, so that takes two sweeps, with the controller's word between.
     pub fn sweep(&mut self, cx: &mut Context) {
-        let World { image, time, confirmed_time, .. } = *cx.world;
+        let World { now, image, time, confirmed_time, .. } = *cx.world;
         let clock = cx.clock;
         let has_expired = |committed: &Since, time| {
             let is_old = |since: &Since| clock.has_lasted(*since, image.settings().offsets_retention, time);
             let is_abandoned = self.standing.as_ref().is_none_or(|it| it.empty.as_ref().is_some_and(is_old));
             is_old(committed) && is_abandoned
         };
+        // Its group may be running at the source, or may have until the promotion.
+        let retention_ms = image.settings().offsets_retention.as_millis() as i64;
+        let may_have_run_elsewhere = |topic: &Topic| {
+            let promoted =
+                topic.mirror.as_ref().and_then(|_| image.copies.state(topic.uuid)?.promoted_unix_ms);
+            topic.is_mirrored() || promoted.is_some_and(|it| now.unix_ms < it.saturating_add(retention_ms))
+        };
         let (mut is_any_spared, is_in_doubt) = (false, image.holds_expiry());
         self.offsets.delete_if(cx, |id, Entry { committed, .. }| {
-            // Its group may be running at the source.
-            let is_mirrored = image.topic(id.topic).is_some_and(Topic::is_mirrored);
-            let seems_expired = !is_in_doubt && !is_mirrored && has_expired(committed, time);
+            let is_spared = image.topic(id.topic).is_some_and(may_have_run_elsewhere);
+            let seems_expired = !is_in_doubt && !is_spared && has_expired(committed, time);
             let is_expired = seems_expired && confirmed_time.is_some_and(|time| has_expired(committed, time));
             is_any_spared |= seems_expired && !is_expired;
             is_expired || image.topic(id.topic).is_none()

@@ -143,6 +143,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::UnheardChanged(vec![broker]),
         Record::DisplacedDisksChanged(vec![shoal_base::DiskId(NonZero::new(44).unwrap())]),
         Record::CommitsCountFrom(id, LeaderEpoch(45)),
+        Record::Copying(shoal_metadata::CopyRecord::LastTerm(shoal_metadata::Term(46)).into()),
     ]
 }
 

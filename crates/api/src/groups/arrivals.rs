@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use shoal_base::{Moment, Now, TopicId, mark};
 use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{CutId, Image, Operation, ResourceKind, Term, Topic};
 use shoal_replication::Replicas;
 use shoal_status::Turnstile;
@@ -95,6 +96,11 @@ struct Waiting {
 /// Whether the group's offsets in this topic are the source's to decide.
 pub(super) fn awaits_cuts(image: &Image, group: &str, topic: &Topic) -> bool {
     topic.is_mirrored() && !image.copies.released.contains(group)
+}
+
+fn is_any_sealed(image: &Image, topics: &[TopicId]) -> bool {
+    let mut states = topics.iter().filter_map(|&id| image.copies.state(image.topic(id)?.uuid));
+    states.any(|it| it.is_sealed)
 }
 
 impl Arrivals {
@@ -236,6 +242,10 @@ impl Api {
             let until = self.arrivals.patience_of(&waiting);
             waiting.to.cut_wait = if self.arrivals.is_satisfied(replicas.image(), &waiting) {
                 CutWait::Over
+            } else if waiting.to.header.key != ApiKey::OffsetFetch
+                && is_any_sealed(replicas.image(), &waiting.topics)
+            {
+                CutWait::InVain
             } else if until <= now.at {
                 self.arrivals.note_refusal(now.at, &waiting);
                 CutWait::InVain
@@ -245,6 +255,8 @@ impl Api {
                 continue;
             };
             if let Some(fence) = self.connections.fence(connection) {
+                // Otherwise whatever has touched the offset meanwhile would seem to have overtaken the commit.
+                fence.arrive_anew(self.groups.coordinator.tick());
                 self.groups.sender = fence.sender(connection);
                 self.run(waiting.handler, Call { now, replicas, to: waiting.to });
             }

@@ -175,6 +175,17 @@ impl Cluster {
     }
 
     /// Runs until nothing more happens without time passing.
+    /// And then long enough for the coordinators to look for what has expired.
+    pub fn pass_days(&mut self, days: u64) {
+        self.now.unix_ms += days.cast_signed() * 86_400_000;
+        self.now.at = self.now.at + Duration::from_hours(24 * days);
+        // In steps that no broker takes for silence.
+        for _ in 0..1300 {
+            self.now.at = self.now.at + Duration::from_millis(500);
+            self.settle();
+        }
+    }
+
     pub fn settle(&mut self) {
         let mut rounds = 0..10_000;
         while (0..3).filter(|&broker| self.step(broker)).count() > 0 || self.deliver() {

@@ -1,28 +1,53 @@
 //! A mirrored topic, and the mirror's writes.
 
-use shoal_base::{Batch, LeaderEpoch, Marker, Moment, NewBatch, ProducerEpoch, Sequence, Skip};
+use shoal_base::{Batch, LeaderEpoch, Marker, NewBatch, ProducerEpoch, Sequence, Skip};
 use shoal_kafka_codec::ErrorCode::{self, *};
 use shoal_kafka_codec::messages::*;
 use shoal_metadata::{
-    CommitCopy, ElectionHistory, MIRROR_TAG, Mirror, Operation, Promotions, Record, ResourceKind,
+    CopyRecord, CopyState, ElectionHistory, MIRROR_TAG, Mirror, Operation, Purpose, Record, ResourceKind,
+    Stamp, Tenure, Term, Warrant,
 };
 use shoal_records::{Codec, marker_batch};
 
 use crate::cluster::{Cluster, TOPIC, partition};
-use crate::groups;
 use crate::locked::allowing;
 use crate::offsets::look_up;
 use crate::requests::{batch, fetch, fetched, produce, small};
 
-fn mirrored(is_promoted: bool) -> Record {
+pub const TERM: Term = Term(5);
+
+pub fn mirrored(is_promoted: bool) -> Record {
     let mirror = Mirror { source: "elsewhere".into(), first_epoch: LeaderEpoch(0), is_promoted };
     Record::TopicMirrored(partition(0).topic, mirror.into())
+}
+
+pub fn edit_state(cluster: &mut Cluster, edit: impl FnOnce(&mut CopyState)) {
+    let topic = cluster.image.topic_named(TOPIC).unwrap().uuid;
+    let mut state = cluster.image.copies.state(topic).cloned().unwrap_or_default();
+    edit(&mut state);
+    cluster.commit([Record::Copying(CopyRecord::State(topic, state).into())]);
+}
+
+pub fn term_of_topic(cluster: &mut Cluster, term: Term) {
+    let tenure = Tenure { purpose: Purpose::Mirror, serial: 0, noted: 0, cut: None, done: None };
+    cluster.commit(
+        [CopyRecord::LastTerm(term), CopyRecord::Tenure(term, Some(tenure))]
+            .map(|it| Record::Copying(it.into())),
+    );
+    edit_state(cluster, |state| state.term = Some(term));
+}
+
+fn standby() -> Cluster {
+    let mut cluster = Cluster::new(1).upgraded();
+    cluster.commit([mirrored(false)]);
+    term_of_topic(&mut cluster, TERM);
+    cluster
 }
 
 fn copy_of(log_end: i64, records: &[u8]) -> ProduceRequest {
     let mut request = produce(&[(0, records)]);
     let tags = &mut request.topic_data[0].partition_data[0].unknown_tagged_fields;
-    tags.insert(MIRROR_TAG, log_end.to_be_bytes().to_vec().into());
+    tags.insert(MIRROR_TAG, Warrant::produce_tag(TERM, log_end).into());
     request
 }
 
@@ -45,6 +70,7 @@ fn only_a_copy_that_continues_the_log_is_stored_and_only_until_the_promotion() {
     let (first, plain) = (copy_of(0, &batches(&[5, 6, 40])), produce(&[(0, &small())]));
     assert_eq!(outcome(cluster, &first), Some(PolicyViolation));
     cluster.commit([mirrored(false)]);
+    term_of_topic(cluster, TERM);
     assert_eq!(outcome(cluster, &plain), Some(PolicyViolation));
     assert_eq!(outcome(cluster, &first), None);
     for wrong in [first, copy_of(7, &batches(&[50])), copy_of(42, &batches(&[50]))] {
@@ -58,8 +84,7 @@ fn only_a_copy_that_continues_the_log_is_stored_and_only_until_the_promotion() {
 
 #[test]
 fn a_copy_with_any_flaw_is_refused_whole() {
-    let cluster = &mut Cluster::new(1).upgraded();
-    cluster.commit([mirrored(false)]);
+    let cluster = &mut standby();
     let sound = batches(&[0, 1]);
     let mut damaged = sound.clone();
     *damaged.last_mut().unwrap() ^= 1;
@@ -85,6 +110,7 @@ fn the_right_to_write_lets_nobody_copy_and_no_acl_gives_out_credentials() {
     let cluster = &mut Cluster::locked(1).upgraded();
     let writes = allowing("billing", Operation::Write, ResourceKind::Topic, TOPIC);
     cluster.commit([mirrored(false), Record::AclAdded(writes)]);
+    term_of_topic(cluster, TERM);
     let copy = |cluster: &mut Cluster| {
         let client = cluster.connect_as("billing");
         cluster.call(client, 13, &copy_of(0, &batches(&[0]))).responses[0].partition_responses[0].error_code
@@ -102,13 +128,18 @@ fn the_right_to_write_lets_nobody_copy_and_no_acl_gives_out_credentials() {
 }
 
 #[test]
-fn a_mirror_that_has_missed_the_promotion_moves_no_group() {
-    let cluster = &mut groups::cluster(1).upgraded();
-    let request = groups::commit(&[(0, 7)]).with_unknown_tagged_field(MIRROR_TAG, Default::default());
-    for (is_promoted, code) in [(false, 0), (true, PolicyViolation.code())] {
-        cluster.commit([mirrored(is_promoted)]);
-        assert_eq!(cluster.ask(0, 9, &request).topics[0].partitions[0].error_code, code);
-    }
+fn a_copy_is_stored_only_in_the_term_that_holds_its_topic() {
+    let cluster = &mut standby();
+    let write = |cluster: &mut Cluster, tag: Vec<u8>| {
+        let mut request = copy_of(0, &batches(&[0]));
+        request.topic_data[0].partition_data[0].unknown_tagged_fields.insert(MIRROR_TAG, tag.into());
+        outcome(cluster, &request)
+    };
+    term_of_topic(cluster, TERM.next());
+    assert_eq!(write(cluster, Warrant::produce_tag(TERM, 0)), Some(PolicyViolation));
+    assert_eq!(write(cluster, vec![0; 8]), Some(PolicyViolation), "release 0.4.0 names no term");
+    assert_eq!(write(cluster, Warrant::produce_tag(TERM.next().next(), 0)), Some(NotLeaderOrFollower));
+    assert_eq!(write(cluster, Warrant::produce_tag(TERM.next(), 0)), None);
 }
 
 #[test]
@@ -135,8 +166,7 @@ fn a_marker_that_was_given_up_is_served_as_a_placeholder_before_which_a_copy_is_
         ]
     });
     let with = |records: &[u8]| {
-        let mut cluster = Cluster::new(1).upgraded();
-        cluster.commit([mirrored(false)]);
+        let mut cluster = standby();
         assert_eq!(outcome(&mut cluster, &copy_of(0, records)), None);
         cluster
     };
@@ -162,165 +192,12 @@ fn a_marker_that_was_given_up_is_served_as_a_placeholder_before_which_a_copy_is_
     assert_eq!(copied.responses[0].partitions[0].last_stable_offset, 0);
 }
 
-fn copy_commit(cluster: &mut Cluster, offset: i64, how: CommitCopy) {
-    let mut request =
-        groups::commit(&[(0, offset)]).with_unknown_tagged_field(MIRROR_TAG, Default::default());
-    request.topics[0].partitions[0].unknown_tagged_fields.insert(MIRROR_TAG, how.to_bytes().into());
-    assert_eq!(cluster.ask(0, 9, &request).topics[0].partitions[0].error_code, 0);
-}
-
-fn offset_fetch() -> OffsetFetchRequest {
-    let topic = offset_fetch_request::OffsetFetchRequestTopic::default().with_name(TopicName(TOPIC.into()));
-    OffsetFetchRequest::default()
-        .with_group_id(groups::commit(&[]).group_id)
-        .with_topics(Some(vec![topic.with_partition_indexes(vec![0])]))
-}
-
-fn committed(cluster: &mut Cluster) -> i64 {
-    cluster.ask(0, 7, &offset_fetch()).topics[0].partitions[0].committed_offset
-}
-
-fn newest(cluster: &mut Cluster) -> i64 {
-    let as_tool = offset_fetch().with_unknown_tagged_field(MIRROR_TAG, vec![0].into());
-    cluster.ask(0, 7, &as_tool).topics[0].partitions[0].committed_offset
-}
-
-#[test]
-fn a_group_is_taken_back_to_its_safe_commit_even_by_another_coordinator() {
-    for (safe, from, start, end, back) in
-        [(Some(4), 9, 0, 8, 4), (Some(4), 9, 0, 3, 3), (None, 9, 2, 8, 2), (Some(4), 7, 0, 8, 9)]
-    {
-        let cluster = &mut groups::cluster(1).upgraded();
-        cluster.commit([mirrored(false)]);
-        copy_commit(cluster, 7, CommitCopy::Newest { safe, start: 0 });
-        copy_commit(cluster, 9, CommitCopy::Newest { safe: None, start: 0 });
-        assert_eq!(committed(cluster), safe.unwrap_or(0));
-        let listed = cluster.ask(0, 7, &offset_fetch().with_topics(None));
-        assert_eq!(listed.topics[0].partitions[0].committed_offset, safe.unwrap_or(0));
-        assert_eq!(newest(cluster), 9);
-        for coordinator in [1, 0] {
-            cluster.commit([groups::succession(cluster, coordinator)]);
-            cluster.wait(100);
-        }
-        cluster.commit([mirrored(true)]);
-        copy_commit(cluster, end, CommitCopy::TakeBack { from, start });
-        assert_eq!((newest(cluster), committed(cluster)), (back, back.min(4)));
-    }
-}
-
-#[test]
-fn a_mirror_removes_a_copied_commit_and_no_other() {
-    let cluster = &mut groups::cluster(1).upgraded();
-    cluster.commit([mirrored(false)]);
-    for offset in [7, -1] {
-        copy_commit(cluster, offset, CommitCopy::Newest { safe: None, start: 0 });
-    }
-    assert!(cluster.ask(0, 7, &offset_fetch().with_topics(None)).topics.is_empty());
-    cluster.ask(0, 9, &groups::commit(&[(0, 5)]));
-    copy_commit(cluster, -1, CommitCopy::Newest { safe: None, start: 0 });
-    assert_eq!(committed(cluster), 5);
-}
-
-/// A mirror says that it has copied the commits as of that moment.
-fn tell(cluster: &mut Cluster, as_of: Moment) -> Moment {
-    cluster.wait(10);
-    let topics = vec![cluster.image.topic_named(TOPIC).unwrap().uuid];
-    let question =
-        serde_json::to_vec(&shoal_status::Question::CommitsCopied { topics, as_of, again_within_ms: 1000 });
-    let response = cluster.ask(0, 0, &EnvelopeRequest::default().with_request_data(question.unwrap().into()));
-    cluster.wait(10);
-    serde_json::from_slice(&response.response_data.unwrap()).unwrap()
-}
-
-#[test]
-fn another_coordinator_knows_that_a_group_has_moved_ahead_of_its_safe_commit() {
-    let cluster = &mut groups::cluster(1).upgraded();
-    cluster.commit([mirrored(false)]);
-    copy_commit(cluster, 7, CommitCopy::Newest { safe: Some(4), start: 0 });
-    let (before, consumer) = (tell(cluster, Moment::START), cluster.connect(0));
-    cluster.send(consumer, 7, &offset_fetch());
-    let after = tell(cluster, before);
-    tell(cluster, after);
-    let answer = cluster.receive::<OffsetFetchRequest>(consumer, 7).unwrap();
-    assert_eq!(answer.topics[0].partitions[0].committed_offset, 7);
-    for coordinator in [1, 0] {
-        cluster.commit([groups::succession(cluster, coordinator)]);
-        cluster.wait(100);
-    }
-    assert_eq!(cluster.ask(0, 9, &groups::commit(&[(0, 8)])).topics[0].partitions[0].error_code, 0);
-    copy_commit(cluster, 8, CommitCopy::TakeBack { from: 8, start: 0 });
-    assert_eq!(newest(cluster), 4);
-}
-
-fn safe_commit_looks_copied(cluster: &mut Cluster) -> bool {
-    let as_tool = offset_fetch().with_unknown_tagged_field(MIRROR_TAG, vec![1].into());
-    cluster.ask(0, 7, &as_tool).topics[0].partitions[0].committed_leader_epoch == 0
-}
-
-#[test]
-fn neither_a_monitor_nor_a_newer_copy_hides_that_a_group_has_moved() {
-    let cluster = &mut groups::cluster(1).upgraded();
-    cluster.commit([mirrored(false)]);
-    copy_commit(cluster, 7, CommitCopy::Newest { safe: Some(4), start: 0 });
-    let (before, consumer) = (tell(cluster, Moment::START), cluster.connect(0));
-    cluster.send(consumer, 7, &offset_fetch());
-    let after = tell(cluster, before);
-    tell(cluster, after);
-    cluster.wait(2000);
-    assert_eq!(committed(cluster), 4);
-    assert!(!safe_commit_looks_copied(cluster));
-    for (safe, looks_copied) in [(5, false), (7, true)] {
-        copy_commit(cluster, 9, CommitCopy::Newest { safe: Some(safe), start: 0 });
-        assert_eq!(safe_commit_looks_copied(cluster), looks_copied);
-    }
-}
-
-#[test]
-fn only_a_consumer_that_was_given_the_safe_commit_ends_it() {
-    for (has_fetched, back) in [(true, 8), (false, 4)] {
-        let cluster = &mut groups::cluster(1).upgraded();
-        cluster.commit([mirrored(false)]);
-        copy_commit(cluster, 7, CommitCopy::Newest { safe: Some(4), start: 0 });
-        let (monitor, consumer) = (cluster.connect(0), cluster.connect(0));
-        cluster.call(if has_fetched { consumer } else { monitor }, 7, &offset_fetch());
-        assert_eq!(
-            cluster.call(consumer, 9, &groups::commit(&[(0, 8)])).topics[0].partitions[0].error_code,
-            0
-        );
-        copy_commit(cluster, 8, CommitCopy::TakeBack { from: 8, start: 0 });
-        assert_eq!(newest(cluster), back);
-    }
-}
-
-#[test]
-fn a_consumer_waits_for_the_commits_from_before_its_arrival_but_not_for_a_silent_mirror() {
-    let cluster = &mut groups::cluster(1).upgraded();
-    cluster.commit([mirrored(false)]);
-    let (before, consumer) = (tell(cluster, Default::default()), cluster.connect(0));
-    let answer = |cluster: &mut Cluster| {
-        cluster
-            .receive::<OffsetFetchRequest>(consumer, 7)
-            .map(|it| it.topics[0].partitions[0].committed_offset)
-    };
-    cluster.send(consumer, 7, &offset_fetch());
-    let after = tell(cluster, before);
-    assert_eq!(answer(cluster), None);
-    copy_commit(cluster, 7, CommitCopy::Newest { safe: None, start: 0 });
-    tell(cluster, after);
-    assert_eq!(answer(cluster), Some(7));
-
-    cluster.send(consumer, 7, &offset_fetch());
-    assert_eq!(answer(cluster), None);
-    cluster.wait(1000);
-    assert_eq!(answer(cluster), Some(0), "without a mirror it gets the safe commit");
-}
-
 #[test]
 fn no_change_that_was_planned_before_a_promotion_is_made_after_it() {
     let cluster = &mut Cluster::locked(1).upgraded();
     cluster.commit([mirrored(true)]);
-    let (admin, planned) = (cluster.connect_as("admin"), Promotions::default());
-    let tags = || [(MIRROR_TAG, planned.0.as_bytes().to_vec().into())].into();
+    let (admin, planned) = (cluster.connect_as("admin"), Stamp::default());
+    let tags = || [(MIRROR_TAG, planned.to_bytes().into())].into();
     let create = CreateAclsRequest::default().with_creations(vec![Default::default()]);
     let delete = DeleteAclsRequest::default().with_filters(vec![Default::default()]);
     let quota = AlterClientQuotasRequest::default().with_entries(vec![Default::default()]);
@@ -334,7 +211,8 @@ fn no_change_that_was_planned_before_a_promotion_is_made_after_it() {
         user: "billing".into(),
         hash: shoal_auth::Hash::Sha256,
         credential: None,
-        promotions: Some(planned.0),
+        promotions: None,
+        stamp: Some(planned),
     };
     let mut codes = vec![
         cluster.call(admin, 3, &create.with_unknown_tagged_fields(tags())).results[0].error_code,
@@ -360,8 +238,7 @@ fn no_change_that_was_planned_before_a_promotion_is_made_after_it() {
 
 /// What searches find in 70 records of 1 MiB, whose times are their offsets, and a small one behind them.
 fn found_in_a_huge_batch<const N: usize>(times: [i64; N]) -> [i64; N] {
-    let cluster = &mut Cluster::new(1).upgraded();
-    cluster.commit([mirrored(false)]);
+    let cluster = &mut standby();
     let huge = batch(&Vec::from_iter(0..70), 1 << 20, Codec::Zstd, None);
     for (end, batch) in [(0, huge), (70, batch(&[70], 1, Codec::None, None))] {
         assert_eq!(outcome(cluster, &copy_of(end, &batch.place(end, LeaderEpoch(0)))), None);

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use rand::rngs::SmallRng;
 use shoal_base::{Offset, mark};
 use shoal_metadata::{
-    Closure, Copies, CopyRecord, Copying, Cut, CutHead, CutPart, Fact, Promotion, Purpose, RefusalKind, Step,
-    Tenure, Term, Topic,
+    Closure, Copies, CopyRecord, CopyState, Copying, Cut, CutHead, CutPart, Fact, Promotion, Purpose,
+    RefusalKind, Step, Tenure, Term, Topic,
 };
 use uuid::Uuid;
 
@@ -159,9 +159,10 @@ fn promote(draft: &mut Draft, term: Term, tenure: Tenure, promotion: Promotion) 
         );
     }
     mirrors::promote(draft, copy.id, source_epoch)?;
-    let renewed_unix_ms = renews_retention.then_some(draft.unix_ms());
+    let promoted_unix_ms = Some(draft.unix_ms());
+    let renewed_unix_ms = promoted_unix_ms.filter(|_| renews_retention);
     edit(draft, topic, |state| {
-        *state = image.copies.left_out(state);
+        *state = CopyState { promoted_unix_ms, ..image.copies.left_out(state) };
         (state.term, state.stage, state.ends, state.renewed_unix_ms) = (None, None, ends, renewed_unix_ms);
     });
     push(draft, CopyRecord::Part(CutPart { topic, ..CutPart::default() }));

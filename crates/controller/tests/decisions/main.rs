@@ -12,6 +12,7 @@ mod placement;
 mod repair;
 mod room;
 mod scale;
+mod terms;
 mod traffic;
 mod twins;
 mod versions;

@@ -6,7 +6,7 @@ use shoal_metadata::{CommitCopy, Mirror, Topic, Warrant};
 use super::{Entry, Offsets};
 use crate::context::Context;
 use crate::record::Key;
-use crate::{Committed, Position, Refusal, Sender};
+use crate::{Committed, Position, Refusal};
 
 impl Entry {
     fn is_copied(&self) -> bool {
@@ -30,13 +30,7 @@ impl Entry {
 
 impl Offsets {
     /// An offset of -1 deletes a copied commit. It is all done, or nothing is.
-    pub fn copy(
-        &mut self,
-        cx: &mut Context,
-        sender: Sender,
-        warrant: Warrant,
-        copies: Committed,
-    ) -> Result<(), Refusal> {
+    pub fn copy(&mut self, cx: &mut Context, warrant: Warrant, copies: Committed) -> Result<(), Refusal> {
         let image = cx.world.image;
         let last_cut = image.copies.terms.get(&warrant.term).map(|it| it.cut.map(|it| it.id.number));
         if warrant.term > image.copies.last_term || last_cut.is_some_and(|last| last < warrant.cut) {
@@ -57,7 +51,7 @@ impl Offsets {
         for (id, new) in copies {
             // A group that has moved keeps its own commit, unless a promotion without a cut takes it back.
             if warrant.cut.is_none() || self.entries.get(&id).is_none_or(|old| old.is_copied()) {
-                self.put_copy(cx, sender, id, new);
+                self.put_copy(cx, id, new);
             }
         }
         Ok(())
@@ -67,7 +61,6 @@ impl Offsets {
     pub fn copy_termless(
         &mut self,
         cx: &mut Context,
-        sender: Sender,
         copies: Vec<(PartitionId, Position, CommitCopy)>,
     ) -> Result<(), Refusal> {
         shoal_metadata::Copies::check_termless_in(cx.world.image.version).map_err(|_| Refusal::Displaced)?;
@@ -94,7 +87,7 @@ impl Offsets {
                             kept.unwrap_or(Position { offset: safe, note: String::new(), ..new }),
                         );
                     } else {
-                        self.put_copy(cx, sender, id, new);
+                        self.put_copy(cx, id, new);
                     }
                 }
                 (CommitCopy::TakeBack { from, start }, Some(old)) if old.position.offset == from => {
@@ -117,11 +110,11 @@ impl Offsets {
         }
     }
 
-    fn put_copy(&mut self, cx: &mut Context, sender: Sender, id: PartitionId, new: Position) {
+    /// A copy is no client's change, so it fences none.
+    fn put_copy(&mut self, cx: &mut Context, id: PartitionId, new: Position) {
         let old = self.entries.get(&id);
         if new.offset >= 0 {
-            let fence =
-                old.map_or_else(|| cx.fence_of_absent.after_first_commit(sender, false), |old| old.fence);
+            let fence = old.map_or(*cx.fence_of_absent, |old| old.fence);
             self.save(cx, id, Position { leader_epoch: Mirror::COPIED_COMMIT, ..new }, None, fence);
         } else if old.is_some() {
             self.set(id, None);

@@ -66,6 +66,8 @@ pub struct CopyState {
     pub ends: Vec<Offset>,
     /// Likewise, if the source had records beyond them, or may have.
     pub reused: Vec<Offset>,
+    /// A mirror does not write a commit again that has not changed, so none expires sooner than a new one of this date would.
+    pub promoted_unix_ms: Option<i64>,
     /// The promotion left a group with records to read, and retention counts from then.
     pub renewed_unix_ms: Option<i64>,
     pub is_alone: bool,
@@ -223,8 +225,9 @@ impl Copies {
 
     /// For a snapshot's supplement.
     pub(crate) fn records(&self, version: Version) -> Vec<Record> {
+        let notes = self.old_notes().map(|note| Record::CopyNoted(note.into()));
         if version < Self::SINCE {
-            return self.old_notes().map(|note| Record::CopyNoted(note.into())).collect();
+            return notes.collect();
         }
         let mut records = vec![CopyRecord::LastTerm(self.last_term)];
         records.extend(self.terms.iter().map(|(&term, &it)| CopyRecord::Tenure(term, Some(it))));
@@ -239,7 +242,7 @@ impl Copies {
             state: Some(state),
         }));
         records.extend(self.is_restored.then_some(CopyRecord::Restored));
-        records.into_iter().map(|it| Record::Copying(it.into())).collect()
+        notes.chain(records.into_iter().map(|it| Record::Copying(it.into()))).collect()
     }
 }
 

@@ -248,15 +248,9 @@ fn a_topic_does_not_inherit_the_offsets_of_a_deleted_namesake() {
 #[test]
 fn unused_offsets_expire_after_a_week_and_stay_gone() {
     let mut cluster = cluster(2);
-    let mut commit_and_wait = |offsets, days: i64| {
+    let mut commit_and_wait = |offsets, days| {
         cluster.ask(0, 9, &commit(offsets));
-        cluster.now.unix_ms += days * 86_400_000;
-        cluster.now.at = cluster.now.at + Duration::from_hours(24 * days.cast_unsigned());
-        // In steps that no broker takes for silence.
-        for _ in 0..1300 {
-            cluster.now.at = cluster.now.at + Duration::from_millis(500);
-            cluster.settle();
-        }
+        cluster.pass_days(days);
         committed(&mut cluster, 0)
     };
     assert_eq!(commit_and_wait(&[(0, 5)], 6), Ok(vec![5]));
