@@ -1,4 +1,6 @@
-//! What all of a broker's replicas share.
+//! What replicas work with, by its owner: the broker, a disk, or one set of partitions.
+//!
+//! A broker has one of each today. Several sets would share the [`BrokerContext`], and those on one disk the [`DiskContext`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,30 +18,17 @@ use crate::message::Session;
 use crate::notice::{LinkId, Notice, Refusal, Waiter};
 use crate::timeouts::{ASK_AGAIN, Stopwatch};
 
+/// One set of partitions, which one thread decides for.
 pub struct Context {
+    pub broker: BrokerContext,
+    pub disk: DiskContext,
+
+    /// This and the next three are only read by replicas, so each set can have its own copy.
     pub me: Sender,
     pub image: Image,
-    pub store: Store,
-    pub links: Links,
-    pub pace: Pace,
-    /// Uploads have their own, so that no rebuild starves them until the disk is full.
-    pub upload_pace: Pace,
     pub now: Now,
     pub clock: Stopwatch,
-    pub controller: Option<BrokerId>,
-    pub controller_since: Moment,
-    pub disk_full: bool,
-    /// The disk is full, but has half of its margin left. See [`Self::may_use_margin`].
-    pub has_margin: bool,
-    /// A follower has shown that this run has forgotten records, and it is about to exit.
-    pub is_reverted: bool,
-    /// The disk is so far behind that writes are refused.
-    pub overwhelmed: bool,
-    /// Pays for comparing retries with their originals.
-    pub comparisons: TokenBucket<1000>,
-    pub copying: Copying,
-    /// The free bytes that no arriving replica may take.
-    pub room_for_writes: u64,
+
     pub notices: VecDeque<Notice>,
     /// In the order of their LSNs.
     pub unsynced: VecDeque<(Lsn, AfterSync)>,
@@ -48,15 +37,43 @@ pub struct Context {
     /// Those that wait only for the controller, and are reviewed far less often. When a rack returns that is all of
     /// them, and reviewing them would take the CPU that the answer needs.
     pub parked: Vec<PartitionId>,
+    /// Those that have yet to be reported.
+    pub owed_compactions: Vec<PartitionId>,
+    pub expiries: Expiries,
+    pub tiering: Tiering,
+}
+
+/// What a broker has only once: its links, its contact with the controller, and its budgets.
+#[derive(Default)]
+pub struct BrokerContext {
+    pub links: Links,
+    pub pace: Pace,
+    /// Uploads have their own, so that no rebuild starves them until the disk is full.
+    pub upload_pace: Pace,
+    pub controller: Option<BrokerId>,
+    pub controller_since: Moment,
+    /// A follower has shown that this run has forgotten records, and it is about to exit.
+    pub is_reverted: bool,
+    /// Pays for comparing retries with their originals.
+    pub comparisons: TokenBucket<1000>,
     /// Numbers this broker's sessions.
     pub attempts: u32,
     /// Numbers the moments at which we came to need word that our metadata is not out of date.
     pub rounds: u64,
     pub barrier: Barrier,
-    /// Those that have yet to be reported.
-    pub owed_compactions: Vec<PartitionId>,
-    pub expiries: Expiries,
-    pub tiering: Tiering,
+}
+
+/// The logs of one disk, and what its state allows.
+pub struct DiskContext {
+    pub store: Store,
+    pub is_full: bool,
+    /// The disk is full, but has half of its margin left. See [`Context::may_use_margin`].
+    pub has_margin: bool,
+    /// The disk is so far behind that writes are refused.
+    pub overwhelmed: bool,
+    pub copying: Copying,
+    /// The free bytes that no arriving replica may take.
+    pub room_for_writes: u64,
 }
 
 /// Which batches this broker's followers take.
@@ -87,30 +104,23 @@ pub enum AfterSync {
 impl Context {
     pub fn new(me: Sender, store: Store) -> Self {
         Self {
+            broker: BrokerContext { upload_pace: Pace::for_uploads(), ..BrokerContext::default() },
+            disk: DiskContext {
+                store,
+                is_full: false,
+                has_margin: false,
+                overwhelmed: false,
+                copying: Copying::All,
+                room_for_writes: 0,
+            },
             me,
             image: Image::default(),
-            store,
-            links: Links::default(),
-            pace: Pace::default(),
-            upload_pace: Pace::for_uploads(),
             now: Now::default(),
             clock: Stopwatch::default(),
-            controller: None,
-            controller_since: Moment::START,
-            disk_full: false,
-            has_margin: false,
-            is_reverted: false,
-            overwhelmed: false,
-            comparisons: Default::default(),
-            copying: Copying::All,
-            room_for_writes: 0,
             notices: VecDeque::new(),
             unsynced: VecDeque::new(),
             watched: Vec::new(),
             parked: Vec::new(),
-            attempts: 0,
-            rounds: 0,
-            barrier: Barrier::default(),
             owed_compactions: Vec::new(),
             expiries: Expiries::default(),
             tiering: Tiering::new(me),
@@ -118,7 +128,7 @@ impl Context {
     }
 
     pub fn log(&self, id: PartitionId) -> &Log {
-        self.store.log(id).expect("a log is open while it has a role")
+        self.disk.store.log(id).expect("a log is open while it has a role")
     }
 
     pub fn is_demoted(&self, broker: BrokerId) -> bool {
@@ -134,20 +144,20 @@ impl Context {
     }
 
     pub fn next_round(&mut self) -> u64 {
-        self.rounds += 1;
-        self.rounds
+        self.broker.rounds += 1;
+        self.broker.rounds
     }
 
     /// This run has forgotten records. Our next one is a suspect, and must outrank no replica that has them.
     pub fn note_reverted(&mut self, id: PartitionId) {
-        self.store.clear_stamp(id);
+        self.disk.store.clear_stamp(id);
         self.after_sync(AfterSync::Reverted);
-        self.is_reverted = true;
+        self.broker.is_reverted = true;
     }
 
     /// Waits for all that has been written so far.
     pub fn after_sync(&mut self, then: AfterSync) {
-        let written = self.store.written();
+        let written = self.disk.store.written();
         assert!(self.unsynced.back().is_none_or(|&(last, _)| last <= written), "LSNs only rise");
         self.unsynced.push_back((written, then));
     }
@@ -155,14 +165,14 @@ impl Context {
     /// For a refusal that a deposed leader would give wrongly.
     pub fn refuse_once_confirmed(&mut self, id: PartitionId, waiter: Waiter, refusal: Refusal) {
         let (round, since) = (self.next_round(), self.now.at);
-        self.barrier.waiters.push_back(Waiting { id, round, since, waiter, refusal: Some(refusal) });
-        self.barrier.review_by(since);
+        self.broker.barrier.waiters.push_back(Waiting { id, round, since, waiter, refusal: Some(refusal) });
+        self.broker.barrier.review_by(since);
     }
 
     pub fn fail_confirmations(&mut self, id: PartitionId) {
-        let failed = self.barrier.waiters.iter().filter(|it| it.id == id);
+        let failed = self.broker.barrier.waiters.iter().filter(|it| it.id == id);
         self.notices.extend(failed.map(|it| it.notice(Err(Refusal::NotLeader))));
-        self.barrier.waiters.retain(|it| it.id != id);
+        self.broker.barrier.waiters.retain(|it| it.id != id);
     }
 
     /// The controller lets others lead a log that must be compacted before it can be read.
@@ -174,7 +184,7 @@ impl Context {
 
     /// Retention waits for open transactions, so their coordinators must be able to abort them on disks that are full.
     pub fn may_use_margin(&self, id: PartitionId) -> bool {
-        self.has_margin && self.keeps_decisions(id)
+        self.disk.has_margin && self.keeps_decisions(id)
     }
 
     pub fn keeps_decisions(&self, id: PartitionId) -> bool {
@@ -182,10 +192,13 @@ impl Context {
     }
 
     pub fn may_take(&mut self, id: PartitionId, bytes: usize) -> Result<(), Refusal> {
-        if self.disk_full && !self.may_use_margin(id) || self.overwhelmed || !self.store.can_store(bytes) {
+        if self.disk.is_full && !self.may_use_margin(id)
+            || self.disk.overwhelmed
+            || !self.disk.store.can_store(bytes)
+        {
             return Err(Refusal::DiskTrouble);
         }
-        if self.controller.is_none() && self.image.settings().writes_need_controller {
+        if self.broker.controller.is_none() && self.image.settings().writes_need_controller {
             return Err(Refusal::TooFewReplicas);
         }
         Ok(())
@@ -204,7 +217,7 @@ impl Asked {
 
     pub fn again_after(&mut self, cx: &Context, pause: Duration) -> bool {
         let now = cx.clock.now();
-        let due = self.0.is_none_or(|then| then < cx.controller_since || now - then >= pause);
+        let due = self.0.is_none_or(|then| then < cx.broker.controller_since || now - then >= pause);
         if due {
             self.0 = Some(now);
         }

@@ -78,8 +78,8 @@ impl Report {
                 }
                 false
             }
-            Self::AwaitsReadIndex(round) if !cx.barrier.has_read_index(*round) => {
-                cx.barrier.want_read_index(*round);
+            Self::AwaitsReadIndex(round) if !cx.broker.barrier.has_read_index(*round) => {
+                cx.broker.barrier.want_read_index(*round);
                 false
             }
             Self::Unsent | Self::AwaitsReadIndex(_) => {
@@ -115,7 +115,7 @@ impl Damage {
         let first =
             cx.log(id).damage().next().filter(|_| self.is_old(cx.now.at) && !self.is_confirmed(cx.log(id)));
         if let Some(offsets) = first.filter(|_| self.reread_to_confirm.again_after(cx, LOST_AFTER)) {
-            cx.store.test_damage_at(id, offsets.start);
+            cx.disk.store.test_damage_at(id, offsets.start);
         }
     }
 
@@ -145,12 +145,12 @@ impl Repairs {
 
     /// Adds what the controller should hear of now.
     pub fn review(&mut self, cx: &mut Context, roles: &mut Roles, asks: &mut Asks) {
-        let ended = self.damaged.extract_if(.., |&id, _| !cx.store.log(id).is_some_and(Log::is_damaged));
+        let ended = self.damaged.extract_if(.., |&id, _| !cx.disk.store.log(id).is_some_and(Log::is_damaged));
         asks.repaired.extend(ended.filter(|(_, damage)| !damage.was_reported).map(|(id, _)| id));
         for (&id, damage) in &mut self.damaged {
             let has_lasted = cx.now.at - *damage.unrepaired_since.get_or_insert(cx.now.at) >= YIELDS_AFTER;
             // They are taken in every role, so that none is older than the last review.
-            let bad_reads = cx.store.take_bad_reads(id);
+            let bad_reads = cx.disk.store.take_bad_reads(id);
             match roles.get_mut(&id) {
                 Some(Role::Leader(leader)) => {
                     damage.vain_yields += u32::from(std::mem::take(&mut damage.is_yielding_an_election));
@@ -212,11 +212,11 @@ impl Repairs {
             let may_fill = leader.is_some_and(|leader| leader.may_step_over_skips(cx));
             let given_up = if may_fill { cx.given_up_damage(id) } else { Vec::new() };
             if !given_up.is_empty() {
-                cx.store.step_over(now, id, &given_up, true);
+                cx.disk.store.step_over(now, id, &given_up, true);
             }
             let lost = Vec::from_iter(cx.image.lost_offsets(id).cloned());
             if !lost.is_empty() {
-                cx.store.step_over(now, id, &lost, false);
+                cx.disk.store.step_over(now, id, &lost, false);
             }
             let mut sources = roles.get(&id).map(Role::matched_sessions).unwrap_or_default();
             // A follower of another generation may have holes there, and so is the last resort.
@@ -228,10 +228,12 @@ impl Repairs {
             if awaited >= MOST_AWAITED || sources.is_empty() {
                 continue;
             }
-            let wanted = cx.store.wanted_patches(id);
+            let wanted = cx.disk.store.wanted_patches(id);
             if let Some(at) = (damage.turn / sources.len()).checked_rem(wanted.len()) {
                 let (source, session) = sources[damage.turn % sources.len()];
-                cx.links.send(source, &Message::Repairing(session, Repairing::Want(wanted[at].clone())));
+                cx.broker
+                    .links
+                    .send(source, &Message::Repairing(session, Repairing::Want(wanted[at].clone())));
                 (damage.awaits_answer, damage.next_want) =
                     (true, now + ANSWER_WITHIN * (1 << damage.late_answers));
                 awaited += 1;
@@ -253,7 +255,7 @@ impl Repairs {
         let Some(role) = roles.get_mut(&id).filter(is_matched) else { return };
         if let Some(offsets) = wanted(cx.log(id), &said) {
             if let Some(answer) = answer(cx, id, offsets) {
-                cx.links.send(from, &Message::Repairing(session, answer));
+                cx.broker.links.send(from, &Message::Repairing(session, answer));
             }
             return;
         }
@@ -264,7 +266,7 @@ impl Repairs {
             Repairing::Want(_) | Repairing::WantAnew(_) | Repairing::Loading => false,
             Repairing::Patch(patch) => {
                 let Range { start, end } = patch.offsets();
-                let outcome = cx.store.repair(cx.now.at, id, patch.knowing(cx.image.skips(id)));
+                let outcome = cx.disk.store.repair(cx.now.at, id, patch.knowing(cx.image.skips(id)));
                 match (outcome, role) {
                     // Its patches would fit once it had compacted, which a damaged log does not.
                     (Err(Unfitting), Role::Leader(leader)) if leader.has_damaged_follower(from) => {
@@ -291,7 +293,7 @@ impl Repairs {
     pub fn unreported(&self, cx: &Context, reported: &Unreadable) -> Option<Request> {
         let mut found = Unreadable::default();
         for (&id, damage) in &self.damaged {
-            let Some((log, partition)) = cx.store.log(id).zip(cx.image.partition(id)) else { continue };
+            let Some((log, partition)) = cx.disk.store.log(id).zip(cx.image.partition(id)) else { continue };
             // What has raised its alarm stays listed, so that no restart or election raises another.
             let is_damaged =
                 |old: &Range<Offset>| log.damage().any(|it| it.start < old.end && old.start < it.end);
@@ -360,7 +362,7 @@ fn answer(cx: &mut Context, id: PartitionId, offsets: Range<Offset>) -> Option<R
     if from >= log.end() {
         return Some(Repairing::Lacks(offsets));
     }
-    Some(match cx.store.patch(id, offsets) {
+    Some(match cx.disk.store.patch(id, offsets) {
         Lookup::Found(patch) => Repairing::Patch(patch),
         Lookup::Loading => Repairing::Loading,
         Lookup::Damaged => Repairing::Lacks(from..cx.log(id).damage().find(|it| it.end > from)?.end),

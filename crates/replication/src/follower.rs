@@ -98,18 +98,18 @@ impl Follower {
         self.end_session(cx);
         self.was_damaged = cx.may_need_repairing(self.session.partition);
         self.was_outdated = cx.log(self.session.partition).is_outdated();
-        self.had_unstored = cx.store.unstored_from(self.session.partition).is_some();
+        self.had_unstored = cx.disk.store.unstored_from(self.session.partition).is_some();
         self.is_beyond_repairing &= self.was_damaged && cx.log(self.session.partition).is_damaged();
         if self.is_beyond_repairing {
-            cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
+            cx.broker.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Damaged));
         } else {
             self.ask_for_batches(cx);
         }
     }
 
     fn end_session(&mut self, cx: &mut Context) {
-        cx.attempts = cx.attempts.wrapping_add(1);
-        (self.session.attempt, self.saved, self.asked_clean) = (cx.attempts, None, 0);
+        cx.broker.attempts = cx.broker.attempts.wrapping_add(1);
+        (self.session.attempt, self.saved, self.asked_clean) = (cx.broker.attempts, None, 0);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
         self.wake_readers(cx);
         (self.showing_from, self.readers_know, self.told) = (None, None, 0);
@@ -118,23 +118,25 @@ impl Follower {
     fn ask_for_batches(&self, cx: &mut Context) {
         let (id, position) = (self.session.partition, self.position(cx));
         let is_in_sync = || self.is_in_sync(cx);
-        let opening = if cx.copying == Copying::Nothing || position.is_full && !is_in_sync() {
+        let opening = if cx.disk.copying == Copying::Nothing || position.is_full && !is_in_sync() {
             FromFollower::Leave(position)
         } else {
             let from = position.committed - Offset::from(!is_in_sync());
-            let shown = cx.log(id).is_in_memory(from).then(|| Fingerprints::read(&mut cx.store, id, from));
+            let shown =
+                cx.log(id).is_in_memory(from).then(|| Fingerprints::read(&mut cx.disk.store, id, from));
             FromFollower::Follow(position, shown.flatten().unwrap_or_default())
         };
-        cx.links.send(self.leader, &Message::ToLeader(self.session, opening));
+        cx.broker.links.send(self.leader, &Message::ToLeader(self.session, opening));
     }
 
     /// Answers `Show`, once the batches have been loaded.
     pub fn show(&mut self, cx: &mut Context) {
-        if let Some(shown) =
-            self.showing_from.and_then(|from| Fingerprints::read(&mut cx.store, self.session.partition, from))
+        if let Some(shown) = self
+            .showing_from
+            .and_then(|from| Fingerprints::read(&mut cx.disk.store, self.session.partition, from))
         {
             self.showing_from = None;
-            cx.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Shown(shown)));
+            cx.broker.links.send(self.leader, &Message::ToLeader(self.session, FromFollower::Shown(shown)));
         }
     }
 
@@ -145,7 +147,8 @@ impl Follower {
     fn position(&self, cx: &Context) -> Position {
         let log = cx.log(self.session.partition);
         let uses_margin = cx.may_use_margin(self.session.partition) && self.is_in_sync(cx);
-        let is_full = cx.copying == Copying::UpToEpochStart && !uses_margin || self.unfit_bytes.is_some();
+        let is_full =
+            cx.disk.copying == Copying::UpToEpochStart && !uses_margin || self.unfit_bytes.is_some();
         let (start, end, committed, purged) = (log.start(), log.end(), log.committed(), log.purged());
         Position {
             last: log.reign_at(end - 1),
@@ -156,7 +159,7 @@ impl Follower {
             committed,
             purged,
             is_full,
-            unstored_from: cx.store.unstored_from(self.session.partition),
+            unstored_from: cx.disk.store.unstored_from(self.session.partition),
             is_damaged: self.was_damaged,
             provenance: log.provenance(),
             promised: log.promised(),
@@ -173,26 +176,28 @@ impl Follower {
                 }
                 true
             }
-            FromLeader::Basis(source) => return cx.store.rest_on(id, *source),
+            FromLeader::Basis(source) => return cx.disk.store.rest_on(id, *source),
             FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before } => {
-                cx.store.expect(id, history);
-                cx.store.continue_from(id, cutoffs, purged, clean_before);
+                cx.disk.store.expect(id, history);
+                cx.disk.store.continue_from(id, cutoffs, purged, clean_before);
                 self.epoch_start = Some(epoch_start);
                 note_match(cx, id, self.session.epoch);
-                cx.tiering.recall_start(cx.now, &cx.image, &cx.store, id, true);
+                cx.tiering.recall_start(cx.now, &cx.image, &cx.disk.store, id, true);
                 return self.save_commit(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
             FromLeader::Readable(high_watermark) if self.has_begun() => {
                 self.told = high_watermark;
-                return cx.store.commit(id, high_watermark);
+                return cx.disk.store.commit(id, high_watermark);
             }
             FromLeader::Readable(_) => return,
             FromLeader::CarryOn => return self.ask_for_batches(cx),
             FromLeader::Delete(cutoffs) => return self.delete(cx, cutoffs),
             FromLeader::Compact(compaction) => return self.compact(cx, compaction),
-            FromLeader::Ages(ages) if self.has_begun() => return cx.store.learn_ages(cx.now, id, &ages),
-            FromLeader::Checksums(told) if self.has_begun() => return cx.store.learn_checksums(id, told),
+            FromLeader::Ages(ages) if self.has_begun() => return cx.disk.store.learn_ages(cx.now, id, &ages),
+            FromLeader::Checksums(told) if self.has_begun() => {
+                return cx.disk.store.learn_checksums(id, told);
+            }
             FromLeader::Ages(_) | FromLeader::Checksums(_) => return,
             FromLeader::Show(from) => {
                 self.showing_from = Some(from);
@@ -202,7 +207,7 @@ impl Follower {
             FromLeader::Transactions { end, transactions, purged }
                 if self.has_begun() && end == cx.log(id).end() =>
             {
-                return cx.store.correct_transactions(id, transactions, purged);
+                return cx.disk.store.correct_transactions(id, transactions, purged);
             }
             // The next session begins with them.
             FromLeader::Transactions { .. } if self.has_begun() => true,
@@ -215,9 +220,9 @@ impl Follower {
             FromLeader::Restart { start, history, past } => {
                 // Skipping an uncommitted tail stands for copying and deleting it, which would have left the stamp.
                 let stamp = cx.log(id).stamp().filter(|_| self.unfit_bytes.is_some());
-                cx.store.restart_at(id, start, past);
-                cx.store.expect(id, history);
-                stamp.into_iter().for_each(|stamp| cx.store.stamp(id, stamp));
+                cx.disk.store.restart_at(id, start, past);
+                cx.disk.store.expect(id, history);
+                stamp.into_iter().for_each(|stamp| cx.disk.store.stamp(id, stamp));
                 true
             }
             FromLeader::Discard => discard_damage(cx, id),
@@ -238,19 +243,19 @@ impl Follower {
         if header.base_offset() < log.end() && log.start() < log.end() {
             return Err(BadFrame::Protocol("a batch that overlaps the log"));
         }
-        mark!("replication: a full follower is sent a batch from before its leader's epoch", if cx.copying != Copying::All);
+        mark!("replication: a full follower is sent a batch from before its leader's epoch", if cx.disk.copying != Copying::All);
         if !self.has_room_for(cx, batch.len()) {
             self.end_session(cx);
             self.unfit_bytes = Some(batch.len());
             let leave = FromFollower::Leave(self.position(cx));
-            cx.links.send(self.leader, &Message::ToLeader(self.session, leave));
+            cx.broker.links.send(self.leader, &Message::ToLeader(self.session, leave));
             return Ok(());
         }
         // As far as the log reaches already, the high watermark rides along with the batch.
-        cx.store.commit(id, high_watermark);
+        cx.disk.store.commit(id, high_watermark);
         match batch.header().end_offset() <= high_watermark {
-            true => cx.store.append_old(cx.now, id, batch),
-            false => cx.store.append(cx.now, id, batch),
+            true => cx.disk.store.append_old(cx.now, id, batch),
+            false => cx.disk.store.append(cx.now, id, batch),
         }
         self.commit(cx, high_watermark);
         Ok(())
@@ -259,23 +264,24 @@ impl Follower {
     /// A transfer has added segments to the log.
     pub fn handle_adoption(&mut self, cx: &mut Context, high_watermark: Offset) {
         self.commit(cx, high_watermark);
-        cx.store.save_commit(self.session.partition);
+        cx.disk.store.save_commit(self.session.partition);
     }
 
     /// An arriving replica leaves the last room to new writes. The controller begins only moves that fit, but it
     /// hears of the disk seconds late, or may be gone.
     fn has_room_for(&self, cx: &Context, bytes: usize) -> bool {
         // The WAL, a segment and the reserve may each grow by the batch, which must not come out of that room.
-        let must_yield = cx.store.usable_bytes() < cx.room_for_writes + 3 * bytes as u64
+        let must_yield = cx.disk.store.usable_bytes() < cx.disk.room_for_writes + 3 * bytes as u64
             && cx.is_arriving(self.session.partition);
         mark!("replication: an arriving replica leaves the last room to new writes", if must_yield);
-        !must_yield && cx.store.can_store(bytes)
+        !must_yield && cx.disk.store.can_store(bytes)
     }
 
     /// Goes on, if it had left its session for lack of room and there is some now. Or tells the leader that batches which
     /// it has taken have found none.
     pub fn review_room(&mut self, cx: &mut Context) {
-        let has_new_unstored = !self.had_unstored && cx.store.unstored_from(self.session.partition).is_some();
+        let has_new_unstored =
+            !self.had_unstored && cx.disk.store.unstored_from(self.session.partition).is_some();
         if has_new_unstored || self.unfit_bytes.is_some_and(|bytes| self.has_room_for(cx, bytes)) {
             self.open_session(cx);
         }
@@ -287,7 +293,7 @@ impl Follower {
         mark!("replication: a follower that takes no batches is told to delete", if self.epoch_start.is_none());
         delete_before(cx, id, cutoffs.start);
         if self.epoch_start.is_some() {
-            cx.store.purge_before(id, cutoffs.purge);
+            cx.disk.store.purge_before(id, cutoffs.purge);
         }
         cx.after_sync(AfterSync::FollowerDeleted(self.leader, self.session, cutoffs.start));
     }
@@ -299,9 +305,9 @@ impl Follower {
         }
         self.asked_clean = before;
         self.commit(cx, before);
-        cx.store.ask_to_compact(id, before);
-        cx.store.promise(id, if is_binding { before } else { 0 });
-        cx.store.age_tombstones(cx.now, id, aging_before.min(before));
+        cx.disk.store.ask_to_compact(id, before);
+        cx.disk.store.promise(id, if is_binding { before } else { 0 });
+        cx.disk.store.age_tombstones(cx.now, id, aging_before.min(before));
         cx.report_if_compaction_is_owed(id);
         self.promise_what_is_clean(cx);
     }
@@ -309,7 +315,7 @@ impl Follower {
     pub fn promise_what_is_clean(&self, cx: &mut Context) {
         let id = self.session.partition;
         if self.asked_clean > 0 {
-            cx.store.promise(id, self.asked_clean.min(cx.log(id).clean_before()));
+            cx.disk.store.promise(id, self.asked_clean.min(cx.log(id).clean_before()));
             cx.after_sync(AfterSync::FollowerPromised(self.leader, self.session, cx.log(id).promised()));
         }
     }
@@ -319,7 +325,7 @@ impl Follower {
         let id = self.session.partition;
         if self.epoch_start.is_some() {
             self.told = high_watermark;
-            cx.store.commit(id, high_watermark);
+            cx.disk.store.commit(id, high_watermark);
             if high_watermark <= cx.log(id).end() {
                 self.save_commit(cx);
             }
@@ -327,7 +333,7 @@ impl Follower {
     }
 
     fn save_commit(&mut self, cx: &mut Context) {
-        let saved = cx.store.save_commit(self.session.partition);
+        let saved = cx.disk.store.save_commit(self.session.partition);
         if self.saved.replace(saved) != Some(saved) {
             cx.after_sync(AfterSync::FollowerSaved(self.leader, self.session, saved));
         }
@@ -344,7 +350,7 @@ impl Follower {
             return false;
         }
         if log.stamp() != Some(epoch) {
-            cx.store.stamp(partition, epoch);
+            cx.disk.store.stamp(partition, epoch);
         }
         true
     }
@@ -357,10 +363,10 @@ fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
     }
     mark!("replication: a follower cuts back its log");
     if parting.earliest >= cx.log(id).start() {
-        cx.store.truncate(id, parting.earliest);
+        cx.disk.store.truncate(id, parting.earliest);
     } else {
         // The logs part before our start, so neither it nor what we recall of earlier producers holds.
-        cx.store.restart_at(id, 0, PastProducers::default());
+        cx.disk.store.restart_at(id, 0, PastProducers::default());
     }
     true
 }
@@ -368,9 +374,9 @@ fn cut_back(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
 /// Returns `false` if the sound records must first be set aside. Nobody has read the leader's, and it may then have us
 /// drop those before the damage too.
 fn discard_damage(cx: &mut Context, id: PartitionId) -> bool {
-    let may_discard = cx.store.set_aside(id, 0, Certainty::Unconfirmed);
+    let may_discard = cx.disk.store.set_aside(id, 0, Certainty::Unconfirmed);
     if may_discard {
-        cx.store.discard_damage(id);
+        cx.disk.store.discard_damage(id);
     }
     may_discard
 }
@@ -384,9 +390,9 @@ fn become_outdated(
     has_our_basis: bool,
     is_served: bool,
 ) {
-    cx.store.compare_generations(id, leader, has_our_basis);
+    cx.disk.store.compare_generations(id, leader, has_our_basis);
     let replica_state = cx.image.partition(id).and_then(|it| it.replica(cx.me.id)).map(|it| it.replica_state);
     if is_served && cx.log(id).is_outdated() && replica_state != Some(ReplicaState::Trusted) {
-        cx.store.clear_stamp(id);
+        cx.disk.store.clear_stamp(id);
     }
 }

@@ -32,7 +32,7 @@ impl Follower {
         ours.is_some_and(|it| it.replica_state == ReplicaState::Trusted)
             && cx.may(cx.me.id, Task::StayInSync)
             && self.has_begun()
-            && cx.links.peer(self.leader).is_some_and(|peer| peer.silence(&cx.clock) < GIVE_UP)
+            && cx.broker.links.peer(self.leader).is_some_and(|peer| peer.silence(&cx.clock) < GIVE_UP)
     }
 
     /// Whether the log may still have a value that the leader has removed for its tombstone.

@@ -52,7 +52,7 @@ impl Inquiries {
         let Some(Role::Leader(leader)) = roles.get(&id) else { return };
         let differs = |its: Fingerprint| {
             Some(
-                Fingerprints::read(&mut cx.store, id, its.base)?
+                Fingerprints::read(&mut cx.disk.store, id, its.base)?
                     .first_in(its.base..its.end)
                     .is_some_and(|ours| ours != its),
             )

@@ -39,12 +39,12 @@ impl Contact {
     }
 
     pub fn review(&mut self, cx: &mut Context, roles: &mut Roles) {
-        let adrift = cx.controller.is_none();
+        let adrift = cx.broker.controller.is_none();
         if adrift && cx.now.at - self.pinged_at >= ASK_AGAIN {
             self.pinged_at = cx.now.at;
-            cx.links.peers().for_each(|peer| peer.ping(cx.now.at));
+            cx.broker.links.peers().for_each(|peer| peer.ping(cx.now.at));
         }
-        let shortest_silence = cx.links.peers().map(|peer| peer.silence(&cx.clock)).min();
+        let shortest_silence = cx.broker.links.peers().map(|peer| peer.silence(&cx.clock)).min();
         self.peers_just_fell_silent =
             shortest_silence.is_some_and(|silence| (2 * SLOW..=GIVE_UP).contains(&silence));
         let cut_off = adrift && shortest_silence > Some(GIVE_UP);
@@ -58,10 +58,15 @@ impl Contact {
             }
         }
         self.is_cut_off = cut_off;
-        self.beyond_a_cut =
-            cx.links.peers().filter(|peer| adrift && peer.is_out_of_reach).map(|peer| peer.who.id).collect();
+        self.beyond_a_cut = cx
+            .broker
+            .links
+            .peers()
+            .filter(|peer| adrift && peer.is_out_of_reach)
+            .map(|peer| peer.who.id)
+            .collect();
         // An idle session comes to the read barrier only when it is woken, and would else be left with an old end.
-        let lost = cx.links.peers().filter(|peer| adrift && peer.silence(&cx.clock) > GIVE_UP).count();
+        let lost = cx.broker.links.peers().filter(|peer| adrift && peer.silence(&cx.clock) > GIVE_UP).count();
         if std::mem::replace(&mut self.lost_peers, lost) < lost {
             cx.notices.extend(roles.iter_mut().map(|(&id, _)| Notice::Readable(id)));
         }

@@ -123,18 +123,25 @@ impl Comparison {
     /// Returns the peers that we have lost, who may be unable to say so, or not know it.
     pub fn check_links(&mut self, cx: &mut Context, roles: &mut Roles) -> Vec<BrokerId> {
         let now = cx.now;
-        cx.store.probe();
+        cx.disk.store.probe();
         let is_due = now.at - self.pinged_at >= PING_EVERY;
         if is_due {
             self.pinged_at = now.at;
             if let Some(&id) = roles.keys().next() {
-                cx.store.touch(id);
+                cx.disk.store.touch(id);
             }
         }
-        cx.links.peers().filter(|peer| is_due || peer.is_on_trial()).for_each(|peer| peer.ping(now.at));
+        cx.broker
+            .links
+            .peers()
+            .filter(|peer| is_due || peer.is_on_trial())
+            .for_each(|peer| peer.ping(now.at));
 
-        let unlinked =
-            cx.links.peers().filter(|peer| peer.link.is_none() && peer.silence(&cx.clock) > UNREACHABLE);
+        let unlinked = cx
+            .broker
+            .links
+            .peers()
+            .filter(|peer| peer.link.is_none() && peer.silence(&cx.clock) > UNREACHABLE);
         let unlinked = Vec::from_iter(unlinked.map(|peer| peer.who.id));
         if !unlinked.is_empty() {
             for role in roles.values_mut() {
@@ -144,8 +151,9 @@ impl Comparison {
             }
         }
         // What cost the cluster its controller may have silenced every link.
-        let is_settled = now.at - cx.controller_since > UNREACHABLE;
-        cx.links
+        let is_settled = now.at - cx.broker.controller_since > UNREACHABLE;
+        cx.broker
+            .links
             .peers()
             .filter(|peer| is_settled && peer.is_lost(&cx.clock))
             .map(|peer| peer.who.id)

@@ -33,9 +33,9 @@ impl Replacements {
         let now = cx.now.at;
         self.wants.retain(|_, want| now < want.again_at);
         let mut busy = 0;
-        for id in Vec::from_iter(cx.store.logs_being_replaced()) {
+        for id in Vec::from_iter(cx.disk.store.logs_being_replaced()) {
             let Some(Role::Follower(follower)) = roles.get(&id) else {
-                cx.store.stop_replacing(id);
+                cx.disk.store.stop_replacing(id);
                 continue;
             };
             let (session, want) =
@@ -45,9 +45,11 @@ impl Replacements {
             }
             busy += 1;
             if want.is_none()
-                && let Some(offsets) = cx.store.go_on_replacing(now, id)
+                && let Some(offsets) = cx.disk.store.go_on_replacing(now, id)
             {
-                cx.links.send(follower.leader, &Message::Repairing(session, Repairing::WantAnew(offsets)));
+                cx.broker
+                    .links
+                    .send(follower.leader, &Message::Repairing(session, Repairing::WantAnew(offsets)));
                 self.wants.insert(id, Want { session, again_at: now + ANSWER_WITHIN, is_refused: false });
             }
         }
@@ -57,9 +59,11 @@ impl Replacements {
     pub fn offer(&mut self, cx: &mut Context, id: PartitionId, answer: &Repairing) {
         let (now, asked) = (cx.now.at, self.wants.remove(&id));
         match answer {
-            Repairing::Patch(patch) => cx.store.replace(now, id, patch),
+            Repairing::Patch(patch) => cx.disk.store.replace(now, id, patch),
             Repairing::Lacks(offsets) => match lacked_by_both(cx, id, offsets.start) {
-                Some(lost) => cx.store.replace_with_hole(now, id, offsets.start..offsets.end.min(lost.end)),
+                Some(lost) => {
+                    cx.disk.store.replace_with_hole(now, id, offsets.start..offsets.end.min(lost.end))
+                }
                 None => {
                     let refused = |want| (id, Want { again_at: now + ASK_AGAIN, is_refused: true, ..want });
                     self.wants.extend(asked.map(refused));
@@ -72,7 +76,7 @@ impl Replacements {
 
 /// The leader cannot read this offset. If we can, it is about to be repaired from our copy.
 fn lacked_by_both(cx: &mut Context, id: PartitionId, offset: Offset) -> Option<Range<Offset>> {
-    _ = cx.store.read(id, offset, Offset::MAX, 0);
+    _ = cx.disk.store.read(id, offset, Offset::MAX, 0);
     let lost = cx.image.lost_offsets(id).find(|it| it.contains(&offset)).cloned();
     lost.or(cx.log(id).damage_at(offset))
 }

@@ -47,7 +47,7 @@ impl Role {
                 cx.watched.push(id);
                 Self::Leaderless {
                     epoch,
-                    written: cx.store.written(),
+                    written: cx.disk.store.written(),
                     asked: Asked::default(),
                     committed_within,
                 }

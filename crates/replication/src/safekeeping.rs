@@ -16,15 +16,15 @@ use crate::context::Context;
 pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
     match (is_loss(cx, id, parting), doubted_from(cx, id)) {
         _ if lacks_uploads(cx, id, parting) => {
-            cx.store.set_aside_even_if_empty(id, parting.earliest, Certainty::Committed)
+            cx.disk.store.set_aside_even_if_empty(id, parting.earliest, Certainty::Committed)
         }
         (true, _) => {
             mark!("replication: a leader lacks records that its follower knows to be committed");
-            cx.store.set_aside(id, parting.earliest, Certainty::Committed)
+            cx.disk.store.set_aside(id, parting.earliest, Certainty::Committed)
         }
         (_, Some(_)) => {
             mark!("replication: a follower cuts its log after an election among restarted replicas");
-            cx.store.set_aside(id, parting.earliest, Certainty::Unconfirmed)
+            cx.disk.store.set_aside(id, parting.earliest, Certainty::Unconfirmed)
         }
         (_, None) => true,
     }
@@ -64,13 +64,13 @@ fn lacks_uploads(cx: &Context, id: PartitionId, parting: Parting) -> bool {
 /// dealt with when the two logs are compared.
 pub fn delete_before(cx: &mut Context, id: PartitionId, start: Offset) {
     let start = doubted_from(cx, id).map_or(start, |from| from.min(start));
-    cx.store.raise_start(id, start);
+    cx.disk.store.raise_start(id, start);
 }
 
 /// The leader has all that the log holds, so no earlier election casts doubt on it any more.
 pub fn note_match(cx: &mut Context, id: PartitionId, epoch: LeaderEpoch) {
     if doubted_from(cx, id).is_some() {
-        cx.store.note_match(id, epoch);
+        cx.disk.store.note_match(id, epoch);
     }
 }
 

@@ -52,7 +52,7 @@ impl Context {
             false
         });
         if !unproven.is_empty() && reread.again_after(self, ASK_AGAIN_AT_LEISURE) {
-            unproven.into_iter().for_each(|offsets| self.store.test_damage_at(id, offsets.start));
+            unproven.into_iter().for_each(|offsets| self.disk.store.test_damage_at(id, offsets.start));
         }
         wanted
     }

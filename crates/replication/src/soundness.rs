@@ -20,7 +20,7 @@ impl Context {
     pub fn may_need_repairing(&self, id: PartitionId) -> bool {
         self.needs_repairing(id)
             || self.log(id).is_outdated()
-            || !self.store.is_sound(id) && self.is_arriving(id)
+            || !self.disk.store.is_sound(id) && self.is_arriving(id)
     }
 
     pub fn is_arriving(&self, id: PartitionId) -> bool {

@@ -59,13 +59,13 @@ impl Strays {
                     tracing::warn!(
                         "the cluster has forgotten {name}; if it was tiered, its objects stay in the folder {uuid}"
                     );
-                    cx.store.set_aside_even_if_empty(id, 0, Certainty::Committed)
+                    cx.disk.store.set_aside_even_if_empty(id, 0, Certainty::Committed)
                 }
-                None => cx.store.set_aside(id, 0, Certainty::Committed),
+                None => cx.disk.store.set_aside(id, 0, Certainty::Committed),
             }
         };
         if may_remove {
-            cx.store.remove(id);
+            cx.disk.store.remove(id);
             self.removed_at.remove(&id);
         }
         may_remove
@@ -83,12 +83,12 @@ impl Strays {
         let mut dropped = Vec::new();
         self.expected.retain(|&id| {
             let removal = cx.image.strays(id).find(|&(holder, _)| holder == cx.me.id);
-            dropped.extend(removal.filter(|_| cx.store.log(id).is_none()).map(|(_, epoch)| (id, epoch)));
+            dropped.extend(removal.filter(|_| cx.disk.store.log(id).is_none()).map(|(_, epoch)| (id, epoch)));
             removal.is_some()
         });
         let report = |&id: &PartitionId| {
             let partition = cx.image.partition(id).filter(|it| it.leader.is_none())?;
-            let log = cx.store.log(id).filter(|log| !is_of_another_topic(&cx.image, id, log))?;
+            let log = cx.disk.store.log(id).filter(|log| !is_of_another_topic(&cx.image, id, log))?;
             Some(report_of(id, partition.epoch, log))
         };
         let reports = Vec::from_iter(self.removed_at.keys().filter_map(report));
@@ -124,7 +124,7 @@ impl Strays {
         if stray.question.is_none() {
             let (last, committed) = (cx.log(id).reign_at(cx.log(id).end() - 1), cx.log(id).committed());
             let last_committed =
-                Fingerprints::read(&mut cx.store, id, committed - 1)?.first_in(committed - 1..committed);
+                Fingerprints::read(&mut cx.disk.store, id, committed - 1)?.first_in(committed - 1..committed);
             stray.question = Some(Question { last, last_committed });
         }
         stray.question
@@ -133,13 +133,13 @@ impl Strays {
     pub fn remove_on(&mut self, cx: &mut Context, id: PartitionId, answer: Answer) {
         let is_current = self.removed_at.get(&id).is_some_and(|it| it.question == Some(answer.to))
             && cx.image.partition(id).is_some_and(|it| it.epoch == answer.epoch);
-        let Some(log) = cx.store.log(id).filter(|_| is_current) else { return };
+        let Some(log) = cx.disk.store.log(id).filter(|_| is_current) else { return };
         let parting = log.parting_from(&answer.history);
         mark!("replication: a removed log has records that the leader lacks", if parting.earliest < log.end());
         if parting.earliest.min(log.committed()) <= answer.confirmed
             && may_remove(cx, id, parting, answer.has_other_batch)
         {
-            cx.store.remove(id);
+            cx.disk.store.remove(id);
             self.removed_at.remove(&id);
         }
     }

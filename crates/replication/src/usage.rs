@@ -25,9 +25,9 @@ impl UsageReporter {
     /// Adding up what is stored passes over every log, so it is done once in each period.
     pub fn measure_disk(&mut self, cx: &Context) -> DiskUsage {
         if self.stored_bytes == 0 || cx.now.at - self.period_began >= UsageReport::period(&cx.image) {
-            self.stored_bytes = cx.store.stored_bytes();
+            self.stored_bytes = cx.disk.store.stored_bytes();
         }
-        DiskUsage { stored_bytes: self.stored_bytes, free_bytes: cx.store.usable_bytes() }
+        DiskUsage { stored_bytes: self.stored_bytes, free_bytes: cx.disk.store.usable_bytes() }
     }
 
     pub fn report(&mut self, cx: &Context, roles: &mut Roles, disk: DiskUsage) -> Option<UsageReport> {
@@ -41,14 +41,17 @@ impl UsageReporter {
             Role::Leader(leader) => Some((id, leader.usage.take_rates(elapsed, cx.log(id).bytes())?)),
             _ => None,
         });
-        let report =
-            UsageReport { partitions: led.collect(), disk, stalled: cx.store.health(now).stall.is_some() };
+        let report = UsageReport {
+            partitions: led.collect(),
+            disk,
+            stalled: cx.disk.store.health(now).stall.is_some(),
+        };
 
         let leaders = roles.values().filter(|role| matches!(role, Role::Leader(_))).count();
         let is_idle = !report.has_traffic() && !report.stalled && report.partitions.len() == leaders;
         if let Some(last) = &mut self.idle
             && is_idle
-            && last.sent > cx.controller_since
+            && last.sent > cx.broker.controller_since
             && last.disk.is_near(report.disk)
             && last.periods_skipped + 1 < UsageReport::IDLE_PERIODS
         {

@@ -42,7 +42,7 @@ impl Verifications {
         } else {
             return;
         };
-        cx.store.verify(id);
+        cx.disk.store.verify(id);
         self.0.insert(id, verification);
     }
 
@@ -58,14 +58,14 @@ impl Verifications {
                         .replica(cx.me.id)
                         .is_some_and(|it| it.replica_state == ReplicaState::Trusted);
                     // Not even what counts as lost is let through, since reads may only be failing for a while.
-                    if is_trusted && cx.store.is_sound(id) && asked.again(cx) {
+                    if is_trusted && cx.disk.store.is_sound(id) && asked.again(cx) {
                         verified.push((id, partition.version));
                     }
                     true
                 }
-                (Verification::Arriving, ..) if cx.store.is_verifying(id) && cx.is_arriving(id) => true,
+                (Verification::Arriving, ..) if cx.disk.store.is_verifying(id) && cx.is_arriving(id) => true,
                 (.., role) => {
-                    cx.store.stop_verifying(id);
+                    cx.disk.store.stop_verifying(id);
                     if let Some(Role::Follower(follower)) = role {
                         follower.review_damage(cx);
                     }

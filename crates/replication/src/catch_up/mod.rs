@@ -51,7 +51,7 @@ impl CatchUp {
         match self.senders.values_mut().find(|sender| sender.connections.is_dialing(address)) {
             Some(sender) => sender.handle_dialed(cx, connection),
             None if connection.is_some_and(|it| self.soundings.handle_dialed(address, it)) => {}
-            None => connection.into_iter().for_each(|it| cx.links.hang_up(it, &cx.clock)),
+            None => connection.into_iter().for_each(|it| cx.broker.links.hang_up(it, &cx.clock)),
         }
     }
 
@@ -80,8 +80,8 @@ impl CatchUp {
     }
 
     pub fn feed_laggards(&mut self, cx: &mut Context, roles: &mut Roles, outputs: &mut Vec<Output>) {
-        cx.pace.advance(cx.now.at, cx.image.settings().rebuild_bytes_per_second);
-        while let Some(range) = cx.store.next_range() {
+        cx.broker.pace.advance(cx.now.at, cx.image.settings().rebuild_bytes_per_second);
+        while let Some(range) = cx.disk.store.next_range() {
             self.senders.values_mut().for_each(|sender| sender.handle_loaded(&range));
         }
         self.senders.retain(|_, sender| sender.is_of_use(cx));
@@ -89,9 +89,9 @@ impl CatchUp {
         self.due = None;
 
         let is_behind =
-            cx.links.peers().filter(|it| it.has_backlog() || self.senders.contains_key(&it.who.id));
+            cx.broker.links.peers().filter(|it| it.has_backlog() || self.senders.contains_key(&it.who.id));
         let mut followers: Vec<_> = is_behind.map(|peer| peer.who.id).collect();
-        let (first, sent_before) = (self.turn % followers.len().max(1), cx.pace.sent);
+        let (first, sent_before) = (self.turn % followers.len().max(1), cx.broker.pace.sent);
         followers.rotate_left(first);
         for to in followers {
             self.feed_rounds(cx, roles, to);
@@ -102,8 +102,8 @@ impl CatchUp {
         let held: usize = self.senders.values().map(Sender::held_bytes).sum();
         let mut room = (MOST_RANGES * RANGE_BYTES.get()).saturating_sub(held);
         self.senders.values_mut().for_each(|sender| sender.load(cx, roles, &mut room));
-        self.turn += usize::from(cx.pace.sent > sent_before);
-        self.due = self.due.or(cx.pace.deadline());
+        self.turn += usize::from(cx.broker.pace.sent > sent_before);
+        self.due = self.due.or(cx.broker.pace.deadline());
     }
 
     /// Drops the transfers whose sessions have ended.

@@ -30,14 +30,15 @@ struct Receiver {
 
 impl Receiver {
     fn answer(&self, cx: &mut Context, answer: TransferAnswer) {
-        cx.links
+        cx.broker
+            .links
             .send(self.leader.id, &Message::Transfer(self.session, self.number, Transfer::Answer(answer)));
     }
 }
 
 /// An arriving replica leaves the last room to new writes.
 fn spare_bytes(cx: &Context, id: PartitionId) -> u64 {
-    if cx.is_arriving(id) { cx.room_for_writes } else { 0 }
+    if cx.is_arriving(id) { cx.disk.room_for_writes } else { 0 }
 }
 
 #[derive(Default)]
@@ -57,7 +58,7 @@ impl Receivers {
         number: u64,
     ) {
         let (id, is_following) = (session.partition, is_following(roles, from, session));
-        let Some(leader) = cx.links.peer(from).map(|peer| peer.who).filter(|_| is_following) else {
+        let Some(leader) = cx.broker.links.peer(from).map(|peer| peer.who).filter(|_| is_following) else {
             return;
         };
         let (early, early_bytes, high_watermark, told_written) = Default::default();
@@ -72,7 +73,7 @@ impl Receivers {
             told_written,
         };
         self.0.insert(id, receiver);
-        cx.store.begin_receiving(cx.now.at, id, spare_bytes(cx, id));
+        cx.disk.store.begin_receiving(cx.now.at, id, spare_bytes(cx, id));
         self.go_on(cx, roles, id);
     }
 
@@ -97,7 +98,7 @@ impl Receivers {
             || receiver.early_bytes > MOST_EARLY_BYTES
             || receiver.early.len() >= MOST_EARLY_RANGES
         {
-            return cx.store.stop_receiving(id);
+            return cx.disk.store.stop_receiving(id);
         }
         receiver.early.insert(head.offsets.start, (head, batches));
         while let Some((head, batches)) = receiver.early.remove(&receiver.next) {
@@ -105,11 +106,11 @@ impl Receivers {
             (receiver.next, receiver.high_watermark) = (offsets.end, high_watermark);
             receiver.early_bytes -= batches.len();
             if offsets.start < basis.whole_from() {
-                cx.store.rest_on(id, basis);
+                cx.disk.store.rest_on(id, basis);
             }
-            let arrived = cx.store.timekeeper().time(cx.now).earlier_by(age_ms);
+            let arrived = cx.disk.store.timekeeper().time(cx.now).earlier_by(age_ms);
             let range = ReceivedRange { batches, until: offsets.end, high_watermark, arrived, ends_segment };
-            cx.store.receive(id, range, spare_bytes(cx, id));
+            cx.disk.store.receive(id, range, spare_bytes(cx, id));
         }
     }
 
@@ -118,7 +119,8 @@ impl Receivers {
         let Some(&Receiver { leader, session, number, .. }) = self.0.get(&id) else {
             return;
         };
-        let Some(written) = cx.store.received_until(id).filter(|_| is_following(roles, leader.id, session))
+        let Some(written) =
+            cx.disk.store.received_until(id).filter(|_| is_following(roles, leader.id, session))
         else {
             return self.end(cx, session, number);
         };
@@ -129,7 +131,7 @@ impl Receivers {
         if receiver.told_written.replace(written) != Some(written) {
             receiver.answer(cx, TransferAnswer::Written(written));
         }
-        if let Some(until) = cx.store.adopt_segments(id) {
+        if let Some(until) = cx.disk.store.adopt_segments(id) {
             receiver.answer(cx, TransferAnswer::Adopted { until, end: cx.log(id).end() });
             follower.handle_adoption(cx, receiver.high_watermark);
         }
@@ -140,7 +142,7 @@ impl Receivers {
         if self.0.get(&id).is_some_and(|it| (it.session, it.number) == (session, number))
             && let Some(receiver) = self.0.remove(&id)
         {
-            cx.store.stop_receiving(id);
+            cx.disk.store.stop_receiving(id);
             receiver.answer(cx, TransferAnswer::Ended);
         }
     }

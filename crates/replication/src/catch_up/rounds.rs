@@ -23,13 +23,13 @@ impl CatchUp {
     pub(super) fn feed_rounds(&mut self, cx: &mut Context, roles: &mut Roles, to: BrokerId) {
         let is_ready = |cx: &mut Context| {
             let least_hurry = least_hurry(cx, to);
-            cx.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, ROUND_BYTES.get()))
+            cx.broker.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, ROUND_BYTES.get()))
         };
         if is_ready(cx) && self.feed_round(cx, roles, to, next_laggard) && is_ready(cx) {
             mark!("replication: rounds of catching up overlap");
             self.due = Some(cx.now.at);
         }
-        while cx.links.peer(to).is_some_and(|peer| peer.is_ready_for_awaited()) {
+        while cx.broker.links.peer(to).is_some_and(|peer| peer.is_ready_for_awaited()) {
             self.feed_round(cx, roles, to, next_awaited);
         }
     }
@@ -42,7 +42,7 @@ impl CatchUp {
         to: BrokerId,
         next: fn(Hurry, &Roles, BrokerId, &mut Backlog) -> Option<PartitionId>,
     ) -> bool {
-        let Some(peer) = cx.links.peer(to) else { return false };
+        let Some(peer) = cx.broker.links.peer(to) else { return false };
         let (who, Some(link_id), Some(link)) = (peer.who, peer.link(), &mut peer.link) else { return false };
         let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), ROUND_BYTES.get());
         while left > 0
@@ -53,7 +53,7 @@ impl CatchUp {
             match leader.feed(cx, to, left, least_hurry) {
                 Fed::Piece { batches, bytes, hurry, more } => {
                     left = left.saturating_sub(bytes + batches * BATCH_OVERHEAD);
-                    cx.pace.charge(hurry, bytes);
+                    cx.broker.pace.charge(hurry, bytes);
                     let queue = if leader.awaits(to) { &mut backlog.awaited } else { backlog.queue(hurry) };
                     queue.extend(more.then_some(id));
                 }
@@ -67,7 +67,7 @@ impl CatchUp {
                 Fed::Nothing => {}
             }
         }
-        if let Some(link) = cx.links.peer(to).and_then(|peer| peer.link.as_mut()) {
+        if let Some(link) = cx.broker.links.peer(to).and_then(|peer| peer.link.as_mut()) {
             mark!("replication: a round of catching up is full", if left == 0);
             if left < ROUND_BYTES.get() {
                 backlog.note_round(cx.now.at, link.sent, ROUND_BYTES.get() - left);
@@ -80,8 +80,8 @@ impl CatchUp {
 }
 
 fn least_hurry(cx: &mut Context, to: BrokerId) -> Hurry {
-    let is_resting = cx.links.peer(to).is_some_and(|peer| peer.is_resting(cx.now.at));
-    if is_resting { Hurry::Urgent } else { cx.pace.least_hurry() }
+    let is_resting = cx.broker.links.peer(to).is_some_and(|peer| peer.is_resting(cx.now.at));
+    if is_resting { Hurry::Urgent } else { cx.broker.pace.least_hurry() }
 }
 
 fn next_laggard(least_hurry: Hurry, _: &Roles, _: BrokerId, backlog: &mut Backlog) -> Option<PartitionId> {

@@ -93,7 +93,7 @@ enum Content {
 
 impl Slot {
     fn load(&mut self, cx: &mut Context) {
-        let load = cx.store.load_range(self.id, self.offsets.clone(), self.expected_bytes);
+        let load = cx.disk.store.load_range(self.id, self.offsets.clone(), self.expected_bytes);
         self.content = load.map_or(Content::Loaded(self.offsets.start, Bytes::new()), Content::Loading);
     }
 }
@@ -121,7 +121,7 @@ impl Sender {
         let log =
             Outgoing { session, number, hurry, stage, asked: from, adopted: from, segment: None, unwritten };
         self.logs.insert(session.partition, log);
-        cx.links.send(self.to.id, &Message::Transfer(session, number, Transfer::Begin));
+        cx.broker.links.send(self.to.id, &Message::Transfer(session, number, Transfer::Begin));
     }
 
     pub fn handle_answer(
@@ -176,7 +176,7 @@ impl Sender {
     pub fn handle_down(&mut self, cx: &mut Context, connection: LinkId) {
         if self.connections.open.contains(&connection) {
             self.connections.open.retain(|&it| it != connection);
-            cx.links.hang_up(connection, &cx.clock);
+            cx.broker.links.hang_up(connection, &cx.clock);
             let under_way = self.logs.iter().filter(|(_, log)| log.adopted < log.asked).map(|(&id, _)| id);
             Vec::from_iter(under_way).into_iter().for_each(|id| self.break_off(cx, id));
         }
@@ -187,10 +187,13 @@ impl Sender {
         if !self.logs.is_empty() {
             self.used_at = cx.now.at;
         }
-        let has_link = cx.links.peer(self.to.id).is_some_and(|peer| peer.link() == Some(self.link));
+        let has_link = cx.broker.links.peer(self.to.id).is_some_and(|peer| peer.link() == Some(self.link));
         let is_of_use = has_link && cx.now.at - self.used_at < LINGER;
         if !is_of_use {
-            self.connections.open.drain(..).for_each(|connection| cx.links.hang_up(connection, &cx.clock));
+            self.connections
+                .open
+                .drain(..)
+                .for_each(|connection| cx.broker.links.hang_up(connection, &cx.clock));
         }
         is_of_use
     }
@@ -219,8 +222,8 @@ impl Sender {
         {
             let (log, most) =
                 (self.logs.get_mut(&id).expect("a log that is forgotten loses its turn"), RANGE_BYTES.get());
-            let bytes = (cx.pace.bytes_per_second(log.hurry) / RANGES_A_SECOND).clamp(most / 4, most);
-            let plan = cx.store.plan_range(cx.now, id, log.asked, bytes);
+            let bytes = (cx.broker.pace.bytes_per_second(log.hurry) / RANGES_A_SECOND).clamp(most / 4, most);
+            let plan = cx.disk.store.plan_range(cx.now, id, log.asked, bytes);
             if plan.is_none() && log.segment.is_none() {
                 log.stage = Stage::Finishing { may_go_on: false };
                 self.finish_if_adopted(cx, roles, id);
@@ -244,7 +247,11 @@ impl Sender {
             *room = room.saturating_sub(expected_bytes);
             if !ends_segment {
                 self.turns.push_front(id);
-            } else if cx.store.log(id).is_some_and(|ours| ours.bytes_on_disk_after(until) >= most as u64 / 4)
+            } else if cx
+                .disk
+                .store
+                .log(id)
+                .is_some_and(|ours| ours.bytes_on_disk_after(until) >= most as u64 / 4)
             {
                 self.turns.push_back(id);
             } else {
@@ -262,7 +269,7 @@ impl Sender {
         }
         while !self.connections.open.is_empty()
             && self.window.has_room(self.connections.open.len() * RANGE_BYTES.get())
-            && let least_hurry = cx.pace.least_hurry()
+            && let least_hurry = cx.broker.pace.least_hurry()
             && let Some(at) = self.slots.iter().position(|slot| self.logs[&slot.id].hurry >= least_hurry)
             && let Content::Loaded(until, batches) = &self.slots[at].content
         {
@@ -306,8 +313,12 @@ impl Sender {
 
         self.window.in_flight += batches.len();
         log.unwritten.push_back((until, batches.len(), cx.now.at));
-        cx.pace.charge(log.hurry, batches.len());
-        cx.links.answer_times(self.to.id).into_iter().for_each(|times| times.excuse_a_round(cx.now.at));
+        cx.broker.pace.charge(log.hurry, batches.len());
+        cx.broker
+            .links
+            .answer_times(self.to.id)
+            .into_iter()
+            .for_each(|times| times.excuse_a_round(cx.now.at));
         let head = RangeHead {
             runs: (cx.me.incarnation, self.to.incarnation),
             partition: id,
@@ -326,12 +337,12 @@ impl Sender {
     fn finish_if_adopted(&mut self, cx: &mut Context, roles: &mut Roles, id: PartitionId) {
         let Some(log) = self.logs.get_mut(&id).filter(|log| log.adopted == log.asked) else { return };
         let Stage::Finishing { may_go_on } = log.stage else { return };
-        let behind = cx.store.log(id).map_or(0, |ours| ours.bytes_on_disk_after(log.asked));
+        let behind = cx.disk.store.log(id).map_or(0, |ours| ours.bytes_on_disk_after(log.asked));
         if may_go_on && behind >= (RANGES_WORTH_GOING_ON * RANGE_BYTES.get()) as u64 {
             log.stage = Stage::Loading;
             return self.turns.push_back(id);
         }
-        cx.links.send(self.to.id, &Message::Transfer(log.session, log.number, Transfer::End));
+        cx.broker.links.send(self.to.id, &Message::Transfer(log.session, log.number, Transfer::End));
         self.finish(cx, roles, id);
     }
 
@@ -344,7 +355,7 @@ impl Sender {
 
     fn break_off(&mut self, cx: &mut Context, id: PartitionId) {
         let Some(log) = self.forget(id) else { return };
-        cx.links.send(self.to.id, &Message::Transfer(log.session, log.number, Transfer::End));
+        cx.broker.links.send(self.to.id, &Message::Transfer(log.session, log.number, Transfer::End));
         self.logs.insert(id, Outgoing { stage: Stage::Ending, ..log });
     }
 

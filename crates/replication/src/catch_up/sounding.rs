@@ -50,13 +50,15 @@ impl Soundings {
     pub fn poll(&mut self, cx: &mut Context, outputs: &mut Vec<Output>) {
         let now = cx.now.at;
         for (id, ended) in self.0.extract_if(.., |_, it| now >= it.ends_at()) {
-            ended.connection.into_iter().for_each(|it| cx.links.hang_up(it, &cx.clock));
+            ended.connection.into_iter().for_each(|it| cx.broker.links.hang_up(it, &cx.clock));
             // A dial that fails says nothing of large packets, and the link may work without one.
             if ended.is_sent && !ended.is_answered {
-                cx.links.peer(id).into_iter().for_each(|peer| peer.rest_on(now));
+                cx.broker.links.peer(id).into_iter().for_each(|peer| peer.rest_on(now));
             }
         }
-        for peer in cx.links.peers().filter(|it| it.is_resting(now) && !it.is_resting(now + BEFORE_THE_END)) {
+        for peer in
+            cx.broker.links.peers().filter(|it| it.is_resting(now) && !it.is_resting(now + BEFORE_THE_END))
+        {
             if cx.image.version >= Version::V11 && peer.has_backlog() {
                 self.0.entry(peer.who.id).or_insert_with(|| {
                     outputs.push(Output::DialBulk(peer.who.address));
@@ -100,6 +102,6 @@ fn frame(cx: &Context, to: Sender) -> Frame {
 }
 
 pub fn answer(cx: &mut Context, head: &RangeHead) {
-    let leader = cx.links.peers().find(|peer| head.runs == (peer.who.incarnation, cx.me.incarnation));
+    let leader = cx.broker.links.peers().find(|peer| head.runs == (peer.who.incarnation, cx.me.incarnation));
     leader.into_iter().for_each(|peer| peer.send(&Message::Sounded));
 }

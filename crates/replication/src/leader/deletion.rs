@@ -49,11 +49,11 @@ impl Deletion {
         // An earlier leader deleted this. Their log is a prefix of ours, so the offset is of our history.
         if theirs.start > self.expired.start {
             self.expired.start = theirs.start;
-            cx.store.raise_start(id, theirs.start.min(cx.log(id).committed()));
+            cx.disk.store.raise_start(id, theirs.start.min(cx.log(id).committed()));
         }
         // A purge that has been decided, and has yet to happen, would overtake this follower.
         if theirs.end < cx.log(id).cutoffs().purge {
-            cx.store.call_off_purge(id);
+            cx.disk.store.call_off_purge(id);
         }
         let (cutoffs, purged) = (cx.log(id).cutoffs(), cx.log(id).purged());
         if let Some(deletions) = follower.and_then(|follower| follower.deletions.as_mut()) {
@@ -70,7 +70,7 @@ impl Deletion {
         let (Cutoffs { start, purge }, committed) = (self.expired, log.committed());
 
         if followers.iter().all(|follower| !is_yet_to_be_sent(cx, follower, purge)) {
-            cx.store.purge_before(id, purge);
+            cx.disk.store.purge_before(id, purge);
         }
         mark!("replication: a purge waits for a follower", if cx.log(id).cutoffs().purge < purge);
         let cutoffs = Cutoffs { start, ..cx.log(id).cutoffs() };
@@ -79,7 +79,7 @@ impl Deletion {
             all_told &= tell(cx, follower, cutoffs);
         }
         if start <= committed && !followers.iter().any(|follower| holds_up(cx, follower, start)) {
-            cx.store.raise_start(id, start);
+            cx.disk.store.raise_start(id, start);
         }
         !all_told || cx.log(id).cutoffs() != self.expired
     }
@@ -88,7 +88,7 @@ impl Deletion {
 /// A session is on record until the next link replaces it, so one whose link is gone must not be waited for.
 fn is_yet_to_be_sent(cx: &mut Context, follower: &Progress, offset: Offset) -> bool {
     matches!(follower.feed, Feed::Streaming { sent, .. } if sent < offset)
-        && cx.links.peer(follower.broker).is_some_and(|peer| peer.link.is_some())
+        && cx.broker.links.peer(follower.broker).is_some_and(|peer| peer.link.is_some())
 }
 
 /// Returns false if the follower must be told later, because it would take batches before the start afterwards.
@@ -97,7 +97,9 @@ fn tell(cx: &mut Context, follower: &mut Progress, cutoffs: Cutoffs) -> bool {
     let Some(deletions) = follower.deletions.as_mut().filter(|it| it.told != cutoffs) else { return true };
     if !is_too_early {
         deletions.told = cutoffs;
-        cx.links.send(follower.broker, &Message::ToFollower(deletions.session, FromLeader::Delete(cutoffs)));
+        cx.broker
+            .links
+            .send(follower.broker, &Message::ToFollower(deletions.session, FromLeader::Delete(cutoffs)));
     }
     !is_too_early
 }

@@ -72,7 +72,7 @@ impl Leader {
         if hurry < least_hurry {
             return Fed::Later(hurry);
         }
-        let batches = match cx.store.read_with_overhead(id, *sent, end, max_bytes, BATCH_OVERHEAD) {
+        let batches = match cx.disk.store.read_with_overhead(id, *sent, end, max_bytes, BATCH_OVERHEAD) {
             Lookup::Found(batches) => batches,
             Lookup::Loading => return Fed::Loading,
             Lookup::Damaged => {
@@ -81,14 +81,16 @@ impl Leader {
             }
         };
         if let Some(until) = batches.last().map(|last| last.header().end_offset()) {
-            let ages = cx.log(id).ages_to_copy(*sent, until, cx.store.timekeeper().time(cx.now));
-            cx.links.send(to, &Message::ToFollower(*session, FromLeader::Ages(ages)));
+            let ages = cx.log(id).ages_to_copy(*sent, until, cx.disk.store.timekeeper().time(cx.now));
+            cx.broker.links.send(to, &Message::ToFollower(*session, FromLeader::Ages(ages)));
             let provenance = cx.log(id).provenance();
             if *sent < provenance.whole_from() {
-                cx.links.send(to, &Message::ToFollower(*session, FromLeader::Basis(provenance.into())));
+                cx.broker
+                    .links
+                    .send(to, &Message::ToFollower(*session, FromLeader::Basis(provenance.into())));
             }
         }
-        let Some(peer) = cx.links.peer(to) else { return Fed::Nothing };
+        let Some(peer) = cx.broker.links.peer(to) else { return Fed::Nothing };
         let from = *sent;
         for batch in &batches {
             peer.send_batch(cx.now.at, *session, high_watermark, batch);
@@ -98,7 +100,7 @@ impl Leader {
         if batches.iter().any(|it| it.header().is_thinned()) {
             tell_checksums(cx, to, *session, from..*sent);
         }
-        if let Some(peer) = cx.links.peer(to).filter(|_| *sent >= epoch_start) {
+        if let Some(peer) = cx.broker.links.peer(to).filter(|_| *sent >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, *session, *sent);
         }
         let bytes = batches.iter().map(|batch| batch.len()).sum();
@@ -135,7 +137,7 @@ impl Leader {
     }
 
     pub fn end_transfer(&mut self, cx: &mut Context, to: BrokerId, session: Session) {
-        if let Some((follower, peer)) = self.transferring_to(to, session).zip(cx.links.peer(to)) {
+        if let Some((follower, peer)) = self.transferring_to(to, session).zip(cx.broker.links.peer(to)) {
             follower.last_transfer = Some(Box::new(LastTransfer { session, ended_at: Some(cx.now.at) }));
             peer.fall_behind(session.partition);
             if let Feed::Streaming { sent, .. } = follower.feed {
@@ -152,7 +154,7 @@ impl Leader {
 
     pub fn feed_the_stranded(&mut self, cx: &mut Context) {
         for follower in self.followers.iter_mut() {
-            if let Some((_, peer)) = follower.stranded_at.take().zip(cx.links.peer(follower.broker)) {
+            if let Some((_, peer)) = follower.stranded_at.take().zip(cx.broker.links.peer(follower.broker)) {
                 peer.fall_behind(self.id);
             }
         }
@@ -211,7 +213,7 @@ fn restart(cx: &mut Context, follower: &mut Progress, session: Session, not_befo
         true => FromLeader::Restart { start, history, past },
         false => FromLeader::RestartWith { start, history, past, transactions },
     };
-    let Some(peer) = cx.links.peer(follower.broker) else { return Fed::Nothing };
+    let Some(peer) = cx.broker.links.peer(follower.broker) else { return Fed::Nothing };
     let bytes = message.credited_bytes();
     peer.send_on_credit(cx.now.at, session, message);
     Fed::Piece { batches: 0, bytes, hurry: Hurry::Urgent, more: false }

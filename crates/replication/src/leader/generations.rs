@@ -20,7 +20,7 @@ impl Leader {
         let (id, log, skips) = (self.id, cx.log(self.id), cx.image.skips(self.id));
         if !log.generation().knows(skips) || !log.has_basis_of(log.provenance()) {
             mark!("replication: a leader begins a generation");
-            cx.store.begin_generation(id, Generation::begun(cx.me.incarnation, cx.now.at, skips));
+            cx.disk.store.begin_generation(id, Generation::begun(cx.me.incarnation, cx.now.at, skips));
             for follower in self.followers.iter_mut() {
                 follower.is_damaged |= follower.replica_state != ReplicaState::Trusted;
             }
@@ -69,7 +69,7 @@ impl Leader {
 fn tell(cx: &mut Context, to: BrokerId, session: Session, has_your_basis: bool) {
     let id = session.partition;
     let (ours, is_served) = (Box::new(cx.log(id).provenance()), cx.given_up_damage(id).is_empty());
-    cx.links.send(
+    cx.broker.links.send(
         to,
         &Message::ToFollower(session, FromLeader::Outdated { leader: ours, has_your_basis, is_served }),
     );

@@ -45,7 +45,7 @@ impl Leader {
         };
         let alone = (self.writes.stuck || awaited.clone().next().is_some()) && awaited.all(is_unreachable);
         // What cost the cluster its controller may have silenced every link, and a successor's too.
-        let is_our_fault = alone && cx.now.at - cx.controller_since > UNREACHABLE;
+        let is_our_fault = alone && cx.now.at - cx.broker.controller_since > UNREACHABLE;
         if is_our_fault && self.followers.has_successor() && self.proposer.asked.again(cx) {
             asks.resignations.push((self.id, self.epoch));
         } else if self.proposer.proposal.is_some()
@@ -143,7 +143,7 @@ impl Leader {
         // that is full will not catch up, and may keep acknowledged records from being read.
         let keeps_the_slow = 1 + prompt < self.followers.min_isr;
         // Nor will one that has long been out of reach, and while it is in sync on record nobody sees that writes stop.
-        let (links, clock) = (&mut cx.links, &cx.clock);
+        let (links, clock) = (&mut cx.broker.links, &cx.clock);
         let long_late = judged().filter(|&(.., lag)| lag > LOST_FOR_GOOD).map(|(f, ..)| f.broker);
         let lost: SmallVec<[_; 2]> =
             long_late.filter(|&id| links.peer(id).is_some_and(|peer| peer.is_lost(clock))).collect();
@@ -197,13 +197,13 @@ impl Leader {
             ReplicaState::Trusted => Fitness::Fit,
             ReplicaState::Suspect => fit_or_nearly,
             // Writes wait for whoever has been proposed until a controller has answered.
-            ReplicaState::Behind if cx.controller.is_none() => Fitness::Unfit,
+            ReplicaState::Behind if cx.broker.controller.is_none() => Fitness::Unfit,
             ReplicaState::Behind if follower.joining => fit_or_nearly,
             ReplicaState::Behind => {
                 let serving = cx.may(follower.broker, Task::StayInSync);
                 let now = cx.now.at;
                 let welcome =
-                    needed || cx.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
+                    needed || cx.broker.links.peer(follower.broker).is_some_and(|p| !p.is_on_probation(now));
                 let close = at_the_tail && lag < PROMPT && follower.durability.records.synced.is_some();
                 // A demoted broker may be slow only at work that no write waits for.
                 let allowed = serving || needed && cx.is_sidelined(follower.broker);
@@ -233,7 +233,7 @@ impl Leader {
             } else {
                 continue;
             };
-            cx.links.send(follower.broker, &Message::ToFollower(session, answer));
+            cx.broker.links.send(follower.broker, &Message::ToFollower(session, answer));
             follower.feed = Feed::None;
         }
     }
@@ -261,7 +261,7 @@ impl Leader {
 /// out again for each partition.
 fn lag(cx: &mut Context, follower: &Progress) -> Duration {
     let Some(lag) = follower.durability.lag(&cx.clock) else { return Duration::ZERO };
-    cx.links.peer(follower.broker).map_or(lag, |peer| lag.max(peer.silence(&cx.clock)))
+    cx.broker.links.peer(follower.broker).map_or(lag, |peer| lag.max(peer.silence(&cx.clock)))
 }
 
 /// A follower that is in session and still talks to us is overloaded, and would be for any other leader too.
@@ -269,6 +269,7 @@ fn is_fed(cx: &mut Context, follower: &Progress) -> bool {
     matches!(follower.feed, Feed::Streaming { .. })
         && follower.stranded_at.is_none()
         && cx
+            .broker
             .links
             .peer(follower.broker)
             .is_some_and(|peer| peer.silence(&cx.clock) < UNREACHABLE / 2 && !peer.is_lost(&cx.clock))
@@ -276,11 +277,11 @@ fn is_fed(cx: &mut Context, follower: &Progress) -> bool {
 
 /// Links that hang again and again let a write through now and then, and only the end that waits in vain may know of it.
 fn is_lost(cx: &mut Context, follower: &Progress) -> bool {
-    cx.links.peer(follower.broker).is_some_and(|peer| peer.is_on_trial() && peer.is_lost(&cx.clock))
+    cx.broker.links.peer(follower.broker).is_some_and(|peer| peer.is_on_trial() && peer.is_lost(&cx.clock))
 }
 
 fn put_on_probation(cx: &mut Context, follower: &Progress) {
-    if let Some(peer) = cx.links.peer(follower.broker) {
+    if let Some(peer) = cx.broker.links.peer(follower.broker) {
         peer.put_on_probation(cx.now.at);
     }
 }

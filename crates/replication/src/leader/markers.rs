@@ -44,14 +44,14 @@ fn tell_if(
 ) {
     let log = cx.log(session.partition);
     let (transactions, purged) = (log.transactions_until(end), log.purged());
-    if let Some(peer) = cx.links.peer(to).filter(|_| matters(&transactions)) {
+    if let Some(peer) = cx.broker.links.peer(to).filter(|_| matters(&transactions)) {
         peer.send_on_credit(cx.now.at, session, FromLeader::Transactions { end, transactions, purged });
     }
 }
 
 impl Leader {
     pub fn append_marker(&mut self, cx: &mut Context, marker: Marker, waiter: Waiter) -> Result<(), Refusal> {
-        let batch = marker_batch(marker, cx.store.timekeeper().time(cx.now).unix_ms);
+        let batch = marker_batch(marker, cx.disk.store.timekeeper().time(cx.now).unix_ms);
         let outcome = cx.may_take(self.id, batch.len()).and_then(|()| {
             // They would open another transaction, about which nobody has asked the coordinator.
             self.writes.give_up_doubted_of(cx, marker.producer.id);
@@ -66,7 +66,7 @@ impl Leader {
         });
         // It may need the very room that retention would make.
         if outcome.is_err() && !marker.commits {
-            cx.store.stop_sparing(self.id, marker.producer.id);
+            cx.disk.store.stop_sparing(self.id, marker.producer.id);
         }
         outcome
     }

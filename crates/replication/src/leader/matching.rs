@@ -83,7 +83,7 @@ impl Leader {
             matching.alike_until >= matching.theirs.end || cx.log(id).is_in_memory(matching.alike_until);
         if !is_at_hand || !self.go_on_matching(cx, by) {
             mark!("replication: a leader reads from its disk to compare batches");
-            cx.links.peer(by).into_iter().for_each(|peer| peer.fall_behind(id));
+            cx.broker.links.peer(by).into_iter().for_each(|peer| peer.fall_behind(id));
         }
     }
 
@@ -102,7 +102,9 @@ impl Leader {
             Finding::NotShown if matching.asked_from == Some(matching.alike_until) => {}
             Finding::NotShown => {
                 mark!("replication: a follower is asked to show more of its batches");
-                cx.links.send(with, &Message::ToFollower(session, FromLeader::Show(matching.alike_until)));
+                cx.broker
+                    .links
+                    .send(with, &Message::ToFollower(session, FromLeader::Show(matching.alike_until)));
                 (matching.shown, matching.asked_from) = (None, Some(matching.alike_until));
                 follower.matching = Some(matching);
             }
@@ -129,7 +131,7 @@ impl Leader {
         } else {
             let mut history = cx.log(self.id).history_for(theirs.last.filter(|_| differs_from.is_none()));
             history.end = differs_from.unwrap_or(history.end);
-            cx.links.send(follower, &Message::ToFollower(session, FromLeader::Diverged(history)));
+            cx.broker.links.send(follower, &Message::ToFollower(session, FromLeader::Diverged(history)));
             self.note_compared(cx, follower);
         }
     }

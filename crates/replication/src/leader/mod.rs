@@ -82,14 +82,14 @@ impl Leader {
     ) -> Self {
         let epoch_start = cx.log(id).end();
         let committed_within = committed_within.unwrap_or((cx.log(id).stamp(), epoch_start));
-        cx.store.begin_leading(id);
-        cx.store.expect(id, History::of_leader(epoch, cx.me.incarnation, epoch_start));
-        cx.store.stamp(id, epoch);
-        cx.store.promise(
+        cx.disk.store.begin_leading(id);
+        cx.disk.store.expect(id, History::of_leader(epoch, cx.me.incarnation, epoch_start));
+        cx.disk.store.stamp(id, epoch);
+        cx.disk.store.promise(
             id,
             cx.image.election_history(id).map_or(0, |election_history| election_history.forgotten_promise),
         );
-        let saved = cx.store.save_commit(id);
+        let saved = cx.disk.store.save_commit(id);
         cx.after_sync(AfterSync::LeaderSaved(id, epoch, saved));
         cx.after_sync(AfterSync::LeaderHolds(id, epoch, epoch_start));
         cx.notices.push_back(Notice::Elected(id));
@@ -116,11 +116,11 @@ impl Leader {
         if partition.lowest_min_isr() == 1
             && self.followers.safe_isr > 1
             && cx.log(self.id).end() > 0
-            && !cx.disk_full
+            && !cx.disk.is_full
         {
             // What we have so far was written while other disks held it too.
-            cx.store.demand_commit_record();
-            cx.store.touch(self.id);
+            cx.disk.store.demand_commit_record();
+            cx.disk.store.touch(self.id);
         }
         self.followers.update(cx, self.id, partition, config, settled);
         self.writes.stuck = false;
@@ -175,7 +175,7 @@ impl Leader {
         let (log_end, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
         assert!(log_end >= self.epoch_start, "a leader's log is not cut during its epoch");
         self.usage.count_write(batch.len());
-        cx.upload_pace.note_missed(batch.len());
+        cx.broker.upload_pace.note_missed(batch.len());
         let batch = batch.place(base_offset, self.epoch);
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
 
@@ -183,10 +183,10 @@ impl Leader {
             follower.durability.records.owe(end, now);
             let is_awaited = follower.counts();
             if let Feed::Streaming { session, sent, told } = &mut follower.feed
-                && let Some(peer) = cx.links.peer(follower.broker)
+                && let Some(peer) = cx.broker.links.peer(follower.broker)
             {
                 if *sent != log_end {
-                    cx.pace.note_missed(batch.len());
+                    cx.broker.pace.note_missed(batch.len());
                 } else if peer.has_room() {
                     peer.push_batch(now, *session, high_watermark, &batch);
                     (*sent, *told) = (end, high_watermark);
@@ -197,9 +197,9 @@ impl Leader {
             }
         }
         if self.followers.safe_isr == 1 {
-            cx.store.demand_commit_record();
+            cx.disk.store.demand_commit_record();
         }
-        cx.store.append(cx.now, self.id, batch);
+        cx.disk.store.append(cx.now, self.id, batch);
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
         let written = Written { base_offset, max_timestamp, is_new: true };
@@ -268,10 +268,10 @@ impl Leader {
             "a commit rises within the log"
         );
         self.committed_within = (Some(self.epoch), high_watermark);
-        cx.store.commit(self.id, high_watermark);
+        cx.disk.store.commit(self.id, high_watermark);
         self.tell_followers_with_readers(cx, high_watermark);
         cx.notices.push_back(Notice::Readable(self.id));
-        let saved = cx.store.save_commit(self.id);
+        let saved = cx.disk.store.save_commit(self.id);
         cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, saved));
         self.own.high_watermark.owe(saved, cx.now.at);
         self.tell_high_watermark(cx);
@@ -291,7 +291,7 @@ impl Leader {
     pub fn step_down(mut self, cx: &mut Context) {
         self.fail_waiting(cx, Refusal::NotLeader);
         self.cut_uncommitted_tail(cx);
-        cx.store.stop_leading(self.id);
+        cx.disk.store.stop_leading(self.id);
         cx.expiries.call_off(self.id);
         cx.tiering.stop_leading(self.id);
         cx.notices.push_back(Notice::Deposed(self.id));
@@ -324,10 +324,11 @@ impl Leader {
         let limits = |it: &Retention| (it.max_age.unwrap_or(Duration::MAX), it.max_bytes.unwrap_or(u64::MAX));
         let (log, (age, bytes)) = (cx.log(self.id), limits(new));
         let is_shorter = log.retention.as_ref().map(limits).is_some_and(|old| age < old.0 || bytes < old.1);
-        let is_stopped = cx.disk_full || self.lacks_replicas() && self.followers.iter().any(|it| it.is_full);
+        let is_stopped =
+            cx.disk.is_full || self.lacks_replicas() && self.followers.iter().any(|it| it.is_full);
         if is_shorter && is_stopped {
             for producer in Vec::from_iter(log.transactions().open().keys().copied()) {
-                cx.store.stop_sparing(self.id, producer);
+                cx.disk.store.stop_sparing(self.id, producer);
             }
         }
     }

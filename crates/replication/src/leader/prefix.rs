@@ -40,7 +40,9 @@ impl Matching {
             let Some(shown) = self.shown.as_ref().filter(|it| (it.from..it.until).contains(&next)) else {
                 return Finding::NotShown;
             };
-            let Some(ours) = Fingerprints::read(&mut cx.store, id, next) else { return Finding::Loading };
+            let Some(ours) = Fingerprints::read(&mut cx.disk.store, id, next) else {
+                return Finding::Loading;
+            };
             let until = ours.until.min(shown.until);
             self.asked_from = None;
             let differs = |its: &&Fingerprint| {

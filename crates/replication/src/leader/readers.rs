@@ -17,7 +17,7 @@ impl Leader {
                 && matches!(it.feed, Feed::Streaming { .. })
                 && !it.is_damaged
                 && it.durability.lag(&cx.clock) < Some(SLOW)
-                && cx.links.peer(it.broker).is_some_and(|peer| peer.link.is_some())
+                && cx.broker.links.peer(it.broker).is_some_and(|peer| peer.link.is_some())
         };
         self.followers.iter().filter(is_fit).map(|it| it.broker).collect()
     }
@@ -25,7 +25,7 @@ impl Leader {
     pub(super) fn tell_followers_with_readers(&self, cx: &mut Context, high_watermark: Offset) {
         for follower in self.followers.iter() {
             if let Some(session) = follower.readers_in.filter(|&it| follower.was_sent(it, high_watermark)) {
-                cx.links.send(
+                cx.broker.links.send(
                     follower.broker,
                     &Message::ToFollower(session, FromLeader::Readable(high_watermark)),
                 );

@@ -227,7 +227,7 @@ impl Leader {
 
 /// What is left of it.
 fn read(cx: &mut Context, id: PartitionId, original: &Original) -> Poll<Option<Batch>> {
-    match cx.store.read(id, original.base_offset, original.end_offset, 0) {
+    match cx.disk.store.read(id, original.base_offset, original.end_offset, 0) {
         Lookup::Loading => Poll::Pending,
         Lookup::Found(found) => Poll::Ready(
             found.into_iter().next().filter(|it| it.header().base_offset() == original.base_offset),
@@ -244,7 +244,7 @@ pub(super) fn tell_checksums(cx: &mut Context, to: BrokerId, session: Session, g
         let mut checksums = log.checksums_within(got);
         checksums.retain(|it| it.base_offset < whole_from);
         for some in checksums.chunks(CHECKSUMS_A_MESSAGE) {
-            cx.links.send(to, &Message::ToFollower(session, FromLeader::Checksums(some.to_vec())));
+            cx.broker.links.send(to, &Message::ToFollower(session, FromLeader::Checksums(some.to_vec())));
         }
     }
 }
@@ -287,11 +287,13 @@ fn within_budget<T>(
     stored: &Batch,
     comparison: impl FnOnce(&NewBatch, &Batch, usize, &mut usize) -> Result<T, RecordError>,
 ) -> Result<Option<T>, Refusal> {
-    if !cx.comparisons.debt(cx.now.at).is_zero() {
+    if !cx.broker.comparisons.debt(cx.now.at).is_zero() {
         return Err(Refusal::Overdue);
     }
     let mut bytes = batch.len() + stored.len();
     let found = comparison(batch, stored, COMPARED_BYTES_A_SECOND, &mut bytes).ok();
-    cx.comparisons.take(cx.now.at, Duration::from_secs_f64(bytes as f64 / COMPARED_BYTES_A_SECOND as f64));
+    cx.broker
+        .comparisons
+        .take(cx.now.at, Duration::from_secs_f64(bytes as f64 / COMPARED_BYTES_A_SECOND as f64));
     Ok(found)
 }

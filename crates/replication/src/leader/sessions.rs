@@ -25,7 +25,7 @@ impl Leader {
 
     pub(super) fn note_compared(&mut self, cx: &mut Context, with: BrokerId) {
         self.follower(with).into_iter().for_each(|follower| follower.is_compared = true);
-        cx.barrier.review_by(cx.now.at);
+        cx.broker.barrier.review_by(cx.now.at);
     }
 
     pub fn handle_follower(
@@ -100,7 +100,7 @@ impl Leader {
             self.follower(with)
                 .into_iter()
                 .for_each(|f| f.feed = Feed::Restarting { session, not_before: 0 });
-            return cx.links.peer(with).into_iter().for_each(|peer| peer.fall_behind(id));
+            return cx.broker.links.peer(with).into_iter().for_each(|peer| peer.fall_behind(id));
         }
         self.learn_high_watermark(cx, theirs);
         self.compare_generations(cx, with, session, theirs.provenance);
@@ -108,7 +108,7 @@ impl Leader {
         let (cutoffs, purged) = self.deletion.compare(cx, id, self.followers.get_mut(with), theirs);
         let (history, clean_before) = (cx.log(id).history_for(theirs.last), cx.log(id).clean_before());
         let begin = FromLeader::Begin { history, epoch_start, cutoffs, purged, clean_before };
-        cx.links.send(with, &Message::ToFollower(session, begin));
+        cx.broker.links.send(with, &Message::ToFollower(session, begin));
         if self.shares_generation_with(cx, with) {
             super::markers::tell_what_is_open_again(cx, with, session, theirs);
         } else {
@@ -119,13 +119,13 @@ impl Leader {
         if self.followers.get_mut(with).is_some_and(|it| !it.is_in_sync()) {
             super::retries::tell_checksums(cx, with, session, theirs.start..theirs.end);
         }
-        if let Some(peer) = cx.links.peer(with).filter(|_| theirs.end >= epoch_start) {
+        if let Some(peer) = cx.broker.links.peer(with).filter(|_| theirs.end >= epoch_start) {
             peer.ask_to_confirm(cx.now.at, session, theirs.end);
         }
         // Its first batch may be long in coming, and until then it would take itself for level.
         let committed = cx.log(id).committed();
         if (epoch_start..committed).contains(&theirs.end) && !theirs.is_full && !theirs.is_damaged {
-            cx.links.send(with, &Message::ToFollower(session, FromLeader::Readable(committed)));
+            cx.broker.links.send(with, &Message::ToFollower(session, FromLeader::Readable(committed)));
         }
         self.tell_high_watermark(cx);
     }
@@ -143,7 +143,7 @@ impl Leader {
     fn begin_streaming(&mut self, cx: &mut Context, to: BrokerId, session: Session, theirs: Position) {
         let (sent, told) = (theirs.end, theirs.committed);
         let (log_end, epoch_start) = (cx.log(self.id).end(), self.epoch_start);
-        let (Some(follower), Some(peer)) = (self.follower(to), cx.links.peer(to)) else { return };
+        let (Some(follower), Some(peer)) = (self.follower(to), cx.broker.links.peer(to)) else { return };
         follower.feed = match follower.is_full && sent >= epoch_start {
             true => Feed::Ended { session, sent, told },
             false => Feed::Streaming { session, sent, told },
@@ -159,8 +159,8 @@ impl Leader {
         let log = cx.log(self.id);
         if log.start() < held && self.follower(to).is_some_and(|it| it.replica_state != ReplicaState::Trusted)
         {
-            let ages = log.ages_held(held, cx.store.timekeeper().time(cx.now));
-            cx.links.send(to, &Message::ToFollower(session, FromLeader::Ages(ages)));
+            let ages = log.ages_held(held, cx.disk.store.timekeeper().time(cx.now));
+            cx.broker.links.send(to, &Message::ToFollower(session, FromLeader::Ages(ages)));
         }
     }
 
@@ -211,7 +211,7 @@ impl Leader {
                 &mut follower.feed
                 && *sent >= high_watermark
                 && std::mem::replace(told, high_watermark) < high_watermark
-                && let Some(peer) = cx.links.peer(follower.broker)
+                && let Some(peer) = cx.broker.links.peer(follower.broker)
             {
                 peer.send_high_watermark(cx.now.at, *session, high_watermark);
             }

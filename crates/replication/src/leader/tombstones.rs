@@ -42,7 +42,7 @@ impl Tombstones {
         }
         if !is_too_early {
             let counted = followers.iter().filter(|follower| follower.counts());
-            cx.store.age_tombstones(
+            cx.disk.store.age_tombstones(
                 cx.now,
                 id,
                 counted.map(Progress::promised).fold(self.own_synced, Offset::min),
@@ -69,11 +69,12 @@ fn tell(cx: &mut Context, follower: &mut Progress, compaction: Compaction) -> bo
     if let Some(deletions) = follower.deletions.as_mut().filter(|it| it.compaction != Some(compaction)) {
         mark!("replication: a returning follower is bound to compact", if compaction.is_binding);
         deletions.compaction = Some(compaction);
-        cx.links.send(follower.broker, &Message::ToFollower(session, FromLeader::Compact(compaction)));
+        cx.broker.links.send(follower.broker, &Message::ToFollower(session, FromLeader::Compact(compaction)));
     }
     true
 }
 
 fn is_being_fed(cx: &mut Context, broker: BrokerId, feed: &Feed) -> bool {
-    matches!(feed, Feed::Streaming { .. }) && cx.links.peer(broker).is_some_and(|peer| peer.link.is_some())
+    matches!(feed, Feed::Streaming { .. })
+        && cx.broker.links.peer(broker).is_some_and(|peer| peer.link.is_some())
 }

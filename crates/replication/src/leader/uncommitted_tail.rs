@@ -37,7 +37,7 @@ impl Leader {
         let from = self.followers.iter().filter_map(|follower| self.needless_from(cx, follower)).min();
         if let Some(from) = from.filter(|_| leads_on) {
             mark!("replication: a leader cuts what a full follower has no room for");
-            cx.store.truncate(self.id, from);
+            cx.disk.store.truncate(self.id, from);
         }
     }
 
@@ -49,7 +49,7 @@ impl Leader {
                 && end.max(cx.log(self.id).committed()) < start
             {
                 follower.feed = Feed::Restarting { session, not_before: start };
-                cx.links.peer(follower.broker).into_iter().for_each(|peer| peer.fall_behind(self.id));
+                cx.broker.links.peer(follower.broker).into_iter().for_each(|peer| peer.fall_behind(self.id));
             }
         }
     }

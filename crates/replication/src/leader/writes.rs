@@ -58,13 +58,13 @@ impl Writes {
     /// For a batch that has just been appended.
     pub fn add(&mut self, cx: &Context, end: Offset, waiter: Waiter, written: Written) {
         assert!(self.waiting.back().map_or(self.acknowledged, |last| last.end) < end, "writes wait in order");
-        self.waiting.push_back(Waiting { end, waiter, written, since: cx.now.at, round: cx.rounds });
+        self.waiting.push_back(Waiting { end, waiter, written, since: cx.now.at, round: cx.broker.rounds });
     }
 
     /// A retry waits as long as its original.
     pub fn add_retry(&mut self, cx: &mut Context, end: Offset, waiter: Waiter, written: Written) {
         let place = self.waiting.partition_point(|earlier| earlier.end <= end);
-        let (since, round) = (cx.now.at, cx.rounds);
+        let (since, round) = (cx.now.at, cx.broker.rounds);
         self.waiting.insert(place, Waiting { end, waiter, written, since, round });
         self.acknowledge(cx);
     }
@@ -88,8 +88,8 @@ impl Writes {
         while let Some(done) = self.waiting.pop_front_if(|first| first.end <= self.acknowledged) {
             if done.written.is_new {
                 self.write_stall.end();
-                cx.pace.note_wait(cx.now.at - done.since);
-                cx.upload_pace.note_wait(cx.now.at - done.since);
+                cx.broker.pace.note_wait(cx.now.at - done.since);
+                cx.broker.upload_pace.note_wait(cx.now.at - done.since);
             }
             cx.notices.push_back(Notice::Written(done.waiter, Ok(done.written)));
         }

@@ -8,7 +8,7 @@ use shoal_metadata::{Delta, Issued, Request};
 
 use super::Replicas;
 use crate::barrier::{Answer, Arrival, Barrier, Claim, Passage, Waiting};
-use crate::context::Context;
+use crate::context::{BrokerContext, Context};
 use crate::message::{Message, News};
 use crate::notice::{Notice, Output, Refusal, Waiter};
 use crate::role::Role;
@@ -45,10 +45,10 @@ impl Replicas {
             return Passage::Passed;
         }
         mark!("replication: a read waits at the barrier");
-        let (earliest, since) = self.cx.barrier.readers.entry((id, claim)).or_insert((round, now.at));
+        let (earliest, since) = self.cx.broker.barrier.readers.entry((id, claim)).or_insert((round, now.at));
         *earliest = round.min(*earliest);
         let until = *since + GIVE_UP;
-        self.cx.barrier.review_by(now.at + QUICK);
+        self.cx.broker.barrier.review_by(now.at + QUICK);
         if now.at < until { Passage::Pending { until } } else { Passage::Failed }
     }
 
@@ -59,40 +59,41 @@ impl Replicas {
         self.leading(id)?;
         let waiting = Waiting { id, round: self.cx.next_round(), since: now.at, waiter, refusal: None };
         if self.is_current(id, waiting.round, Claim::Absence)
-            && self.cx.barrier.waiters.iter().all(|it| it.id != id)
+            && self.cx.broker.barrier.waiters.iter().all(|it| it.id != id)
         {
             self.cx.notices.push_back(waiting.notice(Ok(())));
         } else {
-            self.cx.barrier.waiters.push_back(waiting);
-            self.cx.barrier.review_by(now.at + QUICK);
+            self.cx.broker.barrier.waiters.push_back(waiting);
+            self.cx.broker.barrier.review_by(now.at + QUICK);
         }
         Ok(())
     }
 
     /// For a request that needs every decision from before it arrived. To be called again while it waits.
     pub fn ask_for_read_index(&mut self, Arrival(round): Arrival) {
-        self.cx.barrier.want_read_index(round);
+        self.cx.broker.barrier.want_read_index(round);
     }
 
     /// When the controller issued that read index, once the image has reached it.
     pub fn read_index_for(&self, Arrival(round): Arrival) -> Option<Issued> {
-        self.cx.barrier.controller.answer_for(round).copied()
+        self.cx.broker.barrier.controller.answer_for(round).copied()
     }
 
     pub fn handle_read_index(&mut self, now: Now, round: u64, index: u64, issued: Issued) {
         self.set_time(now);
         self.cx
+            .broker
             .barrier
             .controller
-            .hear(now.at, Answer { round: round.min(self.cx.rounds), index, with: issued });
+            .hear(now.at, Answer { round: round.min(self.cx.broker.rounds), index, with: issued });
         self.accept_read_index();
     }
 
     pub(super) fn answer_question(&mut self, from: BrokerId, round: u64, their_index: u64) {
-        let Barrier { changes, proposals, .. } = &self.cx.barrier;
+        let Barrier { changes, proposals, .. } = &self.cx.broker.barrier;
         let (least_index, changes) = changes.since(their_index);
         let news = News { round, least_index, changes, proposed: proposals.brokers().to_vec() };
-        self.cx.links.send(from, &Message::News(news));
+        self.cx.broker.links.send(from, &Message::News(news));
     }
 
     pub(super) fn handle_news(
@@ -102,7 +103,7 @@ impl Replicas {
     ) {
         let (index, cx) = (self.cx.image.index, &mut self.cx);
         for change in changes.into_iter().filter(|change| change.index > index) {
-            let known = cx.barrier.missed.entry(change.partition).or_insert(change);
+            let known = cx.broker.barrier.missed.entry(change.partition).or_insert(change);
             if known.index < change.index {
                 *known = change;
             }
@@ -114,16 +115,19 @@ impl Replicas {
                 _ => {}
             }
         }
-        let peer = cx.barrier.peers.entry(from).or_default();
-        peer.hear(cx.now.at, Answer { round: round.min(cx.rounds), index: least_index, with: proposed });
+        let peer = cx.broker.barrier.peers.entry(from).or_default();
+        peer.hear(
+            cx.now.at,
+            Answer { round: round.min(cx.broker.rounds), index: least_index, with: proposed },
+        );
         peer.reach(index);
-        cx.barrier.review_by(cx.now.at);
+        cx.broker.barrier.review_by(cx.now.at);
     }
 
     /// To be called with a new image, while the store still has the logs of the last.
     pub(super) fn note_changes(&mut self, delta: &Delta) {
-        let Context { barrier, image, store, .. } = &mut self.cx;
-        barrier.changes.note(image, delta, store);
+        let Context { broker: BrokerContext { barrier, .. }, image, disk, .. } = &mut self.cx;
+        barrier.changes.note(image, delta, &disk.store);
         barrier.proposals.forget_settled(image);
         barrier.missed.retain(|_, change| change.index > image.index);
         barrier.peers.values_mut().for_each(|peer| _ = peer.reach(image.index));
@@ -131,8 +135,8 @@ impl Replicas {
 
     /// To be called once an image has been acted on.
     pub(super) fn accept_read_index(&mut self) {
-        self.cx.barrier.review_by(self.cx.now.at);
-        if self.cx.barrier.controller.reach(self.cx.image.index) {
+        self.cx.broker.barrier.review_by(self.cx.now.at);
+        if self.cx.broker.barrier.controller.reach(self.cx.image.index) {
             self.carry_out_expiries();
         }
     }
@@ -140,24 +144,24 @@ impl Replicas {
     /// Lets those go who have passed, and asks again for the others.
     pub(super) fn review_barrier(&mut self) {
         let now = self.cx.now.at;
-        self.cx.barrier.controller.give_up_after(now, READ_INDEX_AGAIN);
-        if self.cx.barrier.review_at.take_if(|at| *at <= now).is_none() {
+        self.cx.broker.barrier.controller.give_up_after(now, READ_INDEX_AGAIN);
+        if self.cx.broker.barrier.review_at.take_if(|at| *at <= now).is_none() {
             return;
         }
-        let mut readers = mem::take(&mut self.cx.barrier.readers);
+        let mut readers = mem::take(&mut self.cx.broker.barrier.readers);
         readers.retain(|&(id, claim), &mut (round, since)| {
             let goes = !self.has_part_in(id) || self.is_current(id, round, claim);
             self.cx.notices.extend((goes || now - since >= GIVE_UP).then_some(Notice::AtBarrier(id)));
             !goes
         });
-        let mut waiters = mem::take(&mut self.cx.barrier.waiters);
+        let mut waiters = mem::take(&mut self.cx.broker.barrier.waiters);
         waiters.retain(|it| {
             let failure = (now - it.since >= GIVE_UP).then_some(Err(Refusal::NotLeader));
             let outcome = self.is_current(it.id, it.round, Claim::Absence).then_some(Ok(())).or(failure);
             self.cx.notices.extend(outcome.map(|outcome| it.notice(outcome)));
             outcome.is_none()
         });
-        let barrier = &mut self.cx.barrier;
+        let barrier = &mut self.cx.broker.barrier;
         let mut rounds = readers.values().map(|&(round, _)| round).chain(waiters.iter().map(|it| it.round));
         let pause =
             if rounds.all(|round| barrier.controller.is_asked_for(round)) { READ_INDEX_AGAIN } else { QUICK };
@@ -168,7 +172,8 @@ impl Replicas {
 
     /// One to each source, for all that has been wanted of it in this turn.
     pub(super) fn send_questions(&mut self, outputs: &mut Vec<Output>) {
-        let Context { barrier, links, image, now, rounds: round, .. } = &mut self.cx;
+        let Context { broker: BrokerContext { barrier, links, rounds: round, .. }, image, now, .. } =
+            &mut self.cx;
         for (&peer, source) in &mut barrier.peers {
             if source.ask(now.at, *round, QUESTIONS_IN_FLIGHT) {
                 links.send(peer, &Message::AnyNews { round: *round, index: image.index });
@@ -185,7 +190,7 @@ impl Replicas {
 
     /// Whether our replica had missed nothing by this round. If that is not known yet, it is asked.
     fn is_current(&mut self, id: PartitionId, round: u64, claim: Claim) -> bool {
-        let Context { barrier, image, links, me, now, .. } = &mut self.cx;
+        let Context { broker: BrokerContext { barrier, links, .. }, image, me, now, .. } = &mut self.cx;
         let Some((role, partition)) = self.roles.get(&id).zip(image.partition(id)) else { return false };
         let missed = barrier.missed.get(&id);
         let (mut is_current, proposed) = match role {

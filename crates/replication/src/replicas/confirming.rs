@@ -9,8 +9,8 @@ use crate::role::Role;
 impl Replicas {
     /// Tells each leader what has been synced since.
     pub(super) fn confirm_to_leaders(&mut self) {
-        let synced = self.cx.store.synced();
-        for peer in self.cx.links.peers() {
+        let synced = self.cx.disk.store.synced();
+        for peer in self.cx.broker.links.peers() {
             let leader = peer.who.id;
             peer.confirm(synced, |session| {
                 matches!(self.roles.get(&session.partition),
@@ -20,7 +20,9 @@ impl Replicas {
     }
 
     pub(super) fn handle_confirmed(&mut self, from: BrokerId, count: u64) -> Result<(), BadFrame> {
-        let Some(link) = self.cx.links.peer(from).and_then(|peer| peer.link.as_mut()) else { return Ok(()) };
+        let Some(link) = self.cx.broker.links.peer(from).and_then(|peer| peer.link.as_mut()) else {
+            return Ok(());
+        };
         self.points.extend(link.awaited.take(count)?);
         // The last point of a log stands for those before it, so a busy log is committed once for the whole frame.
         for points in self.points.rchunks(LOOK_AHEAD) {

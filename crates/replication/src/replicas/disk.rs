@@ -12,7 +12,7 @@ use crate::role::Role;
 impl Replicas {
     pub(super) fn release_synced(&mut self) {
         let cx = &mut self.cx;
-        let synced = cx.store.synced();
+        let synced = cx.disk.store.synced();
         while let Some((_, then)) = cx.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced) {
             match then {
                 AfterSync::LeaderHolds(id, epoch, end) => self.held.push((id, epoch, end)),
@@ -20,7 +20,7 @@ impl Replicas {
                     self.roles.with_leader_of(id, epoch, |leader| leader.handle_own_save(cx, saved))
                 }
                 AfterSync::FollowerSaved(leader, session, saved) => {
-                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Saved(saved)));
+                    cx.broker.links.send(leader, &Message::ToLeader(session, FromFollower::Saved(saved)));
                 }
                 AfterSync::LeaderDeleted(id, epoch, start) => {
                     self.roles.with_leader_of(id, epoch, |leader| leader.handle_own_start(cx, start))
@@ -29,15 +29,19 @@ impl Replicas {
                     self.roles.with_leader_of(id, epoch, |leader| leader.handle_own_promise(cx, before))
                 }
                 AfterSync::FollowerPromised(leader, session, before) => {
-                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Promised(before)));
+                    cx.broker.links.send(leader, &Message::ToLeader(session, FromFollower::Promised(before)));
                 }
                 AfterSync::FollowerDeleted(leader, session, start) => {
-                    cx.links.send(leader, &Message::ToLeader(session, FromFollower::Deleted(start)));
+                    cx.broker.links.send(leader, &Message::ToLeader(session, FromFollower::Deleted(start)));
                 }
                 AfterSync::Reverted => self.must_exit = true,
                 AfterSync::Credit(link, bytes) => self.credits.push((link, bytes)),
                 AfterSync::Probed(link) => {
-                    cx.links.owner(link).into_iter().for_each(|peer| cx.links.send(peer, &Message::Probed));
+                    cx.broker
+                        .links
+                        .owner(link)
+                        .into_iter()
+                        .for_each(|peer| cx.broker.links.send(peer, &Message::Probed));
                 }
             }
         }
@@ -52,7 +56,7 @@ impl Replicas {
     }
 
     pub(super) fn read_storage_notices(&mut self) {
-        while let Some(notice) = self.cx.store.next_notice() {
+        while let Some(notice) = self.cx.disk.store.next_notice() {
             let id = match notice {
                 storage::Notice::Loaded(id) => {
                     self.strays.question_about(&mut self.cx, id);
@@ -97,7 +101,7 @@ impl Replicas {
             if let Some(leader) = self.roles.leader(id) {
                 leader.reexamine(&mut self.cx);
             }
-            self.cx.links.peers().for_each(|peer| peer.handle_loaded(id));
+            self.cx.broker.links.peers().for_each(|peer| peer.handle_loaded(id));
             self.cx.notices.push_back(Notice::Readable(id));
         }
     }

@@ -30,22 +30,25 @@ impl Replicas {
         if self.cx.expiries.await_read_index()
             && self.read_index_asked.again_after(&self.cx, ASK_AGAIN_AT_LEISURE)
         {
-            outputs.push(Output::Ask(Request::ReadIndex(self.cx.rounds)));
+            outputs.push(Output::Ask(Request::ReadIndex(self.cx.broker.rounds)));
         }
     }
 
     pub(super) fn carry_out_expiries(&mut self) {
         self.read_index_asked = Default::default();
         let cx = &mut self.cx;
-        let confirmed = cx.expiries.confirm(|round| cx.barrier.has_read_index(round));
-        cx.expiries.confirmed_time.into_iter().for_each(|time| cx.tiering.confirm(cx.now, &cx.store, time));
+        let confirmed = cx.expiries.confirm(|round| cx.broker.barrier.has_read_index(round));
+        cx.expiries
+            .confirmed_time
+            .into_iter()
+            .for_each(|time| cx.tiering.confirm(cx.now, &cx.disk.store, time));
         for (id, Expiry { cutoffs, uncommitted_before, compact_before }) in confirmed {
             if let Some(leader) = self.roles.leader(id) {
                 cutoffs.into_iter().for_each(|cutoffs| leader.handle_expired(cx, cutoffs));
                 uncommitted_before.into_iter().for_each(|offset| leader.skip_uncommitted_tail(cx, offset));
             }
             if let Some(offset) = compact_before {
-                cx.store.compact_before(id, offset, cx.image.skips(id));
+                cx.disk.store.compact_before(id, offset, cx.image.skips(id));
             }
         }
     }

@@ -24,52 +24,59 @@ pub enum Step {
 impl Replicas {
     pub fn handle_link_up(&mut self, now: Now, link: LinkId, dialed: Option<SocketAddr>) {
         self.set_time(now);
-        self.cx.links.opened(link, dialed, self.cx.me, &self.cx.image);
+        self.cx.broker.links.opened(link, dialed, self.cx.me, &self.cx.image);
     }
 
     pub fn handle_link_down(&mut self, now: Now, link: LinkId) {
         self.set_time(now);
         self.catch_up.handle_down(&mut self.cx, link);
-        self.cx.links.closed(link, &self.cx.clock);
-        self.cx.links.review(&self.cx.clock);
+        self.cx.broker.links.closed(link, &self.cx.clock);
+        self.cx.broker.links.review(&self.cx.clock);
     }
 
     pub fn handle_dial_failed(&mut self, now: Now, address: SocketAddr) {
         self.set_time(now);
-        self.cx.links.dial_failed(address, &self.cx.clock);
+        self.cx.broker.links.dial_failed(address, &self.cx.clock);
     }
 
     /// A frame may take longer on a slow link than either end waits in silence, and would then begin again for ever.
     pub fn handle_link_progress(&mut self, now: Now, link: LinkId) {
         self.set_time(now);
-        if let Some(peer) = self.cx.links.owner(link).and_then(|owner| self.cx.links.peer(owner)) {
+        if let Some(peer) =
+            self.cx.broker.links.owner(link).and_then(|owner| self.cx.broker.links.peer(owner))
+        {
             peer.heard_part(now.at);
         }
     }
 
     pub fn handle_frame(&mut self, now: Now, link: LinkId, frame: Bytes) {
         self.set_time(now);
-        if !self.cx.links.is_open(link) {
+        if !self.cx.broker.links.is_open(link) {
             return;
         }
         let mut frame = FrameReader::new(frame);
-        let Some(from) = self.cx.links.owner(link).or_else(|| self.greet(link, &mut frame)) else {
-            return self.cx.links.hang_up(link, &self.cx.clock);
+        let Some(from) = self.cx.broker.links.owner(link).or_else(|| self.greet(link, &mut frame)) else {
+            return self.cx.broker.links.hang_up(link, &self.cx.clock);
         };
         match self.read_messages(from, link, &mut frame) {
             Ok(0) => {}
             Ok(batch_bytes) => {
                 self.cx.after_sync(AfterSync::Credit(link, batch_bytes));
-                self.cx.links.answer_times(from).into_iter().for_each(|times| times.is_of_interest = true);
+                self.cx
+                    .broker
+                    .links
+                    .answer_times(from)
+                    .into_iter()
+                    .for_each(|times| times.is_of_interest = true);
             }
             Err(error) => {
                 tracing::warn!(broker = %from, %error, "closing a replication link");
-                return self.cx.links.hang_up(link, &self.cx.clock);
+                return self.cx.broker.links.hang_up(link, &self.cx.clock);
             }
         }
-        if let Some(peer) = self.cx.links.peer(from) {
+        if let Some(peer) = self.cx.broker.links.peer(from) {
             peer.heard(now.at);
-            peer.link.iter_mut().for_each(|link| link.owed.note_written(self.cx.store.written()));
+            peer.link.iter_mut().for_each(|link| link.owed.note_written(self.cx.disk.store.written()));
         }
     }
 
@@ -108,11 +115,11 @@ impl Replicas {
         if cluster != cx.image.cluster {
             return None;
         }
-        if !cx.links.greeted(link, peer, incarnation, &cx.clock) {
-            cx.links.explain(link, peer, incarnation, &cx.image);
+        if !cx.broker.links.greeted(link, peer, incarnation, &cx.clock) {
+            cx.broker.links.explain(link, peer, incarnation, &cx.image);
             return None;
         }
-        cx.barrier.handle_new_link(cx.now.at, peer);
+        cx.broker.barrier.handle_new_link(cx.now.at, peer);
         for role in self.roles.values_mut() {
             match role {
                 Role::Leader(leader) => {
@@ -165,11 +172,11 @@ impl Replicas {
                     batch_bytes += 1;
                     let is_level = matches!(self.roles.get(&session.partition),
                         Some(Role::Follower(it)) if it.is_in(from, session) && it.stamp_if_level(cx, end));
-                    cx.links.peer(from).into_iter().for_each(|it| it.owe(is_level.then_some(session)));
+                    cx.broker.links.peer(from).into_iter().for_each(|it| it.owe(is_level.then_some(session)));
                 }
                 Message::Confirmed(count) => self.handle_confirmed(from, count)?,
                 Message::Declined(number) => {
-                    let link = cx.links.peer(from).and_then(|peer| peer.link.as_mut());
+                    let link = cx.broker.links.peer(from).and_then(|peer| peer.link.as_mut());
                     link.map_or(Ok(()), |link| link.awaited.decline(number))?
                 }
                 Message::ToFollower(session, said) => {
@@ -192,19 +199,19 @@ impl Replicas {
                 }
                 Message::Dismissed(index) if index > cx.image.index => self.stop_leading(),
                 Message::Dismissed(_) => {}
-                Message::Ping => cx.links.send(from, &Message::Credit(0)),
+                Message::Ping => cx.broker.links.send(from, &Message::Credit(0)),
                 Message::Credit(bytes) => {
-                    cx.links.peer(from).into_iter().for_each(|peer| peer.credit(cx.now.at, bytes))
+                    cx.broker.links.peer(from).into_iter().for_each(|peer| peer.credit(cx.now.at, bytes))
                 }
                 Message::Probe => {
-                    self.roles.keys().take(1).for_each(|&id| cx.store.touch(id));
+                    self.roles.keys().take(1).for_each(|&id| cx.disk.store.touch(id));
                     cx.after_sync(AfterSync::Probed(link));
                 }
                 Message::Probed => {
-                    cx.links.answer_times(from).into_iter().for_each(|it| it.end_probe(cx.now.at))
+                    cx.broker.links.answer_times(from).into_iter().for_each(|it| it.end_probe(cx.now.at))
                 }
                 Message::Examine(accused) => {
-                    cx.links.peer(accused).into_iter().for_each(|it| _ = it.probe(cx.now.at))
+                    cx.broker.links.peer(accused).into_iter().for_each(|it| _ = it.probe(cx.now.at))
                 }
                 Message::Repairing(session, said) => self.repairs.handle_repairing(
                     cx,
@@ -271,7 +278,7 @@ impl Replicas {
                 false
             }
         };
-        if let Some(peer) = self.cx.links.peer(from).filter(|_| is_point) {
+        if let Some(peer) = self.cx.broker.links.peer(from).filter(|_| is_point) {
             peer.owe(is_level.then_some(session));
         }
         Ok(())
@@ -284,7 +291,7 @@ impl Replicas {
 
     /// Any of its logs may then lack records.
     pub(super) fn stop_leading_if_reverted(&mut self) {
-        if self.cx.is_reverted {
+        if self.cx.broker.is_reverted {
             self.stop_leading();
         }
     }
@@ -297,13 +304,16 @@ impl Replicas {
     ) -> bool {
         let image = &self.cx.image;
         if partition.topic < image.next_topic_id() && image.topic(partition.topic).is_none() {
-            self.cx.links.send(from, &Message::TopicDeleted { partition, index: image.index });
+            self.cx.broker.links.send(from, &Message::TopicDeleted { partition, index: image.index });
             return true;
         }
         let Some(ours) = image.partition(partition).filter(|ours| ours.epoch > theirs) else {
             return false;
         };
-        self.cx.links.send(from, &Message::Superseded { partition, epoch: ours.epoch, leader: ours.leader });
+        self.cx
+            .broker
+            .links
+            .send(from, &Message::Superseded { partition, epoch: ours.epoch, leader: ours.leader });
         true
     }
 
@@ -324,7 +334,7 @@ impl Replicas {
         // Only one message is kept, and a follower does not repeat these. A late report of an earlier session must not displace it.
         if may_come
             && matches!(said, FromFollower::Follow(..) | FromFollower::Damaged | FromFollower::Leave(_))
-            && let Some(link) = self.cx.links.peer(from).and_then(|peer| peer.link.as_mut())
+            && let Some(link) = self.cx.broker.links.peer(from).and_then(|peer| peer.link.as_mut())
         {
             link.early.insert(id, (session, said));
         }
@@ -332,7 +342,7 @@ impl Replicas {
 
     pub(super) fn retry_early_follows(&mut self) {
         let mut early = Vec::new();
-        for peer in self.cx.links.peers() {
+        for peer in self.cx.broker.links.peers() {
             let (from, Some(link)) = (peer.who.id, &mut peer.link) else { continue };
             early.extend(std::mem::take(&mut link.early).into_values().map(|opening| (from, opening)));
         }

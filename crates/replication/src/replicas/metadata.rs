@@ -15,9 +15,9 @@ impl Replicas {
     pub fn handle_image(&mut self, now: Now, image: Image, delta: &Delta) {
         self.set_time(now);
         if self.cx.image.index == 0 {
-            self.cx.store.dedicate_to(image.cluster);
+            self.cx.disk.store.dedicate_to(image.cluster);
             if let Some(frames) = image.disk_of(self.cx.me.id).and_then(LogDisk::short_of) {
-                self.cx.store.note_short_of(frames);
+                self.cx.disk.store.note_short_of(frames);
             }
         }
         debug_assert!(image.index >= self.cx.image.index, "a run's metadata does not go back");
@@ -25,12 +25,12 @@ impl Replicas {
             (std::mem::replace(&mut self.cx.image, image.clone()), self.roles.len());
         self.note_changes(delta);
         self.cx.tiering.handle_image();
-        self.cx.store.set_version(image.version);
-        self.cx.store.set_erasure_deadline(image.settings().erasure_deadline);
-        self.cx.store.set_producer_budget(image.settings().producer_state_bytes);
-        self.cx.store.set_scrub_period(image.settings().scrub_period);
+        self.cx.disk.store.set_version(image.version);
+        self.cx.disk.store.set_erasure_deadline(image.settings().erasure_deadline);
+        self.cx.disk.store.set_producer_budget(image.settings().producer_state_bytes);
+        self.cx.disk.store.set_scrub_period(image.settings().scrub_period);
         let reported = image.broker(self.cx.me.id).and_then(|me| me.set_aside.newest_number());
-        self.cx.store.skip_set_aside_numbers(reported.unwrap_or(0));
+        self.cx.disk.store.skip_set_aside_numbers(reported.unwrap_or(0));
 
         let me = self.cx.me.id;
         let mut touched = Vec::new();
@@ -47,7 +47,7 @@ impl Replicas {
             || !delta.topics.is_empty()
             || delta.brokers.iter().any(|id| *id == me || self.partners.contains(id))
         {
-            touched.extend(self.cx.store.partitions());
+            touched.extend(self.cx.disk.store.partitions());
         }
         touched.sort_unstable();
         touched.dedup();
@@ -80,7 +80,10 @@ impl Replicas {
         if delta.brokers.iter().any(|&id| self.cx.is_sidelined(id)) {
             self.review_at = Some(now.at);
         }
-        debug_assert!(self.roles.keys().all(|&id| self.cx.store.log(id).is_some()), "every role has its log");
+        debug_assert!(
+            self.roles.keys().all(|&id| self.cx.disk.store.log(id).is_some()),
+            "every role has its log"
+        );
         self.retry_early_follows();
         self.accept_read_index();
         self.deletion_reporter.note_image(&self.cx);
@@ -91,7 +94,7 @@ impl Replicas {
         let ours =
             image.topic(id.topic).zip(image.partition(id)).filter(|(_, p)| p.replica(cx.me.id).is_some());
         let is_stray =
-            cx.store.log(id).is_some_and(|log| ours.is_none() || is_of_another_topic(image, id, log));
+            cx.disk.store.log(id).is_some_and(|log| ours.is_none() || is_of_another_topic(image, id, log));
         let outlasts =
             |role: &Role| !is_stray && ours.is_some_and(|(_, partition)| role.outlasts(partition.epoch));
         let committed_within = self.roles.get(&id).filter(|_| !is_stray).and_then(Role::committed_within);
@@ -114,16 +117,16 @@ impl Replicas {
 
         let cx = &mut self.cx;
         let retention = image.local_retention_of(topic);
-        if cx.store.log(id).is_none_or(|log| log.retention != Some(retention)) {
+        if cx.disk.store.log(id).is_none_or(|log| log.retention != Some(retention)) {
             if let Some(leader) = self.roles.leader(id) {
                 leader.handle_retention(cx, &retention);
             }
             cx.expiries.call_off(id);
-            cx.store.open(id, retention);
+            cx.disk.store.open(id, retention);
         }
-        cx.store.limit_compaction(id, image.compactable_before(topic, id.index));
+        cx.disk.store.limit_compaction(id, image.compactable_before(topic, id.index));
         if cx.log(id).label().is_none() {
-            cx.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
+            cx.disk.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
         }
         if !self.meet_tier(id, partition) {
             return;
@@ -133,7 +136,7 @@ impl Replicas {
         let has_begun = matches!(self.roles.get(&id), Some(Role::Follower(it)) if it.has_begun());
         if has_begun || partition.in_sync().any(|it| it == cx.me.id) {
             let delete = |cx: &mut Context, start| match partition.leader == Some(cx.me.id) {
-                true => cx.store.raise_start(id, start),
+                true => cx.disk.store.raise_start(id, start),
                 false => delete_before(cx, id, start),
             };
             for &floor in topic.floors_of(id.index) {
@@ -142,7 +145,7 @@ impl Replicas {
             if let Some(tier) = image.tiers.get(id) {
                 delete(cx, tier.start);
                 if image.version >= Version::V11 {
-                    cx.store.raise_tier_start(id, tier.start);
+                    cx.disk.store.raise_tier_start(id, tier.start);
                 }
             }
         }
@@ -160,8 +163,8 @@ impl Replicas {
             leader.review_generation(cx);
         }
         let leads = matches!(self.roles.get(&id), Some(Role::Leader(_)));
-        cx.tiering.handle_partition(cx.now, image, &cx.store, id, leads);
-        cx.tiering.recall_start(cx.now, image, &cx.store, id, leads || has_begun);
+        cx.tiering.handle_partition(cx.now, image, &cx.disk.store, id, leads);
+        cx.tiering.recall_start(cx.now, image, &cx.disk.store, id, leads || has_begun);
     }
 
     /// Fellow followers are linked too, so that a failover finds its connections ready.
@@ -170,8 +173,8 @@ impl Replicas {
         self.partners = partitions.flat_map(Partition::brokers).filter(|&id| id != self.cx.me.id).collect();
         self.partners.sort_unstable();
         self.partners.dedup();
-        self.cx.links.retarget(self.cx.me.id, &self.partners, image, &self.cx.clock);
-        self.cx.links.review(&self.cx.clock);
+        self.cx.broker.links.retarget(self.cx.me.id, &self.partners, image, &self.cx.clock);
+        self.cx.broker.links.review(&self.cx.clock);
     }
 
     pub(super) fn handle_set_aside(&mut self, id: PartitionId) {

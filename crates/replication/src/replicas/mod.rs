@@ -113,39 +113,39 @@ impl Replicas {
 
     /// `None` while this broker is in touch with no controller.
     pub fn handle_controller(&mut self, now: Now, controller: Option<BrokerId>) {
-        if self.cx.controller != controller {
-            (self.cx.controller, self.cx.controller_since) = (controller, now.at);
-            self.cx.barrier.handle_new_controller(now.at);
+        if self.cx.broker.controller != controller {
+            (self.cx.broker.controller, self.cx.broker.controller_since) = (controller, now.at);
+            self.cx.broker.barrier.handle_new_controller(now.at);
             self.cx.tiering.handle_controller(controller);
         }
     }
 
     /// To be called about twice a second, with what the brokers' clocks say together.
     pub fn handle_date(&mut self, date: Date) {
-        self.cx.store.set_date(date);
+        self.cx.disk.store.set_date(date);
     }
 
     /// The time that decides what is old, and which timestamps are believable.
     pub fn timekeeper(&self) -> &Timekeeper {
-        self.cx.store.timekeeper()
+        self.cx.disk.store.timekeeper()
     }
 
     pub fn handle_disk(&mut self, now: Now, done: Done) {
         self.set_time(now);
-        self.cx.store.handle_done(now, done);
+        self.cx.disk.store.handle_done(now, done);
     }
 
     /// See [`Store::sync_on_demand`].
     pub fn next_sync(&mut self, now: Now) -> Option<Job> {
-        self.cx.store.next_sync(now)
+        self.cx.disk.store.next_sync(now)
     }
 
     pub fn disk_health(&self, now: Now) -> Health {
-        self.cx.store.health(now)
+        self.cx.disk.store.health(now)
     }
 
     pub fn producer_usage(&self) -> ProducerUsage {
-        self.cx.store.producer_usage()
+        self.cx.disk.store.producer_usage()
     }
 
     pub fn partners(&self) -> &[BrokerId] {
@@ -153,7 +153,7 @@ impl Replicas {
     }
 
     pub fn store(&self) -> &Store {
-        &self.cx.store
+        &self.cx.disk.store
     }
 
     /// Turns what the disk has finished into acknowledgements and notices. Callers that answer clients
@@ -164,25 +164,25 @@ impl Replicas {
         self.release_synced();
         self.confirm_to_leaders();
         self.review_barrier();
-        let health = self.cx.store.health(now);
+        let health = self.cx.disk.store.health(now);
         mark!("replication: a congested follower holds back credit", if health.congested && !self.credits.is_empty());
         if !health.congested {
             for (link, bytes) in self.credits.drain(..) {
-                if let Some(leader) = self.cx.links.owner(link) {
-                    self.cx.links.send(leader, &Message::Credit(bytes));
+                if let Some(leader) = self.cx.broker.links.owner(link) {
+                    self.cx.broker.links.send(leader, &Message::Credit(bytes));
                 }
             }
         }
-        (self.cx.disk_full, self.cx.overwhelmed) = (health.full, health.overwhelmed);
+        (self.cx.disk.is_full, self.cx.disk.overwhelmed) = (health.full, health.overwhelmed);
         // Each new link has a new window, so withholding credit does not bound what a disk that hangs for hours is sent.
         let copying = match health {
             Health { overwhelmed: true, .. } if self.cx.is_demoted(self.cx.me.id) => Copying::Nothing,
             Health { full: true, .. } => Copying::UpToEpochStart,
             _ => Copying::All,
         };
-        let has_margin = health.full && self.cx.store.has_half_its_margin();
-        let concerns_all = std::mem::replace(&mut self.cx.copying, copying) != copying;
-        if std::mem::replace(&mut self.cx.has_margin, has_margin) != has_margin || concerns_all {
+        let has_margin = health.full && self.cx.disk.store.has_half_its_margin();
+        let concerns_all = std::mem::replace(&mut self.cx.disk.copying, copying) != copying;
+        if std::mem::replace(&mut self.cx.disk.has_margin, has_margin) != has_margin || concerns_all {
             for role in self.roles.values_mut() {
                 if let Role::Follower(follower) = role
                     && (concerns_all || self.cx.keeps_decisions(follower.session.partition))
@@ -200,16 +200,16 @@ impl Replicas {
         }
         self.catch_up.feed_laggards(&mut self.cx, &mut self.roles, outputs);
         self.stop_leading_if_reverted();
-        self.comparison.poll(&self.cx.clock, &self.cx.image, &mut self.cx.links, outputs);
+        self.comparison.poll(&self.cx.clock, &self.cx.image, &mut self.cx.broker.links, outputs);
         self.poll_tiering(outputs);
-        self.cx.store.poll(now, &mut self.jobs);
+        self.cx.disk.store.poll(now, &mut self.jobs);
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
         self.inquiries.flush(outputs);
         self.send_questions(outputs);
         outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
-        self.cx.links.flush(outputs);
+        self.cx.broker.links.flush(outputs);
         if self.review_at.is_none() && self.needs_review() {
             self.review_at = Some(now.at + REVIEW);
         }
@@ -221,11 +221,11 @@ impl Replicas {
         earliest([
             unread_notices,
             self.review_at,
-            self.cx.barrier.deadline(),
+            self.cx.broker.barrier.deadline(),
             self.catch_up.due,
             self.comparison.deadline(),
             self.cx.tiering.deadline(),
-            self.cx.store.deadline(),
+            self.cx.disk.store.deadline(),
         ])
     }
 
@@ -236,7 +236,7 @@ impl Replicas {
             Role::Follower(follower) => prefetch_value(&**follower),
             _ => {}
         }
-        self.cx.store.log(id).inspect(|log| log.expect_commit())
+        self.cx.disk.store.log(id).inspect(|log| log.expect_commit())
     }
 
     /// For a loop over thousands of partitions, which would otherwise wait for memory at each. `coming` are those after the present one.
@@ -248,7 +248,7 @@ impl Replicas {
             Some(Role::Follower(follower)) => prefetch_value(&**follower),
             _ => {}
         }
-        self.cx.store.log(id).into_iter().for_each(prefetch_value);
+        self.cx.disk.store.log(id).into_iter().for_each(prefetch_value);
     }
 
     fn set_time(&mut self, now: Now) {

@@ -37,7 +37,7 @@ impl Replicas {
         nearness.behind_since = is_behind.then(|| nearness.behind_since.unwrap_or(now.at));
 
         let is_recent = |at: Moment| now.at - at < SLOW_LINK_MATTERS_FOR;
-        let slow = self.cx.links.peers().filter(|peer| peer.harm.slow_at.is_some_and(is_recent));
+        let slow = self.cx.broker.links.peers().filter(|peer| peer.harm.slow_at.is_some_and(is_recent));
         (nearness.has_caught_up && nearness.behind_since.is_none_or(is_recent))
             .then(|| slow.map(|peer| peer.who.id).collect())
     }

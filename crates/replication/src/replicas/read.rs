@@ -74,16 +74,17 @@ impl Replicas {
     pub fn read(&mut self, read: Read) -> Result<Poll<Span>, Refusal> {
         let (query, cx) = (self.query_for(read)?, &mut self.cx);
         let is_remote = query.offsets.start < cx.log(read.id).start();
-        let (mut span, aborted) = match is_remote.then(|| cx.tiering.look_up(cx.now.at, &cx.store, &query)) {
-            Some(Remote::Found(span, aborted)) => (span, Some(aborted)),
-            Some(Remote::Loading) => return Ok(Poll::Pending),
-            Some(Remote::Unavailable) => return Err(Refusal::StoreTrouble),
-            Some(Remote::Passed) | None => match cx.store.look_up(&query) {
-                Lookup::Found(span) => (span, None),
-                Lookup::Loading => return Ok(Poll::Pending),
-                Lookup::Damaged => return Err(Refusal::DiskTrouble),
-            },
-        };
+        let (mut span, aborted) =
+            match is_remote.then(|| cx.tiering.look_up(cx.now.at, &cx.disk.store, &query)) {
+                Some(Remote::Found(span, aborted)) => (span, Some(aborted)),
+                Some(Remote::Loading) => return Ok(Poll::Pending),
+                Some(Remote::Unavailable) => return Err(Refusal::StoreTrouble),
+                Some(Remote::Passed) | None => match cx.disk.store.look_up(&query) {
+                    Lookup::Found(span) => (span, None),
+                    Lookup::Loading => return Ok(Poll::Pending),
+                    Lookup::Damaged => return Err(Refusal::DiskTrouble),
+                },
+            };
         // A consumer could drop them itself, but only if it meets their markers, which may be purged or given up.
         if let (Isolation::ReadCommitted, Pick::Bytes(_)) = (read.isolation, read.pick) {
             match aborted {
@@ -111,7 +112,7 @@ impl Replicas {
         unix_ms: i64,
     ) -> Result<Poll<Option<i64>>, Refusal> {
         let (local, cx) = (self.leading(id)?.log.max_timestamp_before(unix_ms), &mut self.cx);
-        match cx.tiering.max_timestamp_before(cx.now.at, &cx.store, id, unix_ms) {
+        match cx.tiering.max_timestamp_before(cx.now.at, &cx.disk.store, id, unix_ms) {
             Ok(remote) => Ok(Poll::Ready(local.max(remote))),
             Err(Remote::Loading) => Ok(Poll::Pending),
             Err(_) => Err(Refusal::StoreTrouble),
@@ -122,14 +123,14 @@ impl Replicas {
     pub fn read_ahead(&mut self, read: Read) -> bool {
         let (Ok(query), cx) = (self.query_for(read), &mut self.cx) else { return false };
         match query.offsets.start < cx.log(read.id).start() {
-            true => cx.tiering.load_ahead(cx.now.at, &cx.store, &query),
-            false => cx.store.load_ahead(&query),
+            true => cx.tiering.load_ahead(cx.now.at, &cx.disk.store, &query),
+            false => cx.disk.store.load_ahead(&query),
         }
     }
 
     /// For a client that has gone.
     pub fn forget_reader(&mut self, reader: Reader) {
-        self.cx.store.forget_reader(reader);
+        self.cx.disk.store.forget_reader(reader);
         self.cx.tiering.forget_reader(reader);
     }
 
@@ -156,8 +157,10 @@ impl Replicas {
             return None;
         }
         if follower.readers_know.replace(cx.log(id).committed()).is_none() {
-            cx.links.send(follower.leader, &Message::ToLeader(follower.session, FromFollower::HasReaders));
-            cx.links.peer(follower.leader)?.link.as_mut()?.has_readers = true;
+            cx.broker
+                .links
+                .send(follower.leader, &Message::ToLeader(follower.session, FromFollower::HasReaders));
+            cx.broker.links.peer(follower.leader)?.link.as_mut()?.has_readers = true;
         }
         Some(cx.log(id))
     }
@@ -179,7 +182,7 @@ impl Replicas {
     /// A follower that is cut off hears of no record, and not that it has been dropped. Its readers must not wait there.
     pub(super) fn ping_leaders_of_readers(&mut self) {
         let (cx, mut is_any_silent) = (&mut self.cx, false);
-        for peer in cx.links.peers() {
+        for peer in cx.broker.links.peers() {
             if peer.link.as_ref().is_some_and(|link| link.has_readers) {
                 peer.ping(cx.now.at);
             }

@@ -16,7 +16,7 @@ impl Replicas {
     /// then not taken for it.
     pub fn unreported_frames(&mut self) -> Option<Request> {
         let recorded = self.own_registration()?.registration.disk?.mark.frames;
-        let frames = self.cx.store.frames_with_records();
+        let frames = self.cx.disk.store.frames_with_records();
         let is_due = frames > recorded
             && (self.has_stopped() || self.frames_reported.again_after(&self.cx, REPORT_EVERY));
         is_due.then_some(Request::ReportFrames(frames))
@@ -41,7 +41,7 @@ impl Replicas {
 
     /// What to tell the controller, if the metadata does not show whether a compaction waits for room.
     pub fn unreported_cramped_log(&self) -> Option<Request> {
-        let (image, first) = (&self.cx.image, self.cx.store.cramped_logs().next());
+        let (image, first) = (&self.cx.image, self.cx.disk.store.cramped_logs().next());
         (image.version >= Version::V11 && image.cramped_logs.get(&self.cx.me.id) != first.as_ref())
             .then_some(Request::ReportCrampedLog(first))
     }
@@ -53,7 +53,8 @@ impl Replicas {
 
     /// What to tell the controller, if the metadata does not show the files that we have set aside.
     pub fn unreported_set_aside(&self) -> Option<Request> {
-        let of = |certainty| self.cx.store.set_aside_files().filter(move |file| file.certainty == certainty);
+        let of =
+            |certainty| self.cx.disk.store.set_aside_files().filter(move |file| file.certainty == certainty);
         let files = SetAside {
             committed_files: of(Certainty::Committed).count() as u32,
             unconfirmed_files: of(Certainty::Unconfirmed).count() as u32,
@@ -75,7 +76,8 @@ impl Replicas {
     /// A replica stops arriving when only a third is left of the room that moves are to leave. The controller calls
     /// its move off at half, so it does not wait for ever.
     fn review_room(&mut self, disk: DiskUsage) {
-        self.cx.room_for_writes = disk.capacity() / 300 * (100 - self.cx.image.settings().move_disk_percent);
+        self.cx.disk.room_for_writes =
+            disk.capacity() / 300 * (100 - self.cx.image.settings().move_disk_percent);
         for role in self.roles.values_mut() {
             if let Role::Follower(follower) = role {
                 follower.review_room(&mut self.cx);

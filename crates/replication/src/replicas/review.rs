@@ -28,18 +28,18 @@ impl Replicas {
         !cx.watched.is_empty()
             || !cx.parked.is_empty()
             || self.repairs.needs_review()
-            || cx.store.logs_being_replaced().next().is_some()
+            || cx.disk.store.logs_being_replaced().next().is_some()
             || self.verifications.needs_review()
-            || (cx.controller.is_none() && !self.partners.is_empty())
+            || (cx.broker.controller.is_none() && !self.partners.is_empty())
             || cx.expiries.await_read_index()
             || self.deletion_reporter.needs_review()
             || self.catch_up.needs_review()
             || self.contact.needs_review()
-            || cx.links.need_review()
+            || cx.broker.links.need_review()
     }
 
     pub(super) fn review(&mut self, outputs: &mut Vec<Output>) {
-        self.cx.links.review(&self.cx.clock);
+        self.cx.broker.links.review(&self.cx.clock);
         self.contact.review(&mut self.cx, &mut self.roles);
         self.catch_up.review(&mut self.cx, &mut self.roles);
 
@@ -63,7 +63,7 @@ impl Replicas {
         self.verifications.review(&mut self.cx, &mut self.roles, &mut asks.verified);
         self.deletion_reporter.report(&self.cx, outputs);
         self.ask_about_expiries(outputs);
-        self.cx.barrier.proposals.note(&self.cx.image, &asks.proposals);
+        self.cx.broker.barrier.proposals.note(&self.cx.image, &asks.proposals);
         outputs.extend(asks.into_requests(self.cx.image.version).map(Output::Ask));
     }
 
@@ -74,7 +74,8 @@ impl Replicas {
             Some(Role::Leaderless { epoch, written, asked, committed_within }) => {
                 // A trusted log could be elected as it is, so a disk that hangs need not keep the others waiting.
                 let ours = || cx.image.partition(id)?.replica(cx.me.id).map(|it| it.replica_state);
-                if (cx.store.synced() >= *written || ours() == Some(ReplicaState::Trusted)) && asked.again(cx)
+                if (cx.disk.store.synced() >= *written || ours() == Some(ReplicaState::Trusted))
+                    && asked.again(cx)
                 {
                     let mut report = report_of(id, *epoch, cx.log(id));
                     report.committed_within = *committed_within;

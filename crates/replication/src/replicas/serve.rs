@@ -149,7 +149,7 @@ impl Replicas {
 
     /// Whether every change to every log has reached the disk.
     pub fn is_synced(&self) -> bool {
-        self.cx.store.synced() == self.cx.store.written()
+        self.cx.disk.store.synced() == self.cx.disk.store.written()
     }
 
     pub fn logs(&self) -> impl Iterator<Item = (PartitionId, &Log)> {
@@ -177,7 +177,8 @@ impl Replicas {
     }
 
     fn is_on_our_side(&self, broker: BrokerId) -> bool {
-        broker == self.cx.me.id || self.cx.links.is_up(broker) && !self.beyond_a_cut().contains(&broker)
+        broker == self.cx.me.id
+            || self.cx.broker.links.is_up(broker) && !self.beyond_a_cut().contains(&broker)
     }
 
     /// Whether every peer has fallen silent for longer than a rack takes to be fenced. If it is our rack,
@@ -188,7 +189,7 @@ impl Replicas {
 
     /// Whether we should have a link to that broker, and have none.
     pub fn lacks_link_to(&self, broker: BrokerId) -> bool {
-        self.cx.links.is_down(broker)
+        self.cx.broker.links.is_down(broker)
     }
 
     /// Those that [`Self::next_notice`] is about to give.

@@ -17,7 +17,7 @@ impl Replicas {
 
     pub fn handle_object_store(&mut self, now: Now, done: Done) {
         self.set_time(now);
-        self.cx.tiering.handle_done(now, &self.cx.store, done);
+        self.cx.tiering.handle_done(now, &self.cx.disk.store, done);
     }
 
     pub fn tiering_counts(&self) -> Counts {
@@ -33,17 +33,17 @@ impl Replicas {
             cx.expiries.call_off(id);
         }
         let untiered_start = tier.and_then(|it| it.untiered_start());
-        if cx.store.set_remote(id, remote)
-            | untiered_start.is_some_and(|it| cx.store.learn_untiered_start(id, it))
+        if cx.disk.store.set_remote(id, remote)
+            | untiered_start.is_some_and(|it| cx.disk.store.learn_untiered_start(id, it))
         {
             cx.notices.push_back(Notice::Readable(id));
         }
         let shortfall =
             tier.filter(|_| partition.leader == Some(cx.me.id)).and_then(|it| Shortfall::of(cx.log(id), it));
         match (shortfall, self.roles.get(&id)) {
-            (Some(shortfall), None) => return shortfall.make_up(&mut cx.store, id),
+            (Some(shortfall), None) => return shortfall.make_up(&mut cx.disk.store, id),
             // It has forgotten records that it had uploaded itself.
-            (Some(_), Some(Role::Leader(_))) if !cx.is_reverted => cx.note_reverted(id),
+            (Some(_), Some(Role::Leader(_))) if !cx.broker.is_reverted => cx.note_reverted(id),
             _ => {}
         }
         true
@@ -51,12 +51,12 @@ impl Replicas {
 
     pub(super) fn poll_tiering(&mut self, outputs: &mut Vec<Output>) {
         let cx = &mut self.cx;
-        cx.upload_pace.advance(cx.now.at, u64::MAX);
-        cx.tiering.hold_uploads_until(cx.upload_pace.deadline());
-        cx.tiering.poll(cx.now, &cx.image, &mut cx.store, |output| match output {
+        cx.broker.upload_pace.advance(cx.now.at, u64::MAX);
+        cx.tiering.hold_uploads_until(cx.broker.upload_pace.deadline());
+        cx.tiering.poll(cx.now, &cx.image, &mut cx.disk.store, |output| match output {
             tier::Output::Job(job) => outputs.push(Output::ObjectStore(job)),
             tier::Output::Ask(request) => outputs.push(Output::Ask(Request::Tiering(request))),
-            tier::Output::Gathered(bytes) => cx.upload_pace.charge(Hurry::Paced, bytes),
+            tier::Output::Gathered(bytes) => cx.broker.upload_pace.charge(Hurry::Paced, bytes),
             tier::Output::Readable(id) => cx.notices.push_back(Notice::Readable(id)),
         });
         if cx.tiering.awaits_confirmation() && !cx.expiries.is_time_in_question() {
