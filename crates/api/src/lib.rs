@@ -42,15 +42,13 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Versions, earliest};
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{Access, Admin, Delta, FencingToken, Image, QuorumStatus, Reply};
-use shoal_replication::{Notice, Replicas};
+use shoal_replication::{Notice, Owner, Replicas, Waiter};
 use shoal_status::{Load, Meter, Modes};
 
 use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed, RepeatedDeletions};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
-use crate::data::{
-    Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends,
-};
+use crate::data::{Fetches, Lookups, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends};
 use crate::fence::{Point, Probe};
 use crate::groups::{Arrivals, Groups, PastEnds, Referrals, Unlogged};
 use crate::handler::{Call, Handler};
@@ -553,26 +551,14 @@ impl Api {
             expected -= 1;
             let (groups, transactions) = (&mut self.groups.coordinator, &mut self.transactions.coordinator);
             match notice {
-                Notice::Written(waiter, outcome) if shoal_transactions::Coordinator::owns(waiter) => {
-                    transactions.handle_replicated(now, replicas, waiter, outcome.is_ok());
-                }
-                Notice::Confirmed(waiter, outcome) if shoal_transactions::Coordinator::owns(waiter) => {
-                    transactions.handle_replicated(now, replicas, waiter, outcome.is_ok());
-                }
-                Notice::Written(waiter, outcome) if shoal_groups::Coordinator::owns(waiter) => {
-                    groups.handle_replicated(now, replicas, waiter, outcome.is_ok());
-                }
-                Notice::Confirmed(waiter, outcome) if PastEnds::owns(waiter) => {
-                    self.tell_confirmed_end(now, waiter, outcome.is_ok(), replicas);
-                }
-                Notice::Confirmed(waiter, outcome) => {
-                    groups.handle_replicated(now, replicas, waiter, outcome.is_ok());
-                }
-                Notice::Written(waiter, outcome) if Markers::owns(waiter) => {
-                    self.participant.markers.handle_written(now, waiter, outcome.is_ok(), replicas);
+                Notice::Written(waiter, outcome) if waiter.owner == Owner::Produce => {
+                    self.handle_written(now, waiter, outcome, replicas);
                 }
                 Notice::Written(waiter, outcome) => {
-                    self.handle_written(now, waiter, outcome, replicas);
+                    self.handle_outcome(now, waiter, outcome.is_ok(), replicas)
+                }
+                Notice::Confirmed(waiter, outcome) => {
+                    self.handle_outcome(now, waiter, outcome.is_ok(), replicas)
                 }
                 Notice::Readable(id) => self.wake(id),
                 Notice::AtBarrier(id) => {
@@ -602,6 +588,22 @@ impl Api {
             }
         }
         any
+    }
+
+    /// For the owners that need to know only whether an append or a confirmation succeeded.
+    fn handle_outcome(&mut self, now: Now, waiter: Waiter, is_ok: bool, replicas: &mut Replicas) {
+        match waiter.owner {
+            Owner::Nobody => {}
+            Owner::Produce => unreachable!("a produced batch asks for no confirmation"),
+            Owner::Markers => self.participant.markers.handle_written(now, waiter, is_ok, replicas),
+            Owner::LogEnds => self.tell_confirmed_end(now, waiter, is_ok, replicas),
+            Owner::GroupCoordinator => {
+                self.groups.coordinator.handle_replicated(now, replicas, waiter, is_ok)
+            }
+            Owner::TransactionCoordinator => {
+                self.transactions.coordinator.handle_replicated(now, replicas, waiter, is_ok)
+            }
+        }
     }
 
     fn wake(&mut self, id: PartitionId) {

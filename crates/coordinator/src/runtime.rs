@@ -19,7 +19,7 @@ const LOAD_BYTES: Threshold<usize> = threshold!("coordinator: bytes loaded in a 
 /// a small share of the broker's time.
 const REST: Duration = Duration::from_millis(250);
 const REST_PER_MIB: Duration = Duration::from_millis(25);
-// A waiter is the shard's bit, a serial number and, in the lowest byte, the partition.
+// A waiter's index is a serial number and, in the lowest byte, the partition.
 const _: () = assert!(PARTITIONS <= 256);
 
 /// Whether a shard may be asked.
@@ -69,10 +69,6 @@ impl<S: Shard> Default for Runtime<S> {
 }
 
 impl<S: Shard> Runtime<S> {
-    pub fn owns(waiter: Waiter) -> bool {
-        waiter.0 & S::WAITERS != 0
-    }
-
     pub fn shard(&self, index: u32) -> Option<&S> {
         self.led.get(&index).map(|led| &led.shard)
     }
@@ -136,7 +132,7 @@ impl<S: Shard> Runtime<S> {
         waiter: Waiter,
         succeeded: bool,
     ) {
-        let led = self.led.get_mut(&u32::from(waiter.0 as u8));
+        let led = self.led.get_mut(&u32::from(waiter.index as u8));
         let Some(led) = led.filter(|led| led.held.awaits(waiter)) else { return };
         if succeeded {
             led.held.open(waiter, |output| led.shard.release(shared, now, replicas, output));
@@ -234,7 +230,7 @@ impl<S: Shard> LedPartition<S> {
         let (id, turn) = (self.term.id, self.shard.turn());
         let mut gate = || {
             *serial += 1;
-            let waiter = Waiter(S::WAITERS | *serial << 8 | u64::from(id.index));
+            let waiter = Waiter { owner: S::OWNER, index: *serial << 8 | u64::from(id.index) };
             self.held.add_gate(waiter);
             waiter
         };

@@ -1,7 +1,7 @@
 //! What the runtime asks of a state machine.
 
 use shoal_base::{LeaderEpoch, Moment, Now, PartitionId};
-use shoal_replication::Replicas;
+use shoal_replication::{Owner, Replicas};
 
 use crate::Unwritten;
 
@@ -36,8 +36,8 @@ pub trait Shard: Sized {
     type Output;
 
     const TOPIC: &'static str;
-    /// The bit that marks its waiters among those of replication's other callers.
-    const WAITERS: u64;
+    /// Of its appends and confirmations.
+    const OWNER: Owner;
 
     /// An empty one, whose log is read from then on.
     fn new(shared: &mut Self::Shared, now: Moment, term: Term) -> Self;

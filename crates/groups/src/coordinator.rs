@@ -241,10 +241,6 @@ impl Coordinator {
         self.runtime.has_unreadable_log()
     }
 
-    pub fn owns(waiter: Waiter) -> bool {
-        Runtime::<Hosted>::owns(waiter)
-    }
-
     /// The end of one of our appends or confirmations.
     pub fn handle_replicated(&mut self, now: Now, replicas: &Replicas, waiter: Waiter, succeeded: bool) {
         self.runtime.handle_replicated(&mut self.shared, now, replicas, waiter, succeeded);

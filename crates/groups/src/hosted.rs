@@ -2,7 +2,7 @@
 
 use shoal_base::{BrokerId, LeaderEpoch, Marker, Moment, Now, earliest, mark};
 use shoal_coordinator::{Term, Turn};
-use shoal_replication::Replicas;
+use shoal_replication::{Owner, Replicas};
 
 use crate::context::{Output, World};
 use crate::coordinator::Shared;
@@ -69,7 +69,7 @@ impl shoal_coordinator::Shard for Hosted {
     type Output = Output;
 
     const TOPIC: &'static str = TOPIC;
-    const WAITERS: u64 = 1 << 63;
+    const OWNER: Owner = Owner::GroupCoordinator;
 
     fn new(shared: &mut Shared, now: Moment, term: Term) -> Self {
         let (former, load_began) = (shared.former_terms.get(&term.id).copied(), shared.tick.advance());

@@ -42,7 +42,7 @@ mod verification;
 pub use barrier::{Arrival, Claim, Passage};
 pub use link::LARGEST_FRAME;
 pub use message::Inquiry;
-pub use notice::{LinkId, Notice, Output, Refusal, Shown, Waiter, Written};
+pub use notice::{LinkId, Notice, Output, Owner, Refusal, Shown, Waiter, Written};
 pub use replicas::read::{Isolation, Offsets, Read};
 pub use replicas::serve::Leading;
 pub use replicas::{LOOK_AHEAD, Replicas};

@@ -12,9 +12,31 @@ use crate::message::Inquiry;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
-/// The caller's own name for something that it waits for.
+/// Names an append or a confirmation. Replication only hands it back, in the [`Notice`] of the outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Waiter(pub u64);
+pub struct Waiter {
+    pub owner: Owner,
+    /// Only its owner knows what this means.
+    pub index: u64,
+}
+
+/// The part of a broker that gets a [`Waiter`]'s outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Owner {
+    /// The outcome is dropped.
+    Nobody,
+    Produce,
+    /// The markers that end transactions in a partition.
+    Markers,
+    /// Another broker's question about where a log ends.
+    LogEnds,
+    GroupCoordinator,
+    TransactionCoordinator,
+}
+
+impl Waiter {
+    pub const NOBODY: Self = Self { owner: Owner::Nobody, index: 0 };
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Written {

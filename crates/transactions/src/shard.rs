@@ -10,7 +10,7 @@ use shoal_base::{
 };
 use shoal_coordinator::{Doubt, Sender, Term, Tick, Ticket, Turn, read_key};
 use shoal_metadata::Topic;
-use shoal_replication::Replicas;
+use shoal_replication::{Owner, Replicas};
 use shoal_status::Standstill;
 
 use crate::coordinator::{FormerConnection, Shared};
@@ -496,7 +496,7 @@ impl shoal_coordinator::Shard for Shard {
     type Output = Output;
 
     const TOPIC: &'static str = TOPIC;
-    const WAITERS: u64 = 1 << 62;
+    const OWNER: Owner = Owner::TransactionCoordinator;
 
     fn new(shared: &mut Shared, now: Moment, term: Term) -> Self {
         let (entries, by_producer, alarms, unsaved, open, pause, turn) = Default::default();

@@ -30,7 +30,7 @@ pub use recompression::Recompression;
 use shoal_replication::Isolation;
 pub(crate) use split_sends::SplitSends;
 pub(crate) use throttling::ProduceQuota;
-pub(crate) use transactions::{Markers, Owed, Participant, coordinator_of};
+pub(crate) use transactions::{Owed, Participant, coordinator_of};
 
 fn isolation_of(level: i8) -> Isolation {
     if level == 1 { Isolation::ReadCommitted } else { Isolation::ReadUncommitted }

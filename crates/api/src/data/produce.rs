@@ -13,7 +13,7 @@ use shoal_base::{
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
-use shoal_replication::{Notice, Refusal, Replicas, Shown, Waiter, Written};
+use shoal_replication::{Notice, Owner, Refusal, Replicas, Shown, Waiter, Written};
 use shoal_storage::{Log, SequenceCheck};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -227,7 +227,8 @@ impl Handler for Produce {
         let vacancy = api.produces.waiting.vacant_entry();
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
-            let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
+            let waiter =
+                Waiter { owner: Owner::Produce, index: (vacancy.key() * MAX_ENTRIES + position) as u64 };
             let connections = &mut api.connections;
             let taken = if matches!(entry.stage, Stage::Copied(_)) {
                 entry.append_copies(now, replicas, &to, waiter)
@@ -473,7 +474,7 @@ impl Entry {
 /// The requests whose batches are being replicated.
 #[derive(Default)]
 pub(crate) struct Produces {
-    /// A waiter is a key of this and a position in that request's entries.
+    /// A waiter's index is a key of this and a position in that request's entries.
     waiting: Slab<Waiting>,
     pub refused_after_eviction: u64,
 }
@@ -495,15 +496,17 @@ fn follows_abort(log: &Log, batch: Sequence) -> bool {
             .is_some_and(|it| it.epoch == batch.epoch && !known.may_have_committed(it))
 }
 
-fn place_of(Waiter(waiter): Waiter) -> (usize, usize) {
-    (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES)
+fn place_of(waiter: Waiter) -> (usize, usize) {
+    (waiter.index as usize / MAX_ENTRIES, waiter.index as usize % MAX_ENTRIES)
 }
 
 impl Api {
     /// A hint. A write was last touched two syncs ago, and together their cache misses overlap.
     pub(crate) fn expect_notices<'a>(&self, notices: impl Iterator<Item = &'a Notice>) {
         let waiting = notices.filter_map(|notice| match *notice {
-            Notice::Written(waiter, _) => self.produces.waiting.get(place_of(waiter).0),
+            Notice::Written(waiter, _) if waiter.owner == Owner::Produce => {
+                self.produces.waiting.get(place_of(waiter).0)
+            }
             _ => None,
         });
         for Waiting { to, request, .. } in waiting {

@@ -11,7 +11,7 @@ use shoal_base::{BrokerId, Moment, Now, Offset, PartitionId, Ruling, Transaction
 use shoal_groups::{Committed, Position};
 use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{CopyNote, Image};
-use shoal_replication::{Replicas, Waiter};
+use shoal_replication::{Owner, Replicas, Waiter};
 use slab::Slab;
 
 use super::offset_commit::Commit;
@@ -24,7 +24,6 @@ const ASK_AGAIN: Duration = Duration::from_millis(200);
 const GIVE_UP: Duration = Duration::from_secs(2);
 /// What the waiting requests may take. Any more are told to retry.
 const MOST_MEMORY: usize = 16 << 20;
-const OURS: u64 = 1 << 60;
 
 pub(crate) struct PastEnds {
     /// By the serials of their questions.
@@ -66,10 +65,6 @@ impl PastEnds {
     pub fn new(seed: u64) -> Self {
         // An answer to an earlier run's question must not pass for one to ours.
         Self { waiting: BTreeMap::new(), serial: seed >> 1, due: None, unconfirmed: Slab::new() }
-    }
-
-    pub fn owns(waiter: Waiter) -> bool {
-        waiter.0 >> OURS.ilog2() == 1
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -150,7 +145,8 @@ impl Api {
         replicas: &mut Replicas,
     ) {
         let vacancy = self.past_ends.unconfirmed.vacant_entry();
-        if replicas.confirm(now, partition, Waiter(OURS | vacancy.key() as u64)).is_ok() {
+        let waiter = Waiter { owner: Owner::LogEnds, index: vacancy.key() as u64 };
+        if replicas.confirm(now, partition, waiter).is_ok() {
             vacancy.insert((to, serial, partition));
         }
     }
@@ -162,7 +158,7 @@ impl Api {
         leads: bool,
         replicas: &mut Replicas,
     ) {
-        let (to, serial, partition) = self.past_ends.unconfirmed.remove((waiter.0 ^ OURS) as usize);
+        let (to, serial, partition) = self.past_ends.unconfirmed.remove(waiter.index as usize);
         if leads && let Ok(end) = replicas.leading(partition).map(|it| it.log.end()) {
             replicas.send_transaction(now, to, TransactionMessage::End { serial, partition, end });
         }

@@ -262,12 +262,13 @@ fn a_producer_with_an_open_transaction_may_write_nothing_else() {
 #[test]
 fn a_partition_with_too_many_aborted_transactions_refuses_a_new_one_at_once() {
     /// The API drops the outcome of a marker that it does not await.
-    const UNHEARD: Waiter = Waiter(1 << 61 | 1 << 20);
     let mut cluster = cluster();
     for first in 0..500_000 {
         let (now, replicas) = (cluster.now, &mut cluster.brokers[0].replicas);
-        replicas.append(now, partition(0), transactional(0, first), UNHEARD).unwrap();
-        replicas.append_marker(now, partition(0), marker(0, first as u64 + 1, false), UNHEARD).unwrap();
+        replicas.append(now, partition(0), transactional(0, first), Waiter::NOBODY).unwrap();
+        replicas
+            .append_marker(now, partition(0), marker(0, first as u64 + 1, false), Waiter::NOBODY)
+            .unwrap();
         if first % 1000 == 999 {
             cluster.settle();
         }

@@ -6,12 +6,9 @@ use std::time::Duration;
 use shoal_base::{
     BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, mark,
 };
-use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_replication::{Owner, Refusal, Replicas, Waiter};
 use slab::Slab;
 
-const OURS: u64 = 1 << 61;
-/// Of a marker whose own outcome matters to nobody.
-const UNHEARD: Waiter = Waiter(OURS | u32::MAX as u64);
 /// A coordinator that has not repeated a marker for this long has its confirmation, or has failed.
 const REPEATED_WITHIN: Duration = Duration::from_mins(1);
 
@@ -32,10 +29,6 @@ struct Unconfirmed {
 }
 
 impl Markers {
-    pub fn owns(waiter: Waiter) -> bool {
-        waiter.0 >> OURS.ilog2() == 1
-    }
-
     pub(super) fn handle_mark(
         &mut self,
         now: Now,
@@ -47,7 +40,7 @@ impl Markers {
         let Some(&marker) = markers.last() else { return };
         let appended = markers.iter().try_for_each(|&it| self.append_once(now, partition, it, replicas));
         let vacancy = self.waiting.vacant_entry();
-        let waiter = Waiter(OURS | vacancy.key() as u64);
+        let waiter = Waiter { owner: Owner::Markers, index: vacancy.key() as u64 };
         if appended.and_then(|()| replicas.await_log_end(now, partition, waiter)).is_ok() {
             vacancy.insert((from, partition, marker));
         }
@@ -78,7 +71,7 @@ impl Markers {
 
     pub fn handle_written(&mut self, now: Now, waiter: Waiter, is_safe: bool, replicas: &mut Replicas) {
         if let Some((to, partition, marker)) =
-            self.waiting.try_remove((waiter.0 ^ OURS) as usize).filter(|_| is_safe)
+            self.waiting.try_remove(waiter.index as usize).filter(|_| is_safe)
         {
             let key = (partition, marker.producer.id);
             if self.unconfirmed.get(&key).is_some_and(|it| it.number <= marker.number) {
@@ -99,7 +92,7 @@ pub(super) fn append_lacking(
         abort_if_copied(now, id, marker.producer.id, replicas)?;
         let transactions = replicas.leading(id)?.log.transactions();
         if transactions.lacks(marker) {
-            replicas.append_marker(now, id, marker, UNHEARD)?;
+            replicas.append_marker(now, id, marker, Waiter::NOBODY)?;
         } else {
             mark!("api: a marker comes again");
             mark!("api: a late marker meets a later transaction", if transactions.open().contains_key(&marker.producer.id));
@@ -139,6 +132,6 @@ pub(super) fn abort(
         now,
         id,
         Marker { producer, number, commits: false, coordinator_epoch: -1 },
-        UNHEARD,
+        Waiter::NOBODY,
     )
 }

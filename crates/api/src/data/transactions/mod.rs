@@ -19,7 +19,7 @@ use shoal_metadata::{Image, Topic};
 use shoal_replication::Replicas;
 
 use self::doubted::DoubtedRetries;
-pub(crate) use self::markers::Markers;
+use self::markers::Markers;
 use self::overdue::Overdue;
 pub(crate) use self::owed::Owed;
 use self::permits::Permits;

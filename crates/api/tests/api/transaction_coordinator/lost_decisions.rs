@@ -13,8 +13,7 @@ fn after_losing(outcomes: &[bool]) -> (Cluster, Producer) {
     [0, 1].into_iter().for_each(|index| producer.write(&mut cluster, index).unwrap());
     for (number, &commits) in (1..).zip(outcomes) {
         let marker = Marker { producer: producer.me, number, commits, coordinator_epoch: 0 };
-        let unheard = Waiter(1 << 61 | u64::from(u32::MAX));
-        cluster.brokers[0].replicas.append_marker(cluster.now, partition(0), marker, unheard).unwrap();
+        cluster.brokers[0].replicas.append_marker(cluster.now, partition(0), marker, Waiter::NOBODY).unwrap();
     }
     cluster.commit([Record::LossRaised(Event::of_trouble(0, "records are given up".into()))]);
     cluster.hand_over(cluster.home(), Some(1));
