@@ -3,8 +3,8 @@
 use std::num::NonZero;
 use std::ops::Range;
 use std::process::ExitCode;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use clap::Parser;
@@ -76,12 +76,17 @@ fn main() -> ExitCode {
     let seeds = args.seeds.filter(|&seed| !args.transactions || has_transactions(seed));
     let seeds = seeds.take_while(|_| !(args.fail_fast && has_failed.load(Relaxed)));
     let seeds = seeds.inspect(|_| count += 1);
-    let run = |seed| run_seed(seed).inspect_err(|_| has_failed.store(true, Relaxed));
+    let fingerprint = AtomicU64::new(0);
+    let run = |seed| {
+        let outcome = run_seed(seed).inspect_err(|_| has_failed.store(true, Relaxed));
+        outcome.inspect(|report| _ = fingerprint.fetch_xor(report.fingerprint, Relaxed))
+    };
     let (tally, failures) = match args.trace {
         Some(level) => run_seeds(seeds, Some(1), |seed| traced(level, || run(seed))),
         None => run_seeds(seeds, args.threads, run),
     };
-    println!("{tally}{} of {count} seeds passed in {:.1?}", count - failures.len(), began.elapsed());
+    println!("{tally}fingerprint {:016x}", fingerprint.into_inner());
+    println!("{} of {count} seeds passed in {:.1?}", count - failures.len(), began.elapsed());
     let marks = if args.every_mark { tally.marks() } else { Vec::new() };
     let is_rare = |seeds| seeds * RARE < count as u64 || seeds == 0;
     for &(seeds, mark) in marks.iter().filter(|it| is_rare(it.0)) {
