@@ -334,6 +334,7 @@ impl Follower {
 
     fn save_commit(&mut self, cx: &mut Context) {
         let saved = cx.disk.store.save_commit(self.session.partition);
+        assert!(self.saved <= Some(saved), "a follower's high watermark does not fall within a session");
         if self.saved.replace(saved) != Some(saved) {
             cx.after_sync(AfterSync::FollowerSaved(self.leader, self.session, saved));
         }

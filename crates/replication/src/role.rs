@@ -55,12 +55,18 @@ impl Role {
         }
     }
 
+    pub fn epoch(&self) -> LeaderEpoch {
+        match self {
+            Self::Leader(leader) => leader.epoch,
+            Self::Follower(follower) => follower.session.epoch,
+            Self::Leaderless { epoch, .. } | Self::Superseded { epoch, .. } => *epoch,
+        }
+    }
+
     pub fn outlasts(&self, recorded: LeaderEpoch) -> bool {
         match self {
-            Self::Leader(leader) => leader.epoch == recorded,
-            Self::Follower(follower) => follower.session.epoch == recorded,
-            Self::Leaderless { epoch, .. } => *epoch == recorded,
             Self::Superseded { epoch, .. } => *epoch > recorded,
+            _ => self.epoch() == recorded,
         }
     }
 

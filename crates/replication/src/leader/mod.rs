@@ -174,6 +174,7 @@ impl Leader {
         let log = cx.log(self.id);
         let (log_end, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
         assert!(log_end >= self.epoch_start, "a leader's log is not cut during its epoch");
+        assert!(base_offset >= log_end, "a leader gives out each offset once");
         self.usage.count_write(batch.len());
         cx.broker.upload_pace.note_missed(batch.len());
         let batch = batch.place(base_offset, self.epoch);
@@ -219,7 +220,9 @@ impl Leader {
             && follower.durability.records.synced <= Some(end)
         {
             let is_first = follower.durability.records.synced.is_none();
-            follower.durability.records.reach(end, cx.log(self.id).end(), cx.now.at);
+            let log_end = cx.log(self.id).end();
+            assert!(end <= log_end, "a follower was sent only what the leader's log holds");
+            follower.durability.records.reach(end, log_end, cx.now.at);
             // Another follower may have been kept only until this one had answered.
             if is_first {
                 self.watch(cx);
@@ -230,13 +233,20 @@ impl Leader {
 
     pub fn handle_own_sync(&mut self, cx: &mut Context, synced: Offset) {
         if self.own.records.synced <= Some(synced) {
-            self.own.records.reach(synced, cx.log(self.id).end(), cx.now.at);
+            let log_end = cx.log(self.id).end();
+            assert!([self.epoch_start, synced, log_end].is_sorted(), "a leader syncs within its own epoch");
+            self.own.records.reach(synced, log_end, cx.now.at);
             self.advance(cx);
         }
     }
 
     pub fn handle_own_save(&mut self, cx: &mut Context, saved: Offset) {
-        self.own.high_watermark.reach(saved, cx.log(self.id).committed(), cx.now.at);
+        let committed = cx.log(self.id).committed();
+        assert!(
+            self.own.high_watermark.synced <= Some(saved) && saved <= committed,
+            "a leader syncs its high watermarks in order"
+        );
+        self.own.high_watermark.reach(saved, committed, cx.now.at);
         self.advance(cx);
     }
 
@@ -267,6 +277,7 @@ impl Leader {
             log.committed() < high_watermark && high_watermark <= log.end(),
             "a commit rises within the log"
         );
+        assert!(self.own.records.synced >= Some(high_watermark), "a leader commits only what it has synced");
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.disk.store.commit(self.id, high_watermark);
         self.tell_followers_with_readers(cx, high_watermark);

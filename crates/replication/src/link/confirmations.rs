@@ -69,6 +69,10 @@ impl Owed {
     }
 
     pub fn note_written(&mut self, lsn: Lsn) {
+        assert!(
+            self.unsynced.back().is_none_or(|&(last, _)| last <= lsn),
+            "points are synced in their order"
+        );
         if self.count > self.unsynced.back().map_or(self.synced, |&(_, last)| last) {
             self.unsynced.push_back((lsn, self.count));
         }

@@ -101,6 +101,10 @@ impl Replicas {
         if !self.roles.get(&id).is_some_and(outlasts)
             && let Some(role) = self.roles.remove(&id)
         {
+            debug_assert!(
+                is_stray || ours.is_none_or(|(_, it)| role.epoch() <= it.epoch),
+                "a replica's leader epoch does not go back"
+            );
             // Its leader may be far behind, and would go on serving a deleted topic, or waiting for our answer to a batch.
             if let Role::Follower(follower) = &role
                 && (image.topic(id.topic).is_none() || cx.log(id).committed() < cx.log(id).end())

@@ -110,6 +110,8 @@ struct Frame {
     needs_commit_record: bool,
     payload: Payload,
     weight: u64,
+    /// It holds the changes after this one, up to `last`.
+    after: Lsn,
     last: Lsn,
 }
 
@@ -160,6 +162,8 @@ pub(crate) struct Wal {
     blocks: Blocks,
     spare_payload: Vec<u8>,
     written: Lsn,
+    /// The last change that is in a frame.
+    framed: Lsn,
     synced: Lsn,
 }
 
@@ -196,6 +200,7 @@ impl Wal {
             blocks: Blocks::default(),
             spare_payload: Vec::new(),
             written: Lsn::default(),
+            framed: Lsn::default(),
             synced: Lsn::default(),
         }
     }
@@ -385,7 +390,7 @@ impl Wal {
 
     /// The checkpoint holds every change up to `covered`, even those that found no room here.
     pub fn finish_checkpoint(&mut self, covered: Lsn) {
-        assert!(covered <= self.written, "a checkpoint holds only changes that were made");
+        assert!(covered <= self.framed, "a checkpoint holds only the changes that were made before it began");
         self.other_is_free = true;
         if let Some(size) = self.shrinking.take() {
             let other = 1 - self.next.file;
@@ -465,7 +470,8 @@ impl Wal {
         }
         assert!(self.last_synced < write.frame.mark.number, "frames are synced in order, and once");
         (self.retry_at, self.last_synced) = (None, write.frame.mark.number);
-        let Frame { mark, size, is_shared, mut payload, weight, last, .. } = write.frame;
+        let Frame { mark, size, is_shared, mut payload, weight, after, last, .. } = write.frame;
+        assert!(after <= self.synced, "a change counts as synced only once all before it are");
         if payload.has_records {
             self.last_with_records = mark.number;
         }
@@ -498,7 +504,18 @@ impl Wal {
         }
         let (mark, size) = (self.next, frame::size_for(payload.len()));
         let (needs_commit_record, last) = (mem::take(&mut self.needs_commit_record), self.written);
-        self.waiting.push_back(Frame { mark, size, is_shared, needs_commit_record, payload, weight, last });
+        let after = mem::replace(&mut self.framed, last);
+        assert!(after < last && self.last_synced < mark.number, "a new frame follows all earlier ones");
+        self.waiting.push_back(Frame {
+            mark,
+            size,
+            is_shared,
+            needs_commit_record,
+            payload,
+            weight,
+            after,
+            last,
+        });
         self.next = mark.after(size, is_shared);
         self.length += size;
     }
