@@ -261,7 +261,6 @@ fn a_producer_with_an_open_transaction_may_write_nothing_else() {
 
 #[test]
 fn a_partition_with_too_many_aborted_transactions_refuses_a_new_one_at_once() {
-    /// The API drops the outcome of a marker that it does not await.
     let mut cluster = cluster();
     for first in 0..500_000 {
         let (now, replicas) = (cluster.now, &mut cluster.brokers[0].replicas);

@@ -277,7 +277,10 @@ impl Leader {
             log.committed() < high_watermark && high_watermark <= log.end(),
             "a commit rises within the log"
         );
-        assert!(self.own.records.synced >= Some(high_watermark), "a leader commits only what it has synced");
+        assert!(
+            high_watermark <= self.epoch_start || self.own.records.synced >= Some(high_watermark),
+            "a leader commits its own records only once it has synced them"
+        );
         self.committed_within = (Some(self.epoch), high_watermark);
         cx.disk.store.commit(self.id, high_watermark);
         self.tell_followers_with_readers(cx, high_watermark);
