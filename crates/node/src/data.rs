@@ -31,7 +31,7 @@ pub enum DataInput {
     ClientRequest(ConnectionId, api::Request),
     /// It has hung up on its unanswered request, and what it sent behind that is still being read.
     ClientGaveUp(ConnectionId),
-    /// Answers [`DataOutput::Probe`].
+    /// Answers [`ToClient::Probe`].
     ClientAcknowledged(ConnectionId),
     ClientGone(ConnectionId),
     /// `dialed` is `None` if the peer called us.
@@ -54,23 +54,34 @@ pub enum DataInput {
     Control(ToData),
 }
 
+/// What one poll asks of the driver.
+#[derive(Default)]
+pub struct DataOutputs {
+    pub work: Vec<DataOutput>,
+    pub clients: Vec<(ConnectionId, ToClient)>,
+}
+
+/// What is to be done to one client's connection.
+pub enum ToClient {
+    /// One for each request, in order. An empty one is not sent.
+    Reply(Frame),
+    /// It has logged in as this user, so its requests are no longer for [`api::Request::parse_login`].
+    Welcome(String),
+    /// It is over its quota, so none of its requests should be read until then.
+    Mute(Moment),
+    /// See [`api::Output::Probe`].
+    Probe(Option<Frame>),
+    ResetOnClose,
+    /// See [`api::Output::Dismiss`].
+    Dismiss,
+    Close,
+}
+
 pub enum DataOutput {
     /// The broker is slow to register: listen for clients, if not yet doing so. Only `shoal status` is answered.
     Listen,
     /// The broker is registered: start listening for clients.
     Serve,
-    /// One for each request, in order. An empty one is not sent.
-    Reply(ConnectionId, Frame),
-    /// It has logged in as this user, so its requests are no longer for [`api::Request::parse_login`].
-    Welcome(ConnectionId, String),
-    /// It is over its quota, so none of its requests should be read until then.
-    Mute(ConnectionId, Moment),
-    /// See [`api::Output::Probe`].
-    Probe(ConnectionId, Option<Frame>),
-    ResetOnClose(ConnectionId),
-    /// See [`api::Output::Dismiss`].
-    Dismiss(ConnectionId),
-    Close(ConnectionId),
     /// To be answered by `LinkUp` or, within about a second, `DialFailed`.
     Dial(SocketAddr),
     /// For old data, which goes one way. It is used as a link is, and must be hung up even once it is down.
@@ -249,8 +260,7 @@ impl DataPlane {
         }
     }
 
-    /// Work for the disk and for followers comes before answers to clients, since more waits on it.
-    pub fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
+    pub fn poll(&mut self, now: Now, DataOutputs { work, clients }: &mut DataOutputs) {
         self.handle_writes(now);
         self.replicas.settle(now);
         self.api.poll(now, &mut self.replicas, &mut self.from_api);
@@ -269,8 +279,8 @@ impl DataPlane {
                 std::mem::replace(&mut self.new_clients, (Vec::new(), now.at + BETWEEN_NEW_CLIENTS));
             self.outputs.push(DataOutput::Control(FromData::NewClients(clients)));
         }
-        outputs.append(&mut self.outputs);
-        outputs.extend(self.from_replicas.drain(..).map(|output| match output {
+        work.append(&mut self.outputs);
+        work.extend(self.from_replicas.drain(..).map(|output| match output {
             replication::Output::Dial(address) => DataOutput::Dial(address),
             replication::Output::DialBulk(address) => DataOutput::DialBulk(address),
             replication::Output::Send(link, frame) => DataOutput::LinkSend(link, frame),
@@ -283,21 +293,23 @@ impl DataPlane {
             replication::Output::Inquiry(to, inquiry) => DataOutput::Control(FromData::Inquiry(to, inquiry)),
             replication::Output::Health(peers) => DataOutput::Control(FromData::PeerHealth(peers)),
         }));
-        outputs.extend(self.from_api.drain(..).map(|output| match output {
-            api::Output::Reply(connection, frame) => DataOutput::Reply(connection, frame),
-            api::Output::Welcome(connection, user) => DataOutput::Welcome(connection, user),
-            api::Output::CheckPassword(check) => DataOutput::CheckPassword(check),
-            api::Output::Mute(connection, until) => DataOutput::Mute(connection, until),
-            api::Output::Probe(connection, frame) => DataOutput::Probe(connection, frame),
-            api::Output::ResetOnClose(connection) => DataOutput::ResetOnClose(connection),
-            api::Output::Dismiss(connection) => DataOutput::Dismiss(connection),
-            api::Output::Close(connection) => DataOutput::Close(connection),
-            api::Output::Admin { token, admin, fencing_token } => {
-                DataOutput::Control(FromData::Admin(token, admin, fencing_token))
+        for output in self.from_api.drain(..) {
+            match output {
+                api::Output::Reply(id, frame) => clients.push((id, ToClient::Reply(frame))),
+                api::Output::Welcome(id, user) => clients.push((id, ToClient::Welcome(user))),
+                api::Output::Mute(id, until) => clients.push((id, ToClient::Mute(until))),
+                api::Output::Probe(id, frame) => clients.push((id, ToClient::Probe(frame))),
+                api::Output::ResetOnClose(id) => clients.push((id, ToClient::ResetOnClose)),
+                api::Output::Dismiss(id) => clients.push((id, ToClient::Dismiss)),
+                api::Output::Close(id) => clients.push((id, ToClient::Close)),
+                api::Output::CheckPassword(check) => work.push(DataOutput::CheckPassword(check)),
+                api::Output::Admin { token, admin, fencing_token } => {
+                    work.push(DataOutput::Control(FromData::Admin(token, admin, fencing_token)))
+                }
+                api::Output::Excuse(absences) => work.push(DataOutput::Control(FromData::Excuse(absences))),
+                api::Output::Ask(request) => work.push(DataOutput::Control(FromData::Ask(request))),
             }
-            api::Output::Excuse(absences) => DataOutput::Control(FromData::Excuse(absences)),
-            api::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),
-        }));
+        }
     }
 
     /// No poll starts a sync. The driver calls [`Self::next_sync`] in every turn, and takes another turn while this says so.

@@ -6,13 +6,14 @@
 //!
 //! A driver calls `handle` for every input that is ready, then `poll` once, carries out the outputs, and
 //! sleeps until the next input or the `deadline`. The server does so with sockets and disks, and the
-//! simulator from a seed. Both leave it to a [`Scheduler`] whose request goes in next.
+//! simulator from a seed. Both take the same [`turn`], and leave it to a [`Scheduler`] whose request goes in next.
 
 mod between;
 pub mod clients;
 mod control;
 mod data;
 mod scheduler;
+pub mod turn;
 
 use std::net::SocketAddr;
 
@@ -21,7 +22,7 @@ pub use control::{
     ADDRESS_JOB_LIMIT, ADDRESS_LEASE, AddressAction, AddressJob, ControlInput, ControlOutput, ControlPlane,
     MOST_ADDRESS_JOBS,
 };
-pub use data::{DataInput, DataOutput, DataPlane};
+pub use data::{DataInput, DataOutput, DataOutputs, DataPlane, ToClient};
 pub use scheduler::{
     ClientLimits, Driver, FairQueue, Incoming, Key, Lap, ParseJob, Parsed, Pressure, Priority, Scheduler,
     Socket, Tenant, TenantId, line_of,

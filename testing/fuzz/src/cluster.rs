@@ -12,8 +12,8 @@ use shoal_metadata::{Endpoint, Registration};
 use shoal_node::quorum::{Step, next_step_of_init};
 use shoal_node::storage::Limits;
 use shoal_node::{
-    Config, ConnectionId, ControlInput, ControlOutput, ControlPlane, DataInput, DataOutput, DataPlane,
-    FromData, Knock, LinkId, Request, ToData,
+    Config, ConnectionId, ControlInput, ControlOutput, ControlPlane, DataInput, DataOutput, DataOutputs,
+    DataPlane, FromData, Knock, LinkId, Request, ToClient, ToData,
 };
 
 /// Deadlines are rounded up to this, so that one turn serves several.
@@ -264,29 +264,16 @@ impl<'a> Cluster<'a> {
     }
 
     fn turn_data(&mut self, broker: usize) {
-        let mut outputs = Vec::new();
+        let mut outputs = DataOutputs::default();
         self.brokers[broker].iter_mut().for_each(|it| it.data.poll(self.now, &mut outputs));
-        outputs.extend(
+        outputs.work.extend(
             self.brokers[broker].as_mut().and_then(|it| it.data.next_sync(self.now)).map(DataOutput::Disk),
         );
-        for output in outputs {
+        for output in outputs.work {
             match output {
                 DataOutput::ObjectStore(_) => unreachable!("no broker here has one"),
                 DataOutput::Serve => self.brokers[broker].iter_mut().for_each(|it| it.serving = true),
-                DataOutput::Reply(connection, frame) => {
-                    self.answers.insert(connection.0, frame.to_bytes());
-                    self.tell_data(broker, DataInput::ClientGone(connection));
-                }
-                DataOutput::Probe(connection, _) => {
-                    self.tell_data(broker, DataInput::ClientAcknowledged(connection))
-                }
-                DataOutput::Listen
-                | DataOutput::Welcome(..)
-                | DataOutput::Mute(..)
-                | DataOutput::CheckPassword(_)
-                | DataOutput::ResetOnClose(_)
-                | DataOutput::Dismiss(_)
-                | DataOutput::Close(_) => {}
+                DataOutput::Listen | DataOutput::CheckPassword(_) => {}
                 DataOutput::Dial(address) => self.dial(broker, address),
                 DataOutput::DialBulk(address) => self.tell_data(broker, DataInput::BulkDialed(address, None)),
                 DataOutput::LinkSend(LinkId(end), frame) => {
@@ -302,6 +289,16 @@ impl<'a> Cluster<'a> {
                 DataOutput::Control(word) => {
                     self.inputs.push_back((broker, Input::Control(ControlInput::Data(word))));
                 }
+            }
+        }
+        for (connection, output) in outputs.clients {
+            match output {
+                ToClient::Reply(frame) => {
+                    self.answers.insert(connection.0, frame.to_bytes());
+                    self.tell_data(broker, DataInput::ClientGone(connection));
+                }
+                ToClient::Probe(_) => self.tell_data(broker, DataInput::ClientAcknowledged(connection)),
+                _ => {}
             }
         }
     }

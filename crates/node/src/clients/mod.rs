@@ -21,7 +21,7 @@ pub use self::client::Client;
 pub use self::guests::Guests;
 pub use self::messages::{Orders, Reports};
 pub use self::transport::{ALLOWANCE, Ahead, SHORT_ALLOWANCE, Threads, Transport};
-use crate::{ClientLimits, ConnectionId, Parsed, Request, Scheduler, Socket};
+use crate::{ClientLimits, ConnectionId, Parsed, Request, Scheduler, Socket, ToClient};
 
 /// Producers would wait behind such a write, so an I/O thread makes it even for a broker that is not busy.
 const LONG_WRITE_BYTES: usize = 2 << 20;
@@ -119,6 +119,24 @@ impl<T: Transport> Clients<T> {
         self.moves.leaving.clear();
         for id in Vec::from_iter(self.scheduler.ids()) {
             self.scheduler.update(now, id, |client| client.recall(threads));
+        }
+    }
+
+    pub(crate) fn carry_out(
+        &mut self,
+        now: Moment,
+        id: ConnectionId,
+        output: ToClient,
+        threads: &mut impl Threads<T>,
+    ) {
+        match output {
+            ToClient::Reply(frame) => self.reply(now, id, frame, threads),
+            ToClient::Welcome(user) => self.scheduler.welcome(now, id, user),
+            ToClient::Mute(until) => self.scheduler.mute(id, until),
+            ToClient::Probe(frame) => self.probe(now, id, frame, threads),
+            ToClient::ResetOnClose => self.note(now, id, T::reset_on_close),
+            ToClient::Dismiss => self.dismiss(now, id, threads),
+            ToClient::Close => self.close(now, id),
         }
     }
 

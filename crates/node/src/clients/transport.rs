@@ -39,6 +39,8 @@ pub trait Transport {
     fn flush(&mut self);
     /// Flushes first. What has arrived can still be read.
     fn shut(&mut self, how: Shutdown);
+    /// When it is dropped, the client sees a failure, and may lose what is on its way.
+    fn reset_on_close(&mut self);
 
     /// It has neither failed nor been hung up on.
     fn is_sound(&self) -> bool;

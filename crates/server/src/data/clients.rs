@@ -117,11 +117,10 @@ impl Clients {
     }
 
     /// The client has logged in.
-    pub fn welcome(&mut self, now: Moment, id: ConnectionId, user: String) {
+    pub fn note_login(&self, id: ConnectionId) {
         if let Some(client) = self.scheduler.socket(id) {
             self.tell_of_proof(client.address);
         }
-        self.scheduler.welcome(now, id, user);
     }
 
     fn tell_of_proof(&self, from: SocketAddr) {

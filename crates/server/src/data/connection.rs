@@ -37,10 +37,6 @@ impl Connection {
         Self { framed: Framed::new(stream), failure: None, _certificate: certificate }
     }
 
-    pub fn reset_on_close(&mut self) {
-        self.framed.stream.reset_on_close();
-    }
-
     pub fn note(&mut self, readiness: Readiness) {
         self.framed.stream.note(readiness);
     }
@@ -126,6 +122,10 @@ impl Transport for Connection {
     fn shut(&mut self, how: Shutdown) {
         self.framed.flush();
         self.framed.stream.shut(how);
+    }
+
+    fn reset_on_close(&mut self) {
+        self.framed.stream.reset_on_close();
     }
 
     fn missing_bytes(&self) -> Option<usize> {

@@ -1,6 +1,6 @@
 //! The data thread: clients, replication links and the log store.
 //!
-//! A turn reads the links, starts a sync, serves the clients that the scheduler picks, polls the data plane once, and
+//! A [turn](shoal_node::turn) reads the links, starts a sync, serves the clients that the scheduler picks, polls the data plane once, and
 //! writes each socket once. The busier the broker, the more a turn gathers, and the less each message
 //! costs. A busy broker gives its sockets to [`IoThreads`], and then only decides. One with time to spare waits for a quick
 //! sync itself, while a [`Standby`] covers for it.
@@ -25,11 +25,16 @@ use std::{mem, thread};
 use shoal_base::{Moment, Now, earliest};
 use shoal_disk::Disk;
 use shoal_node::storage::Job;
-use shoal_node::{ConnectionId, ControlInput, DataInput, DataOutput, DataPlane, FromData, Load, ToData};
+use shoal_node::turn::{self, Host, Parts, Pause};
+use shoal_node::{
+    ConnectionId, ControlInput, DataInput, DataOutput, DataOutputs, DataPlane, FromData, ParseJob, ToClient,
+    ToData,
+};
 
 use self::bulk::BulkConnections;
 use self::clients::Clients;
 pub use self::clients::Limits;
+use self::connection::Connection;
 use self::disk::DiskLanes;
 use self::io_threads::IoThreads;
 pub use self::io_threads::Reports;
@@ -87,7 +92,7 @@ pub struct DataLoop {
     /// These are empty between turns.
     mail: Vec<DataMail>,
     inputs: Vec<DataInput>,
-    outputs: Vec<DataOutput>,
+    outputs: DataOutputs,
 }
 
 impl DataLoop {
@@ -126,7 +131,7 @@ impl DataLoop {
             mean_turn: Duration::ZERO,
             mail: Vec::new(),
             inputs: Vec::new(),
-            outputs: Vec::new(),
+            outputs: DataOutputs::default(),
         }
     }
 
@@ -243,56 +248,18 @@ impl DataLoop {
     }
 
     fn serve_and_rest(&mut self) -> Result<(), Error> {
-        let now = clock::now();
-        self.serve_clients(now);
-        self.reactor.take_mail(|it| matches!(it, DataMail::Input(DataInput::Disk(_))), &mut self.mail);
-        self.open_mail();
-        self.handle_inputs(now);
-
-        let mut outputs = mem::take(&mut self.outputs);
-        self.plane.set_shedding(self.clients.scheduler.is_shedding());
-        self.poll(now, &mut outputs);
-        self.clients.scheduler.set_pressure(self.plane.pressure());
-        outputs.drain(..).try_for_each(|output| self.carry_out(now.at, output))?;
+        let (now, mut outputs) = (clock::now(), mem::take(&mut self.outputs));
+        turn::serve(self, now, &mut outputs)?;
         self.outputs = outputs;
-        self.flush(now.at);
         self.mean_turn = (self.mean_turn * (RECENT_TURNS - 1) + (clock::moment() - now.at)) / RECENT_TURNS;
 
         let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
-        let undone = earliest([
-            self.links.here.deadline(),
-            self.clients.flush_deadline(),
-            self.clients.scheduler.deadline(),
-        ]);
-        let syncing = self.plane.wants_sync().then_some(Moment::START);
-        self.deadline = earliest([self.plane.deadline(), undone, accepting, syncing]);
-        if self.stop_by.is_none() && undone.is_none_or(|due| due > now.at) {
-            self.rest_until(self.turn_began + self.plane.pace(now.at));
+        let Pause { gathering, deadline } = turn::pause(self, now.at, self.links.here.deadline());
+        self.deadline = earliest([deadline, accepting]);
+        if self.stop_by.is_none() && !gathering.is_zero() {
+            self.rest_until(self.turn_began + gathering);
         }
         Ok(())
-    }
-
-    fn poll(&mut self, now: Now, outputs: &mut Vec<DataOutput>) {
-        self.stopwatch.restart(clock::moment());
-        self.plane.poll(now, outputs);
-        self.clients.scheduler.expect(outputs.iter().filter_map(|output| match *output {
-            DataOutput::Reply(client, _) => Some(client),
-            _ => None,
-        }));
-        self.io_threads.note_replies(
-            now.at,
-            outputs.iter().filter_map(|output| match output {
-                DataOutput::Reply(_, frame) => Some(frame.len()),
-                _ => None,
-            }),
-        );
-        if !self.plane.large_answers().is_empty() {
-            self.clients.scheduler.charge_for_answers(
-                now.at,
-                self.plane.large_answers(),
-                self.stopwatch.lap(),
-            );
-        }
     }
 
     /// Lets work gather. It sleeps rather than waits for events, so that nobody pays for waking it.
@@ -349,64 +316,6 @@ impl DataLoop {
         }
     }
 
-    fn serve_clients(&mut self, now: Now) {
-        self.clients.serve(now, &mut self.scratch, &mut self.plane, &mut self.io_threads);
-        while let Some(job) = self.clients.scheduler.next_parse_job(now.at) {
-            self.parsers.run(job);
-        }
-        let accept = |&mut (ref mut listener, terms): &mut (Listener, Terms)| {
-            listener.accept(now.at).into_iter().map(move |it| (it, terms))
-        };
-        for ((stream, from), terms) in self.listeners.iter_mut().flat_map(accept) {
-            for news in self.clients.admit(now.at, self.reactor.registry(), stream, from, terms) {
-                self.plane.handle(now, news);
-            }
-        }
-    }
-
-    fn complete_report(&mut self, load: &mut Load) {
-        self.clients.scheduler.report(load);
-        if let Some(busiest) = load.busiest.as_ref().filter(|_| self.busyness.is_due()) {
-            tracing::info!("this broker is busy: {busiest}");
-        }
-    }
-
-    fn carry_out(&mut self, now: Moment, output: DataOutput) -> Result<(), Error> {
-        match output {
-            DataOutput::Listen => self.listen()?,
-            DataOutput::Serve => self.serve()?,
-            DataOutput::Reply(client, frame) => self.clients.reply(now, client, frame, &mut self.io_threads),
-            DataOutput::Welcome(client, user) => self.clients.welcome(now, client, user),
-            DataOutput::Mute(client, until) => self.clients.scheduler.mute(client, until),
-            DataOutput::Probe(client, frame) => self.clients.probe(now, client, frame, &mut self.io_threads),
-            DataOutput::ResetOnClose(client) => self.clients.note(now, client, |it| it.reset_on_close()),
-            DataOutput::Dismiss(client) => self.clients.dismiss(now, client, &mut self.io_threads),
-            DataOutput::Close(client) => self.clients.close(now, client),
-            DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
-            DataOutput::DialBulk(to) => self.control.send(ControlMail::DialBulk(to)),
-            DataOutput::LinkSend(link, frame) if self.bulk.has(link) => self.bulk.send(link, frame),
-            DataOutput::Hangup(link) if self.bulk.has(link) => self.bulk.close(link),
-            DataOutput::LinkSend(link, frame) => {
-                self.links.send(self.reactor.registry(), &mut self.io_threads, link, frame)
-            }
-            DataOutput::Hangup(link) => self.links.close(&mut self.io_threads, link),
-            DataOutput::Disk(job) => self.disk.run(job),
-            DataOutput::ObjectStore(job) => self.object_store.as_ref().expect("it was given one").run(job),
-            DataOutput::CheckPassword(check) => {
-                let done = self.reactor.mailbox();
-                self.passwords
-                    .run(move || done.send(DataMail::Input(DataInput::CheckedPassword(check.run()))));
-            }
-            DataOutput::Control(mut word) => {
-                if let FromData::HealthCheck(_, load) = &mut word {
-                    self.complete_report(load);
-                }
-                self.control.send(ControlMail::Input(ControlInput::Data(word)));
-            }
-        }
-        Ok(())
-    }
-
     fn listen(&mut self) -> Result<(), Error> {
         if let Some((port, terms)) = self.floating_port.take_if(|(port, _)| port.is_open()) {
             self.listen_on(port, terms, "--floating-ip")?;
@@ -450,20 +359,11 @@ impl DataLoop {
         Ok(())
     }
 
-    /// Links first: what they carry has further to go.
-    fn flush(&mut self, now: Moment) {
-        self.clients.move_connections(now, self.reactor.registry(), &mut self.io_threads);
-        let jobs = self.io_threads.send(self.plane.pace(now));
-        self.plane.note_socket_jobs(jobs);
-        self.links.here.flush();
-        self.clients.flush(now, clock::moment);
-    }
-
     fn wind_down(&mut self, until: Moment) {
         self.listeners.clear();
         self.links.recall_all(&mut self.io_threads);
         self.clients.recall_all(clock::moment(), &mut self.io_threads);
-        self.flush(clock::moment());
+        turn::flush(self, clock::moment());
         if let Err(why) = self.plane.replicas().store().note_stop(self.disk.folder()) {
             tracing::warn!("cannot note how far the write-ahead log reaches: {why}");
         }
@@ -473,7 +373,99 @@ impl DataLoop {
             self.note_events();
             mail.retain(|mail| matches!(mail, DataMail::Reports(_)));
             mail.into_iter().for_each(|mail| self.open(mail, &mut Vec::new()));
-            self.flush(clock::moment());
+            turn::flush(self, clock::moment());
         }
+    }
+}
+
+impl Host for DataLoop {
+    type Transport = Connection;
+    type Threads = IoThreads;
+    type Error = Error;
+
+    fn parts(&mut self) -> Parts<'_, Self> {
+        let Self { plane, clients, io_threads, reactor, .. } = self;
+        Parts { plane, clients, threads: io_threads, registry: reactor.registry() }
+    }
+
+    fn visit_clients(&mut self, now: Now) {
+        self.clients.serve(now, &mut self.scratch, &mut self.plane, &mut self.io_threads);
+        let accept = |&mut (ref mut listener, terms): &mut (Listener, Terms)| {
+            listener.accept(now.at).into_iter().map(move |it| (it, terms))
+        };
+        for ((stream, from), terms) in self.listeners.iter_mut().flat_map(accept) {
+            for news in self.clients.admit(now.at, self.reactor.registry(), stream, from, terms) {
+                self.plane.handle(now, news);
+            }
+        }
+    }
+
+    fn parse(&mut self, job: ParseJob) {
+        self.parsers.run(job);
+    }
+
+    fn take_late_inputs(&mut self, now: Now) {
+        self.reactor.take_mail(|it| matches!(it, DataMail::Input(DataInput::Disk(_))), &mut self.mail);
+        self.open_mail();
+        self.handle_inputs(now);
+    }
+
+    fn start_timing(&mut self) {
+        self.stopwatch.restart(clock::moment());
+    }
+
+    fn time_taken(&mut self) -> Duration {
+        self.stopwatch.lap()
+    }
+
+    fn observe(&mut self, now: Moment, outputs: &[(ConnectionId, ToClient)]) {
+        let logins = outputs.iter().filter(|(_, output)| matches!(output, ToClient::Welcome(_)));
+        logins.for_each(|&(client, _)| self.clients.note_login(client));
+        let sizes = outputs.iter().filter_map(|(_, output)| match output {
+            ToClient::Reply(frame) => Some(frame.len()),
+            _ => None,
+        });
+        self.io_threads.note_replies(now, sizes);
+    }
+
+    fn carry_out(&mut self, output: DataOutput) -> Result<(), Error> {
+        match output {
+            DataOutput::Listen => self.listen()?,
+            DataOutput::Serve => self.serve()?,
+            DataOutput::Dial(to) => self.control.send(ControlMail::Dial(to)),
+            DataOutput::DialBulk(to) => self.control.send(ControlMail::DialBulk(to)),
+            DataOutput::LinkSend(link, frame) if self.bulk.has(link) => self.bulk.send(link, frame),
+            DataOutput::Hangup(link) if self.bulk.has(link) => self.bulk.close(link),
+            DataOutput::LinkSend(link, frame) => {
+                self.links.send(self.reactor.registry(), &mut self.io_threads, link, frame)
+            }
+            DataOutput::Hangup(link) => self.links.close(&mut self.io_threads, link),
+            DataOutput::Disk(job) => self.disk.run(job),
+            DataOutput::ObjectStore(job) => self.object_store.as_ref().expect("it was given one").run(job),
+            DataOutput::CheckPassword(check) => {
+                let done = self.reactor.mailbox();
+                self.passwords
+                    .run(move || done.send(DataMail::Input(DataInput::CheckedPassword(check.run()))));
+            }
+            DataOutput::Control(word) => {
+                if let FromData::HealthCheck(_, load) = &word
+                    && let Some(busiest) = load.busiest.as_ref().filter(|_| self.busyness.is_due())
+                {
+                    tracing::info!("this broker is busy: {busiest}");
+                }
+                self.control.send(ControlMail::Input(ControlInput::Data(word)));
+            }
+        }
+        Ok(())
+    }
+
+    fn flush_others(&mut self, now: Moment) {
+        let jobs = self.io_threads.send(self.plane.pace(now));
+        self.plane.note_socket_jobs(jobs);
+        self.links.here.flush();
+    }
+
+    fn flush_clients(&mut self, now: Moment) {
+        self.clients.flush(now, clock::moment);
     }
 }

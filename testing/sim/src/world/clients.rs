@@ -12,16 +12,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{BrokerId, Frame, Moment, Now, earliest};
+use shoal_base::{BrokerId, Moment, Now, earliest};
 use shoal_node::clients::{self, Client, Moves};
 use shoal_node::{
     ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, ParseJob, Recompression,
-    Request, Socket as _, Tenant,
+    Request, Socket as _, Tenant, ToClient,
 };
 
 use super::io_threads::IoThreads;
 use super::streams::Segment;
-use super::transport::{Asked, Kernel, Queues, Written};
+use super::transport::{Asked, Kernel, Queues, Sent, Written};
 use super::{Plane, Socket, World};
 use crate::check::{Shares, Wait};
 use crate::dice::micros;
@@ -43,6 +43,7 @@ pub(super) const HONEST_USERS: [&str; 2] = ["app0", "app1"];
 pub struct Port {
     kernel: Rc<RefCell<Kernel>>,
     is_flooder: bool,
+    is_dismissed: bool,
     muted_until: Moment,
     /// The correlation id of each request that has arrived and is unanswered, oldest first.
     unanswered: VecDeque<Bytes>,
@@ -63,7 +64,7 @@ pub struct Clients {
     /// Of each connection that the scheduler has.
     pub ports: BTreeMap<ConnectionId, Port>,
     pub shares: Shares,
-    threads: IoThreads,
+    pub(super) threads: IoThreads,
     written: Written,
     /// They wait for the replies before them. Each says whether it has a byte of its own.
     probes: Vec<(ConnectionId, bool)>,
@@ -85,9 +86,35 @@ impl Clients {
         }
     }
 
+    /// When another thread has something for the data thread.
     pub fn deadline(&self) -> Option<Moment> {
         let parsed = self.parsing.iter().map(|&(done, ..)| done).min();
-        earliest([self.all.scheduler.deadline(), self.all.flush_deadline(), self.threads.deadline(), parsed])
+        earliest([self.threads.deadline(), parsed])
+    }
+
+    /// Checks the order of answers, and keeps the ports in step with what the turn is about to do.
+    pub(super) fn observe(&mut self, host: BrokerId, id: ConnectionId, output: &ToClient) {
+        let Some(port) = self.ports.get_mut(&id) else { return };
+        match output {
+            ToClient::Reply(frame) => {
+                let answer = frame.to_bytes();
+                port.handled.pop_front();
+                let asked = port.unanswered.pop_front().expect("a reply answers a request");
+                if !answer.is_empty() && !answer.starts_with(&asked) {
+                    broken!(AnswerOrder, "broker {host} answered a later request before request {asked:x}");
+                }
+                port.kernel.borrow_mut().unsent.extend((!answer.is_empty()).then_some(asked));
+            }
+            // Without new bytes, the kernel may have acknowledged the last answer while its client was still there.
+            ToClient::Probe(byte) => {
+                port.kernel.borrow_mut().probes += 1;
+                self.probes.push((id, byte.is_some()));
+            }
+            ToClient::Mute(until) => port.muted_until = port.muted_until.max(*until),
+            ToClient::Dismiss => (port.is_dismissed, port.wait) = (true, None),
+            ToClient::Close => _ = self.ports.remove(&id),
+            ToClient::Welcome(_) | ToClient::ResetOnClose => {}
+        }
     }
 }
 
@@ -154,7 +181,7 @@ impl Driver<Client<Queues>> for Visitor<'_> {
     fn disconnect(&mut self, id: ConnectionId, client: Client<Queues>, why: io::Error) {
         let port = self.ports.remove(&id).expect("the scheduler had it");
         assert!(
-            port.kernel.borrow().has_hung_up || port.is_flooder,
+            port.kernel.borrow().has_hung_up || port.is_flooder || port.is_dismissed,
             "our clients speak the protocol, but {why}"
         );
         self.moves.see_off(self.now.at, client);
@@ -193,10 +220,6 @@ impl World {
         Origin { encrypted, certificate, ..SocketAddr::from(([10, 1, 0, 1], socket.stream as u16)).into() }
     }
 
-    pub(super) fn welcome(&mut self, host: BrokerId, id: ConnectionId, user: String) {
-        self.with_clients(host, |clients, now| clients.all.scheduler.welcome(now, id, user));
-    }
-
     /// `None` stands for the end of the stream.
     pub(super) fn receive_request(&mut self, host: BrokerId, socket: Socket, frame: Option<Bytes>) {
         let (id, machine) = (ConnectionId(socket.number()), &mut self.machines[host.0 as usize]);
@@ -207,7 +230,11 @@ impl World {
             (None, _) => {}
             (Some(port), None) => (port.kernel.borrow_mut().has_hung_up, port.wait) = (true, None),
             (Some(port), Some(frame)) => {
-                if !port.is_flooder && port.unanswered.is_empty() && port.muted_until <= now {
+                if !port.is_flooder
+                    && !port.is_dismissed
+                    && port.unanswered.is_empty()
+                    && port.muted_until <= now
+                {
                     port.wait = Some(shares.begin_wait());
                 }
                 port.unanswered.push_back(frame.slice(4..8));
@@ -244,58 +271,43 @@ impl World {
         scheduler.begin_turn(now.at);
         scheduler.serve(now.at, &mut visitor);
         let Visitor { spent, has_put_off, .. } = visitor;
-
-        while let Some(job) = scheduler.next_parse_job(now.at) {
-            let takes = self.dice.up_to(LONGEST_PARSE);
-            parsing.push((now.at + takes, takes, job));
-        }
         (spent, has_put_off || !spent.is_zero())
     }
 
+    pub(super) fn begin_parsing(&mut self, host: BrokerId, job: ParseJob) {
+        let takes = self.dice.up_to(LONGEST_PARSE);
+        self.with_clients(host, |clients, now| clients.parsing.push((now + takes, takes, job)));
+    }
+
+    pub(super) fn run_io_threads(&mut self, host: BrokerId, now: Moment) {
+        if let Some(process) = &mut self.machines[host.0 as usize].process {
+            process.clients.threads.take_turns(now, &mut self.dice);
+        }
+    }
+
     /// Ends the data thread's turn.
-    pub(super) fn flush_clients(&mut self, host: BrokerId) {
-        let machine = &mut self.machines[host.0 as usize];
-        let now = machine.clock.read(self.now).at;
-        let Some(process) = &mut machine.process else { return };
-        let Clients { all, threads, written, probes, .. } = &mut process.clients;
-        all.move_connections(now, &(), threads);
-        threads.take_turns(now, &mut self.dice);
+    pub(super) fn flush_clients(&mut self, host: BrokerId, now: Moment) {
+        let Some(process) = self.process_mut(host) else { return };
+        let Clients { all, written, probes, .. } = &mut process.clients;
         all.flush(now, || now);
         let is_next =
             |id| all.scheduler.socket(id).is_none_or(|it| !it.is_away() && it.unwritten_bytes() == 0);
         let probes = Vec::from_iter(probes.extract_if(.., |&mut (id, _)| is_next(id)));
-        for (id, reply) in written.take() {
-            match reply {
-                Some(reply) => self.write(Socket::numbered(id.0), reply),
-                None => self.close(Socket::numbered(id.0)),
+        for (id, sent) in written.take() {
+            let socket = Socket::numbered(id.0);
+            match sent {
+                Sent::Reply(reply) => self.write(socket, reply),
+                Sent::Shutdown => self.send_segment(socket, Segment::Close),
+                Sent::Close => self.close(socket),
+                Sent::Reset => {
+                    self.lose_unsent(socket);
+                    self.close(socket);
+                }
             }
         }
         for (id, has_new_bytes) in probes {
             self.send_segment(Socket::numbered(id.0), Segment::Probe { has_new_bytes });
         }
-    }
-
-    pub(super) fn reply(&mut self, host: BrokerId, id: ConnectionId, frame: Frame) {
-        let answer = frame.to_bytes();
-        self.with_clients(host, |clients, now| {
-            let Some(port) = clients.ports.get_mut(&id) else { return };
-            port.handled.pop_front();
-            let asked = port.unanswered.pop_front().expect("a reply answers a request");
-            if !answer.is_empty() && !answer.starts_with(&asked) {
-                broken!(AnswerOrder, "broker {host} answered a later request before request {asked:x}");
-            }
-            port.kernel.borrow_mut().unsent.extend((!answer.is_empty()).then_some(asked));
-            clients.all.reply(now, id, answer.into(), &mut clients.threads);
-        });
-    }
-
-    /// Without new bytes, the kernel may have acknowledged the last answer while its client was still there.
-    pub(super) fn probe(&mut self, host: BrokerId, id: ConnectionId, has_new_bytes: bool) {
-        self.with_clients(host, |clients, now| {
-            clients.ports.get(&id).inspect(|port| port.kernel.borrow_mut().probes += 1);
-            clients.probes.push((id, has_new_bytes));
-            clients.all.probe(now, id, None, &mut clients.threads);
-        });
     }
 
     pub(super) fn receive_acknowledgement(&mut self, host: BrokerId, socket: Socket) {
@@ -304,20 +316,6 @@ impl World {
                 .ports
                 .get(&ConnectionId(socket.number()))
                 .inspect(|port| port.kernel.borrow_mut().probes -= 1);
-        });
-    }
-
-    pub(super) fn mute(&mut self, host: BrokerId, id: ConnectionId, until: Moment) {
-        self.with_clients(host, |clients, _| {
-            clients.all.scheduler.mute(id, until);
-            clients.ports.entry(id).and_modify(|port| port.muted_until = until.max(port.muted_until));
-        });
-    }
-
-    pub(super) fn dismiss(&mut self, host: BrokerId, id: ConnectionId) {
-        self.with_clients(host, |clients, now| {
-            clients.ports.remove(&id);
-            clients.all.close(now, id);
         });
     }
 

@@ -24,14 +24,24 @@ pub struct Asked {
 pub struct Kernel {
     pub unread: VecDeque<Asked>,
     pub has_hung_up: bool,
+    /// The broker has shut it for writing.
+    pub is_shut: bool,
     /// The probes that the client has yet to acknowledge.
     pub probes: usize,
     /// The correlation id of each answer that is still on its way here, oldest first.
     pub unsent: VecDeque<Bytes>,
 }
 
-/// What all of a broker's threads have written, and the network has yet to take. `None` closes the connection.
-pub type Written = Rc<RefCell<Vec<(ConnectionId, Option<Bytes>)>>>;
+/// What all of a broker's threads have written, and the network has yet to take.
+pub type Written = Rc<RefCell<Vec<(ConnectionId, Sent)>>>;
+
+pub enum Sent {
+    Reply(Bytes),
+    /// The client sees a close, but what it sends can still be read.
+    Shutdown,
+    Close,
+    Reset,
+}
 
 pub struct Queues {
     id: ConnectionId,
@@ -39,17 +49,20 @@ pub struct Queues {
     written: Written,
     read: VecDeque<Asked>,
     unwritten: Vec<Bytes>,
+    resets_on_close: bool,
 }
 
 impl Queues {
     pub fn new(id: ConnectionId, kernel: Rc<RefCell<Kernel>>, written: Written) -> Self {
-        Self { id, kernel, written, read: VecDeque::new(), unwritten: Vec::new() }
+        Self { id, kernel, written, read: VecDeque::new(), unwritten: Vec::new(), resets_on_close: false }
     }
 }
 
 impl Drop for Queues {
     fn drop(&mut self) {
-        self.written.borrow_mut().push((self.id, None));
+        self.written
+            .borrow_mut()
+            .push((self.id, if self.resets_on_close { Sent::Reset } else { Sent::Close }));
     }
 }
 
@@ -95,8 +108,9 @@ impl Transport for Queues {
         }
     }
 
+    /// A probe's byte belongs to a length, which no frame has here. A segment of its own stands for it.
     fn send(&mut self, frame: Frame) {
-        self.unwritten.push(frame.to_bytes());
+        self.unwritten.extend(Some(frame.to_bytes()).filter(|reply| !reply.is_empty()));
     }
 
     fn send_bytes(&mut self, bytes: &[u8]) {
@@ -110,12 +124,22 @@ impl Transport for Queues {
             if self.kernel.borrow_mut().unsent.pop_front().is_none_or(|next| !reply.starts_with(&next)) {
                 broken!(AnswerOrder, "an answer was lost, repeated or overtaken between a broker's threads");
             }
-            self.written.borrow_mut().push((self.id, Some(reply)));
+            if !self.kernel.borrow().is_shut {
+                self.written.borrow_mut().push((self.id, Sent::Reply(reply)));
+            }
         }
     }
 
-    /// Only flooders are dismissed, and they take no notice.
-    fn shut(&mut self, _: std::net::Shutdown) {}
+    fn shut(&mut self, _: std::net::Shutdown) {
+        self.flush();
+        if !std::mem::replace(&mut self.kernel.borrow_mut().is_shut, true) {
+            self.written.borrow_mut().push((self.id, Sent::Shutdown));
+        }
+    }
+
+    fn reset_on_close(&mut self) {
+        self.resets_on_close = true;
+    }
 
     fn is_sound(&self) -> bool {
         !self.has_hung_up()

@@ -1,14 +1,21 @@
 //! A broker's two threads. A turn hands a state machine all that has piled up, polls it once, and carries
-//! out what it asks, as the real server does.
+//! out what it asks. The data thread's is [the server's own](shoal_node::turn).
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Now, Offset, earliest, marks};
-use shoal_node::{ControlInput, ControlOutput, DataInput, DataOutput, FromData};
+use shoal_node::turn::{self, Host, Parts, Pause};
+use shoal_node::{
+    ConnectionId, ControlInput, ControlOutput, DataInput, DataOutput, DataOutputs, FromData, ParseJob,
+    ToClient,
+};
 
 use super::agenda::Alarm;
 use super::drives::Work;
+use super::io_threads::IoThreads;
 use super::network::{Cargo, broker_at};
+use super::transport::Queues;
 use super::{Event, INSPECT_EVERY, Process, Socket, World};
 use crate::check::{check_debts, note_command};
 use crate::dice::micros;
@@ -188,79 +195,57 @@ impl World {
     fn data_turn(&mut self, broker: BrokerId) {
         let now = self.machine(broker).clock.read(self.now);
         let Some(process) = self.process_mut(broker) else { return };
-        let (had_input, mut outputs) = (!process.data_inbox.is_empty(), Vec::new());
+        let had_input = !process.data_inbox.is_empty();
         process.data_inbox.drain(..).for_each(|input| process.data.handle(now, input));
         self.start_sync(broker, now);
-        let (spent, has_served) = self.serve_clients(broker, now);
-        let busy_until = self.now + spent;
-        let Some(process) = self.process_mut(broker) else { return };
-        process.data_thread.asleep_until = busy_until;
-        process.data.set_shedding(process.clients.all.scheduler.is_shedding());
-        let pieces_loaded = marks::times_reached(LOADS_A_PIECE);
-        process.data.poll(now, &mut outputs);
-        let only_loaded = !had_input && marks::times_reached(LOADS_A_PIECE) > pieces_loaded;
-        let had_work = process.counts_as_loading(only_loaded) || had_input;
-        let (deadline, pace) = (process.data.deadline(), process.data.pace(now.at));
-        process.clients.all.scheduler.set_pressure(process.data.pressure());
 
-        for output in outputs {
-            match output {
-                DataOutput::Listen | DataOutput::Serve => {
-                    self.process_mut(broker).into_iter().for_each(|it| it.serving = true)
-                }
-                DataOutput::Reply(connection, frame) => self.reply(broker, connection, frame),
-                DataOutput::Probe(connection, frame) => self.probe(broker, connection, frame.is_some()),
-                DataOutput::Mute(connection, until) => self.mute(broker, connection, until),
-                DataOutput::Welcome(connection, user) => self.welcome(broker, connection, user),
-                DataOutput::CheckPassword(check) => {
-                    self.tell_data(broker, DataInput::CheckedPassword(check.run()))
-                }
-                DataOutput::ResetOnClose(_) => {}
-                DataOutput::Close(connection) | DataOutput::Dismiss(connection) => {
-                    self.dismiss(broker, connection)
-                }
-                DataOutput::Dial(to) => self.dial(broker, broker_at(to), false),
-                DataOutput::DialBulk(to) => self.dial(broker, broker_at(to), true),
-                DataOutput::LinkSend(link, frame) if frame.len() > self.setup.largest_frame => {
-                    self.close(Socket::numbered(link.0));
-                    self.tell_data(broker, DataInput::LinkDown(link));
-                }
-                DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
-                DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
-                DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),
-                DataOutput::ObjectStore(job) => self.submit_to_store(broker, job),
-                DataOutput::Control(FromData::Ask(request))
-                    if (self.machine(broker).loses_request)(&request) => {}
-                DataOutput::Control(mut word) => {
-                    match (&mut word, self.process(broker)) {
-                        (FromData::Admin(_, admin, _), _) => note_command(admin),
-                        (FromData::Inquiry(to, shoal_node::Inquiry::OfTransactions(messages)), _) => {
-                            self.delay_some(broker, to.id, messages)
-                        }
-                        (FromData::HealthCheck(_, load), Some(process)) => {
-                            check_debts(broker, load);
-                            process.clients.all.scheduler.report(load)
-                        }
-                        _ => {}
+        let pieces_loaded = marks::times_reached(LOADS_A_PIECE);
+        let mut host = DataThread { world: self, broker, has_served: false };
+        let Ok(()) = turn::serve(&mut host, now, &mut DataOutputs::default());
+        let only_loaded = !had_input && marks::times_reached(LOADS_A_PIECE) > pieces_loaded;
+        let had_work = host.process().counts_as_loading(only_loaded) || had_input || host.has_served;
+        // The server would take a turn at once for this, and do nothing else in it.
+        if host.process().data.pace(now.at).is_zero() {
+            host.world.start_sync(broker, now);
+        }
+        let Pause { gathering, deadline } = turn::pause(&mut host, now.at, None);
+        let deadline = earliest([deadline, host.process().clients.deadline()]);
+        self.let_work_gather(broker, now.at, gathering);
+        self.sleep_until(broker, Plane::Data, deadline, had_work);
+    }
+
+    fn carry_out(&mut self, broker: BrokerId, output: DataOutput) {
+        match output {
+            DataOutput::Listen | DataOutput::Serve => {
+                self.process_mut(broker).into_iter().for_each(|it| it.serving = true)
+            }
+            DataOutput::CheckPassword(check) => {
+                self.tell_data(broker, DataInput::CheckedPassword(check.run()))
+            }
+            DataOutput::Dial(to) => self.dial(broker, broker_at(to), false),
+            DataOutput::DialBulk(to) => self.dial(broker, broker_at(to), true),
+            DataOutput::LinkSend(link, frame) if frame.len() > self.setup.largest_frame => {
+                self.close(Socket::numbered(link.0));
+                self.tell_data(broker, DataInput::LinkDown(link));
+            }
+            DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
+            DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
+            DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),
+            DataOutput::ObjectStore(job) => self.submit_to_store(broker, job),
+            DataOutput::Control(FromData::Ask(request)) if (self.machine(broker).loses_request)(&request) => {
+            }
+            DataOutput::Control(mut word) => {
+                match &mut word {
+                    FromData::Admin(_, admin, _) => note_command(admin),
+                    FromData::Inquiry(to, shoal_node::Inquiry::OfTransactions(messages)) => {
+                        self.delay_some(broker, to.id, messages)
                     }
-                    self.tell_control(broker, ControlInput::Data(word));
+                    FromData::HealthCheck(_, load) => check_debts(broker, load),
+                    _ => {}
                 }
+                self.tell_control(broker, ControlInput::Data(word));
             }
         }
-        self.flush_clients(broker);
-        // The server would take a turn at once for this, and do nothing else in it.
-        if pace.is_zero() {
-            self.start_sync(broker, now);
-        }
-        let syncing = self.process(broker).filter(|it| it.data.wants_sync()).map(|_| Moment::START);
-        let clients = self.process(broker).map(|process| &process.clients);
-        let (unserved, deadline) = clients.map_or((None, None), |it| {
-            (it.all.scheduler.deadline(), earliest([deadline, syncing, it.deadline()]))
-        });
-        if unserved.is_none_or(|due| due > now.at) {
-            self.let_work_gather(broker, now.at, pace);
-        }
-        self.sleep_until(broker, Plane::Data, deadline, had_work || has_served);
     }
 
     fn start_sync(&mut self, broker: BrokerId, now: Now) {
@@ -289,5 +274,57 @@ impl World {
             broken!(Survival, "the {plane:?} thread of broker {broker} spins");
         }
         self.turn_by(broker, plane, at.max(now + micros(1)));
+    }
+}
+
+/// The world, as one broker's data thread sees it during a turn.
+struct DataThread<'a> {
+    world: &'a mut World,
+    broker: BrokerId,
+    has_served: bool,
+}
+
+impl DataThread<'_> {
+    fn process(&mut self) -> &mut Process {
+        self.world.process_mut(self.broker).expect("no process ends within its data thread's turn")
+    }
+}
+
+impl Host for DataThread<'_> {
+    type Transport = Queues;
+    type Threads = IoThreads;
+    type Error = Infallible;
+
+    fn parts(&mut self) -> Parts<'_, Self> {
+        let Process { data, clients, .. } = self.process();
+        Parts { plane: data, clients: &mut clients.all, threads: &mut clients.threads, registry: &() }
+    }
+
+    fn visit_clients(&mut self, now: Now) {
+        let (spent, has_served) = self.world.serve_clients(self.broker, now);
+        self.has_served = has_served;
+        self.process().data_thread.asleep_until = self.world.now + spent;
+    }
+
+    fn parse(&mut self, job: ParseJob) {
+        self.world.begin_parsing(self.broker, job);
+    }
+
+    fn observe(&mut self, _: Moment, outputs: &[(ConnectionId, ToClient)]) {
+        let (broker, clients) = (self.broker, &mut self.process().clients);
+        outputs.iter().for_each(|(id, output)| clients.observe(broker, *id, output));
+    }
+
+    fn carry_out(&mut self, output: DataOutput) -> Result<(), Infallible> {
+        self.world.carry_out(self.broker, output);
+        Ok(())
+    }
+
+    fn flush_others(&mut self, now: Moment) {
+        self.world.run_io_threads(self.broker, now);
+    }
+
+    fn flush_clients(&mut self, now: Moment) {
+        self.world.flush_clients(self.broker, now);
     }
 }
