@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (661)
+## Fixed (662)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -67,9 +67,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md),
   [old-place-passes-in-a-transaction](old-place-passes-in-a-transaction.md), [old-replica-after-take-over](old-replica-after-take-over.md),
   [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
-  [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md), [one-delete-takes-two-topics](one-delete-takes-two-topics.md),
-  [one-logs-folder-for-two](one-logs-folder-for-two.md), [one-machines-clock](one-machines-clock.md),
-  [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
+  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md), [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md),
+  [one-delete-takes-two-topics](one-delete-takes-two-topics.md), [one-logs-folder-for-two](one-logs-folder-for-two.md),
+  [one-machines-clock](one-machines-clock.md), [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
   [output-to-a-topic-made-anew-passes-for-copied](output-to-a-topic-made-anew-passes-for-copied.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
   [override-trusts-another-history](override-trusts-another-history.md), [planned-promotion-trims-held-input](planned-promotion-trims-held-input.md),
@@ -394,7 +394,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (53)
+## Partly fixed (52)
 
 - **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
@@ -402,7 +402,6 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
   [old-broker-expires-while-the-alarm-says-that-nothing-does](old-broker-expires-while-the-alarm-says-that-nothing-does.md),
   [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md),
-  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
   [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
   [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
 - **Wrong answers:** [abandoned-commit](abandoned-commit.md), [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
@@ -453,7 +452,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (35)
+## There was no time for these (36)
 
 - **Lost data:** [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md),
   [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md),
@@ -478,7 +477,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md), [missed-raise-refuses-transactions](missed-raise-refuses-transactions.md),
   [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md), [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md),
   [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md),
-  [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
+  [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
 ## No test shows these yet (7)
 
@@ -490,10 +489,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
 
 ## Limits that no broker can lift (8)
 
-- **Lost data:** [lone-voter-forks](lone-voter-forks.md), [rollback-unseen](rollback-unseen.md).
+- **Lost data:** [lone-voter-forks](lone-voter-forks.md), [rollback-unseen](rollback-unseen.md),
+  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
 - **Wrong answers:** [librdkafka-rereads](librdkafka-rereads.md), [new-epoch-stores-twice](new-epoch-stores-twice.md).
 - **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md).
-- **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md).
+- **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md).
 
 ## Not bugs (3)
 

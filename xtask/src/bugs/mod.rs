@@ -1,15 +1,15 @@
 //! Writes the index of bugs and both lists of known issues from the heads of the bugs' own entries, so that
 //! they cannot disagree.
 
+mod pages;
 #[cfg(test)]
 mod tests;
 
-use std::fmt::Write;
 use std::fs;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 
+use self::pages::pages;
 use crate::root;
 
 /// Worst first: the letter in an entry, and the heading that it stands for.
@@ -23,13 +23,14 @@ const KINDS: [(&str, &str); 5] = [
 /// The status of a bug that was read in the code, or seen in a run that cannot be repeated.
 const UNSHOWN: &str = "open, not reproduced";
 /// The status in an entry, and its heading in the index.
-const STATUSES: [(&str, &str); 8] = [
+const STATUSES: [(&str, &str); 9] = [
     ("fixed", "Fixed"),
     ("partly fixed", "Partly fixed"),
     ("open, tried", "Tried without success"),
     ("no fix possible", "No fix is possible"),
     ("open, no time", "There was no time for these"),
     (UNSHOWN, "No test shows these yet"),
+    ("client's fault", "Faults of client libraries"),
     ("limit", "Limits that no broker can lift"),
     ("not a bug", "Not bugs"),
 ];
@@ -43,7 +44,6 @@ const OCCASIONS: [(&str, &str); 4] = [
 /// A sentence with one of these names a test, which a user has no use for.
 const OF_TESTS: [&str; 5] =
     ["expected to fail", "shows it", "show it", "shows the same", "No test is marked"];
-const WIDTH: usize = 160;
 
 struct Bug {
     name: String,
@@ -53,38 +53,56 @@ struct Bug {
     left: Option<Left>,
 }
 
+/// Whose fault it is.
+#[derive(Clone, Copy, PartialEq)]
+enum Owner {
+    Shoal,
+    /// Every answer of Shoal's is true, and the same case fails on Kafka.
+    Client,
+    /// No broker can tell the good history from the bad one.
+    Nobody,
+}
+
 /// What a user must know of a bug that is not wholly fixed.
 struct Left {
+    owner: Owner,
     what: String,
+    /// The remedy of a client's fault, or the two histories of a limit.
+    grounds: String,
     occasion: &'static str,
-    /// Cases and Rust tests, each of which is expected to fail.
+    /// Cases and Rust tests. Those of a limit assert what does happen, and all others are expected to fail.
     tests: Vec<String>,
+    /// Of a client's fault: the words in backquotes after `**On Kafka:**`, one of which must be a case.
+    #[cfg_attr(not(test), expect(dead_code))]
+    twins: Vec<String>,
 }
 
 impl Left {
-    fn read(entry: &str) -> Result<Self> {
+    fn read(entry: &str, owner: Owner) -> Result<Self> {
         let (what, met) =
             (without_tests(paragraph(entry, "**What is left:** ")?), paragraph(entry, "**Met:** ")?);
         ensure!(!what.is_empty(), "what is left needs a sentence that names no test");
         let known = OCCASIONS.map(|it| it.0);
         let occasion = known.into_iter().find(|it| met.starts_with(it));
         let occasion = occasion.with_context(|| format!("it is met in one of {known:?}"))?;
-        let quoted = paragraph(entry, "\n**Test:** ").unwrap_or_default().split('`').skip(1).step_by(2);
-        Ok(Self { what, occasion, tests: quoted.map(String::from).collect() })
+        let quoted = |head| {
+            let words = paragraph(entry, head).unwrap_or_default().split('`').skip(1).step_by(2);
+            words.map(String::from).collect()
+        };
+        // A missing paragraph is left to the tests, which name every entry that lacks one.
+        let told = |head| paragraph(entry, head).map(|it| format!("{head}{}", without_tests(it)));
+        let grounds = match owner {
+            Owner::Shoal => String::new(),
+            Owner::Client => told("**Remedy:** ").unwrap_or_default(),
+            Owner::Nobody => told("**Two histories:** ").unwrap_or_default(),
+        };
+        let (tests, twins) = (quoted("\n**Test:** "), quoted("\n**On Kafka:** "));
+        Ok(Self { owner, what, grounds, occasion, tests, twins })
     }
 }
 
 pub fn list() -> Result<()> {
     pages(&read_all()?)?.into_iter().try_for_each(|(path, text)| Ok(fs::write(path, text)?))
-}
-
-/// Each file that lists bugs, and the text that it should have.
-fn pages(bugs: &[Bug]) -> Result<[(PathBuf, String); 3]> {
-    Ok([
-        replaced("journal/bugs/README.md", "## Fixed", &index(bugs)?)?,
-        replaced("docs/known-issues.md", "## ", &known_issues(bugs)?)?,
-        replaced("README.md", "### ", &worst_first(bugs)?)?,
-    ])
 }
 
 fn read_all() -> Result<Vec<Bug>> {
@@ -112,7 +130,9 @@ impl Bug {
         let left = match status {
             "fixed" | "not a bug" => None,
             "limit" if kind > "B" && !entry.contains("**Met:** ") => None,
-            _ => Some(Left::read(entry)?),
+            "limit" => Some(Left::read(entry, Owner::Nobody)?),
+            "client's fault" => Some(Left::read(entry, Owner::Client)?),
+            _ => Some(Left::read(entry, Owner::Shoal)?),
         };
         Ok(Self { name: name.into(), status, kind, left })
     }
@@ -128,75 +148,4 @@ fn without_tests(paragraph: &str) -> String {
     let is_of_a_test = |sentence: &str| OF_TESTS.iter().any(|words| sentence.contains(words));
     let kept = String::from_iter(line.split_inclusive(". ").filter(|sentence| !is_of_a_test(sentence)));
     kept.trim().into()
-}
-
-fn index(bugs: &[Bug]) -> Result<String> {
-    let mut sections = Vec::new();
-    for (status, heading) in STATUSES {
-        let bugs = Vec::from_iter(bugs.iter().filter(|bug| bug.status == status));
-        let mut section = format!("## {heading} ({})\n\n", bugs.len());
-        for (kind, heading) in KINDS {
-            let names = bugs.iter().filter(|bug| bug.kind == kind).map(|bug| &bug.name);
-            let links = Vec::from_iter(names.map(|name| format!("[{name}]({name}.md)")));
-            if !links.is_empty() {
-                writeln!(section, "{}.", wrapped(format!("- **{heading}:**"), &links.join(", ")))?;
-            }
-        }
-        sections.extend((!bugs.is_empty()).then_some(section));
-    }
-    Ok(sections.join("\n"))
-}
-
-fn wrapped(mut item: String, words: &str) -> String {
-    for word in words.split(' ') {
-        let column = item.rsplit('\n').next().map_or(0, str::len);
-        item += if column + word.len() < WIDTH { " " } else { "\n  " };
-        item += word;
-    }
-    item
-}
-
-/// The likeliest first, and within one likelihood the worst.
-fn known_issues(bugs: &[Bug]) -> Result<String> {
-    let mut sections = Vec::new();
-    for (occasion, heading) in OCCASIONS {
-        let mut section = format!("## {heading}\n\n");
-        for (kind, harm) in KINDS {
-            for Bug { name, left, .. } in bugs.iter().filter(|bug| bug.kind == kind) {
-                if let Some(Left { what, .. }) = left.as_ref().filter(|left| left.occasion == occasion) {
-                    let harm =
-                        if kind == "E" { String::new() } else { format!(" ({})", harm.to_lowercase()) };
-                    writeln!(section, "- [{name}](../journal/bugs/{name}.md){harm}: {what}")?;
-                }
-            }
-        }
-        sections.push(section);
-    }
-    Ok(sections.join("\n"))
-}
-
-/// For the README: one sentence for each bug, the worst first, and within one kind the likeliest.
-fn worst_first(bugs: &[Bug]) -> Result<String> {
-    let mut sections = Vec::new();
-    for (kind, heading) in KINDS {
-        let of_kind = bugs.iter().filter(|bug| bug.kind == kind);
-        let mut open = Vec::from_iter(of_kind.filter_map(|bug| Some((&bug.name, bug.left.as_ref()?))));
-        open.sort_by_key(|(_, left)| OCCASIONS.iter().position(|it| it.0 == left.occasion));
-        let mut section = format!("### {heading} ({})\n\n", open.len());
-        for (name, left) in open {
-            let sentence = left.what.split_inclusive(". ").next().unwrap_or_default().trim_end();
-            let dagger = if left.tests.is_empty() { " †" } else { "" };
-            writeln!(section, "- {sentence} ([{name}](journal/bugs/{name}.md){dagger})")?;
-        }
-        sections.push(section);
-    }
-    Ok(sections.join("\n"))
-}
-
-/// A file's text, with `part` in place of all from the first heading that begins with `from`.
-fn replaced(file: &str, from: &str, part: &str) -> Result<(PathBuf, String)> {
-    let path = root().join(file);
-    let old = fs::read_to_string(&path)?;
-    let (kept, _) = old.split_once(from).with_context(|| format!("{path:?} lacks `{from}`"))?;
-    Ok((path, [kept, part].concat()))
 }

@@ -5,16 +5,16 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use super::{UNSHOWN, pages, read_all};
+use super::{Bug, Owner, UNSHOWN, pages, read_all};
 use crate::{output, root};
 
 fn failing_cases() -> BTreeSet<String> {
-    cases_in("--failing")
+    cases_in(&["--failing"])
 }
 
-fn cases_in(filter: &str) -> BTreeSet<String> {
+fn cases_in(filters: &[&str]) -> BTreeSet<String> {
     let mut list = Command::new(root().join("lab/cases/cases"));
-    output(list.args(["--list", filter])).unwrap().lines().map(String::from).collect()
+    output(list.arg("--list").args(filters)).unwrap().lines().map(String::from).collect()
 }
 
 /// The file and the name of each function whose last attribute begins so.
@@ -27,6 +27,10 @@ fn functions_with(attribute: &str) -> Vec<(String, String)> {
         Some((file.to_owned(), name.to_owned()))
     };
     output(&mut grep).unwrap().lines().filter_map(function).collect()
+}
+
+fn rust_tests() -> Vec<(String, String)> {
+    ["test]", "tokio::test"].map(functions_with).concat()
 }
 
 fn panicking_tests() -> BTreeSet<String> {
@@ -48,7 +52,7 @@ fn every_open_bug_has_a_test_that_is_expected_to_fail() {
     let expected = &failing_cases() | &panicking_tests();
     let mut wrong = Vec::new();
     for bug in read_all().unwrap() {
-        let Some(left) = bug.left else { continue };
+        let Some(left) = bug.left.filter(|left| left.owner != Owner::Nobody) else { continue };
         if left.tests.is_empty() != (bug.status == UNSHOWN) {
             wrong.push(format!("{} needs either `**Test:**` or the status `{UNSHOWN}`", bug.name));
         }
@@ -56,6 +60,32 @@ fn every_open_bug_has_a_test_that_is_expected_to_fail() {
         wrong.extend(passing.map(|test| format!("{} names {test}, which is not expected to fail", bug.name)));
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[test]
+fn every_fault_of_a_client_has_a_remedy_and_a_twin_on_kafka() {
+    let cases = cases_in(&[]);
+    let is_unproven = |bug: &Bug| {
+        let left = bug.left.as_ref().filter(|left| left.owner == Owner::Client);
+        left.is_some_and(|left| left.grounds.is_empty() || !left.twins.iter().any(|it| cases.contains(it)))
+    };
+    let unproven = Vec::from_iter(read_all().unwrap().into_iter().filter(is_unproven).map(|bug| bug.name));
+    assert!(unproven.is_empty(), "these need `**Remedy:**`, and a case after `**On Kafka:**`: {unproven:#?}");
+}
+
+#[test]
+fn every_limit_has_its_two_histories_and_a_test_of_what_happens() {
+    let mut holding = &cases_in(&[]) - &failing_cases();
+    holding.extend(rust_tests().into_iter().map(|(_, name)| name));
+    let holding = &holding - &panicking_tests();
+    let is_unproven = |bug: &Bug| {
+        bug.left.as_ref().filter(|left| left.owner == Owner::Nobody).is_some_and(|left| {
+            let is_tested = !left.tests.is_empty() && left.tests.iter().all(|it| holding.contains(it));
+            left.grounds.is_empty() || !is_tested
+        })
+    };
+    let unproven = Vec::from_iter(read_all().unwrap().into_iter().filter(is_unproven).map(|bug| bug.name));
+    assert!(unproven.is_empty(), "these need `**Two histories:**`, and tests that hold: {unproven:#?}");
 }
 
 #[test]
@@ -67,8 +97,7 @@ fn every_case_that_is_expected_to_fail_has_an_open_bug() {
 
 #[test]
 fn every_fixed_loss_or_wrong_answer_has_a_test_that_ci_runs() {
-    let (cases, tests) =
-        (&cases_in("--ci") - &failing_cases(), ["test]", "tokio::test"].map(functions_with).concat());
+    let (cases, tests) = (&cases_in(&["--ci"]) - &failing_cases(), rust_tests());
     let is_run = |words: &str| {
         let wanted = words.rsplit("::").next().unwrap();
         let is_meant = |(file, name): &(String, String)| match wanted.strip_suffix('…') {
