@@ -72,7 +72,7 @@ impl Handler for EnvelopeRequest {
                     image.topic_named(shoal_groups::TOPIC).into_iter().flat_map(|it| it.partitions());
                 answer(&Vec::from_iter(shares.map(|(_, share)| share.leader.map_or(-1, |leader| leader.0))))
             }
-            Ok(Question::WaitingGroups) => answer(&waiting_groups(api, &call)),
+            Ok(Question::WaitingGroups) => answer(&visible(api.arrivals.refused_groups(call.now.at), &call)),
             Ok(Question::BeginCut | Question::CutDone { .. })
                 if let Err(code) = call.to.rights.on_cluster(image, Operation::Alter) =>
             {
@@ -80,7 +80,7 @@ impl Handler for EnvelopeRequest {
             }
             Ok(Question::BeginCut) => {
                 let turnstile = api.arrivals.read_turnstile(call.now.at);
-                answer(&Arrivals { turnstile, waiting: waiting_groups(api, &call) })
+                answer(&Arrivals { turnstile, waiting: visible(api.arrivals.waiting_groups(), &call) })
             }
             Ok(Question::CutDone { cut, before }) => {
                 answer(&api.arrivals.handle_done_cut(call.now.at, cut, before))
@@ -209,11 +209,11 @@ fn check_notes(image: &Image) -> Result<(), Failure> {
     (image.version >= CopyNote::SINCE).then_some(()).ok_or(Failure::new(ErrorCode::InvalidRequest, why))
 }
 
-fn waiting_groups(api: &Api, call: &Call<'_>) -> Vec<String> {
+fn visible<'a>(groups: impl Iterator<Item = &'a String>, call: &Call<'_>) -> Vec<String> {
     let sees = |group: &&String| {
         call.to.rights.may(call.replicas.image(), Operation::Describe, ResourceKind::Group, group)
     };
-    api.arrivals.groups(call.now.at).filter(sees).cloned().collect()
+    groups.filter(sees).cloned().collect()
 }
 
 fn absence_has_ended() -> Failure {

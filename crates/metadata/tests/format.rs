@@ -213,6 +213,7 @@ fn records_and_images_keep_their_bytes() {
         kind 52: 9dc5697e
         kind 53: b441caf9
         kind 54: c7cb5ce5
+        kind 55: 09b77074
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);

@@ -1,9 +1,11 @@
 //! What mirrors and backups are told: the topics that a mirror has made, and whether commits stand still.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{LeaderEpoch, Moment};
+use shoal_metadata::words::number;
 use shoal_metadata::{Image, Mirror};
 use uuid::Uuid;
 
@@ -24,6 +26,19 @@ impl MirroredTopic {
     }
 }
 
+impl crate::Finding {
+    /// There must be at least one.
+    pub fn of_waiting_groups(groups: &BTreeSet<String>) -> Self {
+        let others = groups.len() - 1;
+        let more = if others > 0 { format!(", and {} more,", number(others)) } else { String::new() };
+        let first = groups.first().expect("there is one");
+        Self {
+            what: format!("Group {first:?}{more} cannot read or commit offsets of mirrored topics, since the mirror takes no cut."),
+            advice: "Run `shoal mirror`, or promote the topics. If the group does not run at the source, use `shoal mirror release-group`.".into(),
+        }
+    }
+}
+
 /// Tells which requests had come to one run of a broker by some moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Turnstile {
@@ -34,7 +49,7 @@ pub struct Turnstile {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arrivals {
     pub turnstile: Turnstile,
-    /// See [`Question::WaitingGroups`](crate::Question::WaitingGroups).
+    /// Some of the groups whose requests wait for a cut now.
     pub waiting: Vec<String>,
 }
 

@@ -98,7 +98,7 @@ pub enum Question {
         cut: CutId,
         before: crate::Turnstile,
     },
-    /// Gives the names of some groups that wait at this broker for a cut, or have lately waited in vain.
+    /// Gives the names of some groups that have lately waited in vain for a cut at this broker.
     WaitingGroups,
 }
 

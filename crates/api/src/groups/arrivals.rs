@@ -135,11 +135,13 @@ impl Arrivals {
         }
     }
 
-    /// Those that wait now, or have lately waited in vain.
-    pub fn groups(&self, now: Moment) -> impl Iterator<Item = &String> {
-        let waiting = self.waiting.values().filter(|it| !it.is_list).flat_map(|it| &it.groups);
-        let refused = self.refused.iter().filter(move |(_, at)| now < **at + REMEMBERED);
-        waiting.chain(refused.map(|(group, _)| group)).take(MOST_GROUPS_TOLD)
+    /// Those that have lately waited in vain.
+    pub fn refused_groups(&self, now: Moment) -> impl Iterator<Item = &String> {
+        self.refused.iter().filter(move |(_, at)| now < **at + REMEMBERED).map(|(group, _)| group)
+    }
+
+    pub fn waiting_groups(&self) -> impl Iterator<Item = &String> {
+        self.waiting.values().filter(|it| !it.is_list).flat_map(|it| &it.groups).take(MOST_GROUPS_TOLD)
     }
 
     /// To be called with each new image too.

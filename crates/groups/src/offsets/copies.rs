@@ -82,7 +82,6 @@ impl Offsets {
                         let kept = old.map(|old| old.taken_back_to(safe));
                         self.put_copy(
                             cx,
-                            sender,
                             id,
                             kept.unwrap_or(Position { offset: safe, note: String::new(), ..new }),
                         );

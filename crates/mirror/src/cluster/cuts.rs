@@ -34,8 +34,12 @@ impl Cluster {
         Arrived { turnstiles, waiting: told.into_iter().flat_map(|(_, it)| it.waiting).collect() }
     }
 
-    /// The groups that wait for a cut, or have lately waited in vain.
+    /// The groups that have lately waited in vain for a cut. No broker is asked unless some topic is mirrored.
     pub async fn waiting_groups(&self) -> BTreeSet<String> {
+        let mirrors = timeout(ASKING, self.mirrors_if_any()).await;
+        if !matches!(mirrors, Ok(Ok(all)) if all.iter().any(|it| !it.mirror.is_promoted)) {
+            return BTreeSet::new();
+        }
         let told = self.ask_each_broker::<Vec<String>>(|_| Some(Question::WaitingGroups)).await;
         told.into_iter().flat_map(|(_, groups)| groups).collect()
     }

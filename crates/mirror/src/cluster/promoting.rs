@@ -9,7 +9,7 @@ use kafka_protocol::messages::{GroupId, LeaveGroupRequest};
 use shoal_base::{LeaderEpoch, Offset};
 use shoal_client::check;
 use shoal_metadata::words::count;
-use shoal_metadata::{Promotion, Step, Warrant};
+use shoal_metadata::{Promotion, Purpose, Step, Warrant};
 use shoal_status::MirroredTopic;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
@@ -34,12 +34,19 @@ impl Cluster {
 
     /// Takes every group that is not released to the starts of these sealed partitions.
     pub(crate) async fn rewind_groups(&self, keys: &[Key]) -> Result<()> {
+        self.confine_commits(keys, None).await
+    }
+
+    /// Moves the commits of sealed partitions that lie outside their logs, or beyond these ends. A consumer would otherwise
+    /// apply its `auto.offset.reset`, or skip new records. Without ends, all go to the starts.
+    async fn confine_commits(&self, keys: &[Key], ends: Option<&[Offset]>) -> Result<()> {
         let starts = ends_of(keys, self.locate_all(keys).await?.iter().map(|it| it.bounds.start));
-        let back = commits::select(&self.groups().await?, |_, topic, index, commit| {
-            let offset = end_in(&starts, topic, index).filter(|&start| start < commit.offset)?;
-            Some(Commit { offset, note: String::new(), ..commit.clone() })
+        let ends = ends.map_or_else(|| starts.clone(), |ends| ends_of(keys, ends.iter().copied()));
+        let moved = commits::select(&self.groups().await?, |_, topic, index, commit| {
+            let offset = commit.offset.min(end_in(&ends, topic, index)?).max(end_in(&starts, topic, index)?);
+            (offset != commit.offset).then(|| Commit { offset, note: String::new(), ..commit.clone() })
         });
-        self.commit_under(Warrant { term: self.term(), cut: None }, &back).await
+        self.commit_under(Warrant { term: self.term(), cut: None }, &moved).await
     }
 
     /// After a restore or a forced promotion, offsets beyond the `copied` ends are given out anew. A consumer that kept its
@@ -79,6 +86,9 @@ impl Cluster {
             self.needed(&what, self.evict(name, &group.members).await)
         };
         crate::at_once(&earlier, evict).await.into_iter().collect::<Result<()>>()?;
+        if self.held.as_ref().is_some_and(|it| it.purpose == Purpose::ForcedPromotion) {
+            self.confine_commits(keys, Some(copied)).await?;
+        }
 
         let confirm_restart = async |(topic, ends)| {
             self.needed(

@@ -64,6 +64,13 @@ enum Action {
         #[arg(long, requires = "force")]
         yes: bool,
     },
+    /// Let a group that runs only here read and commit its offsets without waiting for the mirror
+    ReleaseGroup {
+        group: String,
+        /// Have it wait again, and get the source's commits
+        #[arg(long)]
+        undo: bool,
+    },
     /// At a former source: let the topics that a promotion has closed take writes and commits again
     Reopen,
 }
@@ -159,6 +166,13 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                 let verdict = mirror().await?.verify().await?;
                 format.show(&verdict, in_words)?;
                 if verdict.differences.is_empty() { Ok(()) } else { Err(Exit(1).into()) }
+            }
+            Some(Action::ReleaseGroup { group, undo }) => {
+                target.release_group(&group, !undo).await?;
+                format.done(match undo {
+                    false => format!("Released {group}. Its commits here no longer follow the source's, and a promotion leaves them alone."),
+                    true => format!("{group} waits for the mirror again."),
+                })
             }
             Some(Action::Reopen) => {
                 let opened = target.reopen(&options.selection).await?;

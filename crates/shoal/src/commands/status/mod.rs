@@ -11,7 +11,7 @@ use console::{StyledObject, style};
 use shoal_base::BrokerId;
 use shoal_client::Client;
 use shoal_metadata::words::{self, count, number};
-use shoal_status::{BrokerStatus, Health, ShownState, Status};
+use shoal_status::{BrokerStatus, Finding, Health, ShownState, Status};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -48,7 +48,7 @@ pub struct Args {
 pub fn run(Args { brokers, load, wait, expect, format, connect }: Args) -> Result<()> {
     connect.run_unchecked(async |client| {
         let give_up = Instant::now() + Duration::from_secs(wait.into());
-        let status = loop {
+        let mut status = loop {
             let mut status = best_informed(&client).await.map(|status| status.expecting(expect));
             if let Ok(status @ Status { health: Health::Healthy, .. }) = &mut status {
                 knock::try_brokers(&client, status).await;
@@ -58,6 +58,10 @@ pub fn run(Args { brokers, load, wait, expect, format, connect }: Args) -> Resul
             }
             sleep(Duration::from_millis(200)).await;
         };
+        if status.is_current() {
+            let waiting = shoal_mirror::Cluster::target(client.config().clone()).waiting_groups().await;
+            status.findings.extend((!waiting.is_empty()).then(|| Finding::of_waiting_groups(&waiting)));
+        }
         if load {
             format.show(&load::ask(&client, &status).await, |loads| load::describe(loads))?;
         } else {
