@@ -24,7 +24,7 @@ mod uncopied;
 mod verify;
 mod whole;
 
-pub use backup::{Reach, Store, Summary};
+pub use backup::{Reach, Store, Summary, Wanted};
 pub use catalog::Selection;
 pub use cluster::Cluster;
 pub use flow::Progress;

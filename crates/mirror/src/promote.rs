@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use shoal_base::{LeaderEpoch, Offset};
-use shoal_metadata::{CommitCopy, CopyNote, MirrorChange};
+use shoal_metadata::{Closure, CommitCopy, CopyNote, MirrorChange};
 use shoal_status::MirroredTopic;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::{Catalog, Selection};
-use crate::closing::REOPENED;
+use crate::closing::{Closing, cannot_close};
 use crate::cluster::{Cluster, DOUBTS, ENDS};
 use crate::commits::{self, Commit, Ends, Groups, end_in, ends_of, without_ends};
 use crate::ends::{Key, Sink, Source};
@@ -22,8 +22,6 @@ use crate::plan::Plan;
 /// For so long the source must take no write.
 const QUIET: Duration = Duration::from_secs(2);
 const MAY_BE_CLOSED: &str = "the source may be closed; run this again, or `shoal mirror reopen` there";
-const LEFT_BEHIND: &str = "What a client still writes or commits there stays behind: take its rights away, and then run \
-                           `shoal mirror verify`";
 const UNNOTED: &str = "before cluster version 11 nothing here tells whether a compacted copy keeps deleted keys; see the mirror's warnings";
 
 /// What a look at the source has found, or why it is still in use.
@@ -37,7 +35,12 @@ struct Rest {
 
 impl Mirror {
     /// Copies the rest first, and waits so long for the source to fall quiet. Gives the topics' names.
-    pub async fn promote(&mut self, patience: Duration, mut warn: impl FnMut(String)) -> Result<Vec<String>> {
+    pub async fn promote(
+        &mut self,
+        patience: Duration,
+        may_stay_open: bool,
+        mut warn: impl FnMut(String),
+    ) -> Result<Vec<String>> {
         let (catalog, plan) = self.first_look().await?;
         ensure!(
             !plan.copies.is_empty(),
@@ -50,11 +53,12 @@ impl Mirror {
             if target.notes().await?.are_kept { source.holding_topics().await? } else { Vec::new() };
 
         let give_up = Instant::now() + patience;
+        let closing = Closing { source: &source, target: &target, may_stay_open };
         let (keys, ends, groups, ((copied, starts), stays_open)) = loop {
             let (began, keys, groups) = (Instant::now(), plan.mirrored(), source.groups().await?);
             let ends = self.copy_flawless(&keys, Vec::new()).await?;
             sleep(QUIET.saturating_sub(began.elapsed())).await;
-            match close_unused(&source, &keys, async || self.settle(&plan, &ends, &groups).await).await? {
+            match close_unused(&closing, &keys, async || self.settle(&plan, &ends, &groups).await).await? {
                 Ok(found) => break (keys, ends, groups, found),
                 Err(objection) => ensure!(Instant::now() < give_up, "nothing was promoted: {objection}"),
             }
@@ -70,9 +74,9 @@ impl Mirror {
             target.promote(copies.map(|(topic, copy)| (copy, topic.epoch)), &keys).await
         }
         .await;
-        match stays_open {
+        match &stays_open {
             None => promoted.context(MAY_BE_CLOSED)?,
-            Some(why) => promoted.map(|()| warn(cannot_close(why)))?,
+            Some(why) => promoted.map(|()| warn(why.clone()))?,
         }
 
         // A mirror that was running may have put an older commit over ours, until the promotion stopped it. And a
@@ -85,7 +89,7 @@ impl Mirror {
         if stays_open.is_none()
             && let Some(why) = self.close_promoted(earlier, &all, &groups).await?
         {
-            warn(cannot_close(&why));
+            warn(why);
         }
         let (reached, present) =
             (ends_of(&all, target.ends_at_promotion(&all).await?), target.safe_groups().await?);
@@ -129,23 +133,23 @@ impl Mirror {
         if keys.is_empty() {
             return Ok(None);
         }
-        let (notes, named) =
-            (self.source.notes().await.unwrap_or_default(), &self.planner.options.selection.included);
-        let has = |key: &Key, note| notes.has(Some(key.topic.source_id), note);
-        keys.retain(|key| !has(key, CopyNote::CLOSED));
+        let closing = Closing { source: &self.source, target: &self.target, may_stay_open: true };
+        let (closures, named) = (closing.closures(&keys).await?, &self.planner.options.selection.included);
+        let has = |key: &Key, closure| closures.get(&key.topic.source_id) == Some(&closure);
+        keys.retain(|key| !has(key, Closure::Closed));
         let spared = |key: &Key| match &key.topic.text {
             _ if whole.binary_search(key).is_err() => Some(PARTED.to_owned()),
-            name if has(key, REOPENED) && named.iter().all(|it| it.trim() != name) => {
+            name if has(key, Closure::Reopened) && named.iter().all(|it| it.trim() != name) => {
                 Some(format!("{name} has been reopened there, and --topics does not name it"))
             }
             _ => None,
         };
-        let why_spared = keys.iter().find_map(spared);
+        let why_spared = keys.iter().find_map(spared).as_deref().map(cannot_close);
         keys.retain(|key| spared(key).is_none());
         let ends = self.target.ends_at_promotion(&keys).await?;
-        Ok(match close_unused(&self.source, &keys, async || self.rest(&keys, &ends, earlier).await).await? {
-            Ok((_, stays_open)) => stays_open.map(Into::into).or(why_spared),
-            Err(objection) => Some(objection),
+        Ok(match close_unused(&closing, &keys, async || self.rest(&keys, &ends, earlier).await).await? {
+            Ok((_, stays_open)) => stays_open.or(why_spared),
+            Err(objection) => Some(cannot_close(&objection)),
         })
     }
 
@@ -223,10 +227,10 @@ impl Mirror {
 
 /// Closes these partitions' topics, unless a look before or after that objects. Gives the last look, and any reason why they stay open.
 async fn close_unused<T>(
-    source: &Cluster,
+    source: &Closing<'_>,
     keys: &[Key],
     mut look: impl AsyncFnMut() -> Result<Finding<T>>,
-) -> Result<Finding<(T, Option<&'static str>)>> {
+) -> Result<Finding<(T, Option<String>)>> {
     let first = match look().await? {
         Ok(first) => first,
         Err(objection) => return Ok(Err(objection)),
@@ -236,13 +240,9 @@ async fn close_unused<T>(
         stays_open => stays_open.map(|why| Ok((first, why))),
     };
     if !matches!(last, Ok(Ok(_))) {
-        source.open(keys.iter().map(|key| key.topic.source_id)).await.context(MAY_BE_CLOSED)?;
+        source.open(keys).await.context(MAY_BE_CLOSED)?;
     }
     last
-}
-
-fn cannot_close(why: &str) -> String {
-    format!("the source cannot be closed, since {why}. {LEFT_BEHIND}")
 }
 
 fn moved(keys: &[Key], before: &[Offset], after: &[Offset]) -> Option<String> {

@@ -97,7 +97,7 @@ def backup_inherits_a_damaged_object(cluster):
         produce_lines(cluster, "t", 10)
         do(cluster, f"backup --to {store} --keep 2")
     second = second_cluster(cluster)
-    if (done := second.cli(f"restore --from {store}", seconds=90)).returncode:
+    if (done := second.cli(f"restore --consumers-restarted --from {store}", seconds=90)).returncode:
         return f"three later backups succeeded, and the last cannot be restored: {done.stderr.strip()[-120:]}"
     return unless_equal("t", everything(servers(cluster), "t"), everything(servers(second), "t"))
 
@@ -119,16 +119,16 @@ def damaged_backup_is_named(cluster):
         damaged[len(sound) // 2] ^= 1
         largest.write_bytes(damaged)
         if (
-            done := second.cli(f"restore --from {store}", seconds=90)
+            done := second.cli(f"restore --consumers-restarted --from {store}", seconds=90)
         ).returncode == 0 or largest.name not in done.stderr:
             return f"the restore ends with {done.returncode}: {done.stderr}"
         if second.write("t", batch(b"k", b"early")):
             return "a topic that is restored in part takes a write"
-        do(second, f"restore --from {store} --exclude t")
+        do(second, f"restore --consumers-restarted --from {store} --exclude t")
         if second.write("t", batch(b"k", b"early")) or len(second.read("u")) != 10:
             return "--exclude has not restored just the other topic"
         largest.write_bytes(sound)
-    do(second, f"restore --from {store} --topics t")
+    do(second, f"restore --consumers-restarted --from {store} --topics t")
     return unless_equal("t", everything(servers(cluster), "t"), everything(servers(second), "t"))
 
 
@@ -151,7 +151,7 @@ def interrupted_backups_and_restores(cluster):
         produce_lines(cluster, "t", 20_000),
         interrupt(cluster, f"backup --to {store} --keep 2", lambda: produce_lines(cluster, "t", 2000)),
     )
-    interrupt(second, f"restore --from {store}", lambda: crash_one(second))
+    interrupt(second, f"restore --consumers-restarted --from {store}", lambda: crash_one(second))
     wrong = unless_equal("t", everything(servers(cluster), "t"), everything(servers(second), "t"))
     return wrong or not until(20, lambda: second.write("t", batch(b"k", b"v"))) and "it takes no write"
 
@@ -171,7 +171,7 @@ def torn_backup_takes_the_place_of_the_whole_one(cluster):
     done = cluster.cli(backup, seconds=150)
     torn = [it["may_be_torn"] for it in json.loads(do(cluster, f"backup list --to {store} --json"))]
     assert torn[-1] == FAULT, "the marker was not held back"
-    cluster.end(*cluster.running), do(second := second_cluster(cluster), f"restore --from {store}")
+    cluster.end(*cluster.running), do(second := second_cluster(cluster), f"restore --consumers-restarted --from {store}")
     found = done.returncode, torn, committed_values(second, "t")
     due = (1, [False, True], ["first"]) if FAULT else (0, [False], ["first", "second"])
     return found != due and f"the exit code, which backups are torn, and what is restored are {found}"

@@ -46,7 +46,7 @@ def backup_deletes_input_whose_output_it_lacks(cluster):
     store.before = meanwhile
     do(cluster, "backup --to s3://bucket/backups")
     assert len(cluster.read("out")) == 100
-    told = do(second := second_cluster(cluster), "restore --from s3://bucket/backups")
+    told = do(second := second_cluster(cluster), "restore --consumers-restarted --from s3://bucket/backups")
     redone = [it for it in take(member(servers(second)), 121) if it < 100]
     if len(redone) + (made := len(second.read("out"))) < 100:
         return f"there are {made} invoices, and the group does {len(redone)} of 100 orders again: {told.split()[-8:]}"
@@ -63,7 +63,7 @@ def backup_follows_a_topic_that_is_made_again(cluster):
     values += fill_tiered(cluster, 100, 50)
     await_cold(cluster, 140), cluster.delete_records("t", 33), do(cluster, backup)
     second = second_cluster(cluster)
-    do(second, f"restore --from {cluster.folder}/backups")
+    do(second, f"restore --consumers-restarted --from {cluster.folder}/backups")
     return unless_read(second, "again", ["new"] * 9) or unless_read(second, "t", values[33:])
 
 
@@ -86,7 +86,7 @@ def backup_amid_a_restore_takes_the_place_of_the_whole_topic(cluster):
     cluster.grow(3), cluster.create("t"), pad(cluster, "t", 1000)
     do(cluster, backup := f"backup --to {cluster.folder}/backups --keep 48"), do(cluster, "topic delete t --yes")
     do(cluster, "quota set --for-client * --produce 1000000")
-    running = start_command(cluster, restore := f"restore --from {cluster.folder}/backups --topics t")
+    running = start_command(cluster, restore := f"restore --consumers-restarted --from {cluster.folder}/backups --topics t")
     time.sleep(4), running.kill()
     assert running.wait() != 0, "the restore was too quick"
     do(cluster, "quota set --for-client * --produce 1000000000")

@@ -31,13 +31,13 @@ def backup_of_a_standby_hides_its_flaw(cluster):
     FAULT or (do(second, "topic delete t --yes"), do(second, copy))
     if (made := second.cli(f"backup --to {cluster.folder}/backups")).returncode or "warning" in made.stderr:
         return None
-    do(cluster, "topic delete t --yes"), do(cluster, f"restore --from {cluster.folder}/backups")
+    do(cluster, "topic delete t --yes"), do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups")
     return b"gone" in last_values(cluster, "t") and f"the deleted key is back: {said(made)}"
 
 
 def unless_backed_up_whole(cluster, standbys_program, is_slow):
     made = back_up_between_markers(cluster, standbys_program, is_slow)
-    [do(cluster, f"restore --from {cluster.folder}/backups --topics t,u") for _ in range(2)]
+    [do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t,u") for _ in range(2)]
     until(10, lambda: committed_values(cluster, "u"))
     found = [it for it in "tu" if "both" in committed_values(cluster, it)]
     return len(found) < 2 and f"the transaction is restored only in {found}: {said(made)}"
@@ -70,7 +70,7 @@ def backups_of_a_busy_standby_are_whole(cluster):
         stop.set(), [it.join() for it in writers], running.kill()
     for number in range(1, 9):
         do(cluster, "topic delete t --yes")
-        do(cluster, f"restore --from {cluster.folder}/backups --topics t --backup {number}"), time.sleep(6)
+        do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t --backup {number}"), time.sleep(6)
         read = Counter(it[2].decode() for it in everything(servers(cluster), "t").values())
         assert read, "nothing is restored"
         if torn := {name: count for name, count in read.items() if count != int(name.split()[2])}:
@@ -88,7 +88,7 @@ def backup_of_a_standby_keeps_a_moved_groups_place(cluster):
     do(second, f"backup --to {(store := cluster.folder / 'backups')}"), do(second, "mirror promote --force --yes")
     safe = committed(servers(second))[0]
     [do(second, f"topic delete {it} --yes") for it in ("t", "out")]
-    do(second, f"restore --from {store} --topics t,out")
+    do(second, f"restore --consumers-restarted --from {store} --topics t,out")
     if (found := committed(servers(second))[0]) > (made := len(second.read("out"))):
         return f"the restored group goes on at {found}, with {made} invoices; the promotion took it back to {safe}"
 
@@ -130,7 +130,7 @@ def backup_of_a_standby_takes_the_unsafe_commit(cluster):
     FAULT or (sh("nft flush ruleset"), until(60, lambda: second.read("out")))
     do(second, f"backup --to {cluster.folder}/backups"), running.kill(), cluster.end(1, 2, 3, 4)
     [do(second, f"topic delete {it} --yes") for it in ("t", "u", "out")]
-    do(second, f"restore --from {cluster.folder}/backups")
+    do(second, f"restore --consumers-restarted --from {cluster.folder}/backups")
     if len(redone := take(member(servers(second)), 100)) + len(second.read("out")) < 100:
         return f"there is no invoice, and the group does {len(redone)} of 100 orders again"
 
@@ -166,7 +166,7 @@ def standby_beside_long_transactions_gets_no_backup(cluster):
         if not (made := second.cli(f"backup --to {store} --keep 1", seconds=70)).returncode:
             return None
     status = second.cli(f"mirror status --from {addresses(cluster)}").returncode
-    restored = said(second.cli(f"restore --from {store}"))[-50:]
+    restored = said(second.cli(f"restore --consumers-restarted --from {store}"))[-50:]
     return f"three backups fail, though the mirror's status ends with {status}: {said(made)} A restore: {restored}"
 
 

@@ -18,8 +18,8 @@ def backups_of_the_last_release_are_restored(cluster):
     cluster.shoal, first = new, state(cluster)
     work(cluster, 1), do(cluster, f"backup --to {store}")
     last = state(cluster)
-    do(second := second_cluster(cluster), f"restore --from {store} --backup 1")
-    [do(cluster, f"topic delete {it} --yes") for it in "tc"], do(cluster, f"restore --from {store} --topics t,c")
+    do(second := second_cluster(cluster), f"restore --consumers-restarted --from {store} --backup 1")
+    [do(cluster, f"topic delete {it} --yes") for it in "tc"], do(cluster, f"restore --consumers-restarted --from {store} --topics t,c")
     return (found := (state(second), state(cluster))) != (first, last) and f"{found} is not {(first, last)}"
 
 
@@ -28,7 +28,7 @@ def old_restore_drops_the_added_markers(cluster):
     """M8. 0.3.0 restores a backup that lacks a marker. In the control this release does."""
     back_up_between_markers(cluster, cluster.shoal, is_slow=True)
     cluster.shoal = LAST_RELEASE if FAULT else cluster.shoal
-    if (done := cluster.cli(f"restore --from {cluster.folder}/backups --topics t,u")).returncode:
+    if (done := cluster.cli(f"restore --consumers-restarted --from {cluster.folder}/backups --topics t,u")).returncode:
         return not (FAULT and "needs a later release" in done.stderr) and said(done)
     return (
         not until(10, lambda: all("both" in committed_values(cluster, it) for it in "tu"))

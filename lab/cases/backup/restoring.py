@@ -35,7 +35,7 @@ def restore_lets_a_producer_make_its_topic(cluster):
             writer.produce("trips", "new", on_delivery=lambda error, it: error or offsets.append(it.offset())),
             time.sleep(0.05),
         )
-    done = second.cli(f"restore --from {store}")
+    done = second.cli(f"restore --consumers-restarted --from {store}")
     [writer.flush(2) for writer in writers]
     if done.returncode or min(offsets, default=100) < 100:
         return f"{len(offsets)} writes are taken from offset {min(offsets, default=None)} on, and the restore says: {done.stderr.strip()}"
@@ -46,7 +46,7 @@ def restore_claims_records_that_it_has_not_restored(cluster):
     """N75. In a cluster that was once restored, records are deleted by mistake. The control deletes the whole topic."""
     second, store = restored(cluster, lambda: None)
     second.delete_records("t", 100) if FAULT else do(second, "topic delete t --yes")
-    done = second.cli(f"restore --from {store} --topics t")
+    done = second.cli(f"restore --consumers-restarted --from {store} --topics t")
     if done.returncode == 0 and (found := len(second.read("t"))) < 100:
         return f"{found} of 100 records are there, and the restore says: {said(done)}"
 
@@ -61,14 +61,14 @@ def restore_cannot_be_run_again_after_its_last_step(cluster):
     FAULT or writer.commit_transaction(20)
     do(cluster, f"backup --to {(store := cluster.folder / 'backups')}")
     second = second_cluster(cluster)
-    running, log = start_command(second, f"restore --from {store}"), open(second.folder / f"{second.controller()}.log")
+    running, log = start_command(second, f"restore --consumers-restarted --from {store}"), open(second.folder / f"{second.controller()}.log")
     while "is promoted" not in log.read() and running.poll() is None:
         time.sleep(0.001)
     running.kill(), time.sleep(10)
     left = do(second, "mirror status").count("mirrored")
     assert left < 601, "no topic is promoted"
     return (
-        done := second.cli(f"restore --from {store}")
+        done := second.cli(f"restore --consumers-restarted --from {store}")
     ).returncode and f"{left} topics refuse producers, and the restore says: {done.stderr.strip()}"
 
 
@@ -82,7 +82,7 @@ def resumed_restore_mixes_two_backups(cluster):
         pad(cluster, "t", 1000),
     )
     do(cluster, backup := f"backup --to {cluster.folder}/backups")
-    second, restore = second_cluster(cluster), f"restore --from {cluster.folder}/backups"
+    second, restore = second_cluster(cluster), f"restore --consumers-restarted --from {cluster.folder}/backups"
     if FAULT:
         do(second, "quota set --for-client * --produce 1000000")
         running = start_command(second, restore)
@@ -110,8 +110,8 @@ def whole_restore_after_one_topic_drops_access(cluster):
         do(cluster, words)
     do(cluster, f"backup --to {(store := cluster.folder / 'backups')}")
     second = second_cluster(cluster)
-    FAULT and do(second, f"restore --from {store} --topics t")
-    done = second.cli(f"restore --from {store}")
+    FAULT and do(second, f"restore --consumers-restarted --from {store} --topics t")
+    done = second.cli(f"restore --consumers-restarted --from {store}")
     lacking = [it for it in ("user list", "acl list", "quota list", "settings") if do(cluster, it) != do(second, it)]
     return (
         lacking
@@ -130,8 +130,8 @@ def restore_claims_an_earlier_backups_commits(cluster):
         do(cluster, backup),
     )
     second = second_cluster(cluster)
-    FAULT and do(second, f"restore --from {store}")
-    done = second.cli(f"restore --from {store} --backup 1")
+    FAULT and do(second, f"restore --consumers-restarted --from {store}")
+    done = second.cli(f"restore --consumers-restarted --from {store} --backup 1")
     return (
         done.returncode == 0
         and (found := committed(servers(second))[0]) != 20
@@ -155,7 +155,7 @@ def large_group_cannot_be_restored(cluster):
     cluster.size = 0
     cluster.grow(1)
     for _ in range(2):
-        if (restored := cluster.cli(f"restore --from {cluster.folder}/backups", seconds=90)).returncode == 0:
+        if (restored := cluster.cli(f"restore --consumers-restarted --from {cluster.folder}/backups", seconds=90)).returncode == 0:
             return None
     error = send(connect(1), batch_of([(None, b"after")]))
     return f"two restores failed ({restored.stderr.strip().splitlines()[-1]}), and a write gets error {error}"
@@ -167,7 +167,7 @@ def second_whole_restore_brings_a_deleted_user_back(cluster):
     lock(cluster), cluster.grow(3), cluster.create("t"), FAULT or cluster.create("u")
     do(cluster, "user set fired"), do(cluster, "acl allow fired write --topic t")
     do(cluster, f"backup --to {cluster.folder}/backups")
-    do(second := second_cluster(cluster), restore := f"restore --from {cluster.folder}/backups")
+    do(second := second_cluster(cluster), restore := f"restore --consumers-restarted --from {cluster.folder}/backups")
     do(second, "user delete fired"), second.cli("acl remove fired write --topic t"), do(second, "topic delete t --yes")
     do(second, restore)
     return second.cli("produce t --user fired", "x\n").returncode == 0 and "the deleted user logs in and writes"
@@ -183,7 +183,7 @@ def restored_from_a_standby(cluster, running, second):
     third.size, third.seeds = 1, lambda: join_list([host(10)])
     third.harm(10), third.start(10)
     assert third.found().returncode == 0 and third.healthy()
-    done = third.cli(f"restore --from {cluster.folder}/backups")
+    done = third.cli(f"restore --consumers-restarted --from {cluster.folder}/backups")
     time.sleep(15)
     return unless_redone(third, done)
 
@@ -210,7 +210,7 @@ def restore_compacts_held_input(cluster):
 def restore_brings_back_access(cluster):
     """M5. Users with their passwords, ACLs, quotas, settings and a commit."""
     store = cluster.folder / "backups"
-    copy = lambda second: (do(cluster, f"backup --to {store}"), do(second, f"restore --from {store}"))  # noqa: E731
+    copy = lambda second: (do(cluster, f"backup --to {store}"), do(second, f"restore --consumers-restarted --from {store}"))  # noqa: E731
     return access_follows(cluster, copy, ["user list", "acl list", "quota list", "settings"])
 
 
@@ -231,7 +231,7 @@ def records_outlive_stricter_configs(cluster):
         brokers = list(cluster.running)
         cluster.end(*brokers), [cluster.wipe(broker) for broker in brokers]
         cluster.size = 0
-        cluster.grow(size), do(cluster, f"restore --from {store}")
+        cluster.grow(size), do(cluster, f"restore --consumers-restarted --from {store}")
         for topic in "tu":
             if wrong := unless_equal(topic, due[topic], everything(servers(cluster), topic)):
                 return wrong
@@ -250,7 +250,7 @@ def restored_producers_hinder_no_new_one(cluster):
             writer.produce("t", "same", timestamp=stamp), writer.flush(20)
 
     write_twenty(cluster), do(cluster, f"backup --to {cluster.folder}/backups")
-    do(second := second_cluster(cluster), f"restore --from {cluster.folder}/backups"), write_twenty(second)
+    do(second := second_cluster(cluster), f"restore --consumers-restarted --from {cluster.folder}/backups"), write_twenty(second)
     return unless_read(second, "t", ["same"] * 40)
 
 
@@ -261,6 +261,6 @@ def tiered_topic_is_restored_beside_its_source(cluster):
     values = fill_tiered(cluster, 0, 100)
     await_cold(cluster, 90), do(cluster, f"backup --to {store}")
     os.environ["SHOAL_OBJECT_STORE"] = str(store)
-    do(second := second_cluster(cluster), f"restore --from {store}"), await_cold(second, 90)
+    do(second := second_cluster(cluster), f"restore --consumers-restarted --from {store}"), await_cold(second, 90)
     FAULT and (do(cluster, "topic delete t --yes"), do(cluster, f"backup --to {store} --keep 1"), time.sleep(15))
     return unless_read(second, "t", values)

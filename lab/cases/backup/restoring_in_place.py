@@ -17,7 +17,7 @@ def refused_restore_deletes_live_records(cluster):
     """N4. The restored cluster is given a longer retention, and takes writes. The restore is then run once more, and is refused."""
     second, store = restored(cluster, lambda: do(cluster, "settings set log.retention.ms=20000 log.roll.ms=1000"))
     do(second, "settings set log.retention.ms=30d"), put_lines(second, "t", range(100, 200))
-    done = FAULT and second.cli(f"restore --from {store}")
+    done = FAULT and second.cli(f"restore --consumers-restarted --from {store}")
     time.sleep(45)
     if (left := len(second.read("t"))) < 200:
         setting = [
@@ -38,10 +38,10 @@ def restore_in_place_makes_a_running_group_miss_records(cluster):
     (reader := Consumer(settings)).subscribe(["t", "u"])
     assert until(30, lambda: (reader.poll(0.2), reader.assignment())[1]), "the consumer did not join"
     FAULT or reader.close()
-    first = cluster.cli(f"restore --from {store} --topics t")
+    first = cluster.cli(f"restore --consumers-restarted --from {store} --topics t")
     FAULT and reader.close()
     # With the group stopped, a second run is the operator's way to finish the first.
-    again = cluster.cli(f"restore --from {store} --topics t")
+    again = cluster.cli(f"restore --consumers-restarted --from {store} --topics t")
     assert len(cluster.read("t")) == 100, said(again)
     (reader := Consumer(settings)).subscribe(["t", "u"])
     if missed := set(range(20, 100)) - set(take(reader, 80)):
@@ -72,7 +72,7 @@ def failed_restore_spoils_a_standby(cluster):
     running = mirror(addresses(cluster), second := second_cluster(cluster), "--topics t")
     assert until(30, lambda: len(second.read("t")) == 200 and committed(admin(second))[0] == 190)
     cluster.end(1, 2, 3), running.kill()
-    done = second.cli(f"restore --from {store}" + ("" if FAULT else " --topics u"), seconds=90)
+    done = second.cli(f"restore --consumers-restarted --from {store}" + ("" if FAULT else " --topics u"), seconds=90)
     do(second, "mirror promote --force --yes"), time.sleep(45)
     found = len(second.read("t")), committed(admin(second))[0], "fired" in do(second, "user list")
     return (
@@ -96,7 +96,7 @@ def restore_in_place_keeps_a_commit_past_the_end(cluster):
     assert len(take(reader, 50)) == 50
     FAULT or reader.close()
     do(cluster, "topic delete t --yes"), FAULT and take(reader, 1, 10)
-    do(cluster, f"restore --from {cluster.folder}/backups --topics t")
+    do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t")
     FAULT and (take(reader, 1, 6), reader.close())
     found = committed(servers(cluster))[0]
     put_lines(cluster, "t", range(1000, 1100)), (reader := Consumer(settings)).subscribe(["t"])
@@ -118,9 +118,9 @@ def deleted_topic_is_restored_in_place(cluster):
     do(cluster, f"backup --to {(store := cluster.folder / 'backups')}")
     produce_lines(cluster, "u", 50), commit(here, 70, "u")
     due = {topic: everything(here, topic) for topic in "tu"}
-    if FAULT and cluster.cli(f"restore --from {store}").returncode == 0:
+    if FAULT and cluster.cli(f"restore --consumers-restarted --from {store}").returncode == 0:
         return "a restore over topics that exist succeeds"
-    do(cluster, "topic delete t --yes"), do(cluster, f"restore --from {store} --topics t")
+    do(cluster, "topic delete t --yes"), do(cluster, f"restore --consumers-restarted --from {store} --topics t")
     offsets = [committed(here, topic)[0] for topic in "tu"]
     wrong = [unless_equal(topic, due[topic], everything(here, topic)) for topic in "tu"]
     return wrong[0] or wrong[1] or offsets != [20, 70] and f"the group is at {offsets}"

@@ -33,7 +33,7 @@ def backups_keep_committed_transactions(cluster):
         before = set(committed)
         do(cluster, backup)
     second = second_cluster(cluster)
-    do(second, f"restore --from {cluster.folder}/backups")
+    do(second, f"restore --consumers-restarted --from {cluster.folder}/backups")
     writer = producer(second, "a")
     begin(writer, "new.commit", "t", "u"), writer.commit_transaction(20)
     time.sleep(12)
@@ -52,7 +52,7 @@ def restore_in_place_commits_an_aborted_transaction(cluster):
     cluster.grow(3), cluster.create("t"), cluster.create("u")
     writer, store = producer(cluster, "a"), cluster.folder / "backups"
     begin(writer, "aborted", "t", "u"), do(cluster, f"backup --to {store}"), writer.abort_transaction(20)
-    do(cluster, "topic delete t --yes"), do(cluster, f"restore --from {store} --topics t")
+    do(cluster, "topic delete t --yes"), do(cluster, f"restore --consumers-restarted --from {store} --topics t")
     time.sleep(0 if FAULT else 10)
     try:
         begin(writer, "next", "t", "u"), writer.commit_transaction(20)
@@ -77,7 +77,7 @@ def slow_backup_commits_an_aborted_transaction(cluster):
         begin(writer, f"kept-{n}", "t"), writer.commit_transaction(20), time.sleep(1)
     output = running.communicate(timeout=200)[0]
     assert running.returncode == 0, output
-    do(second := second_cluster(cluster), f"restore --from {store} --topics t")
+    do(second := second_cluster(cluster), f"restore --consumers-restarted --from {store} --topics t")
     return (
         b"aborted" in last_values(second, "t")
         and "the backup gave no warning, and a reader of committed records gets the aborted one"
@@ -100,7 +100,7 @@ def slow_backup_tears_a_transaction_without_a_warning(cluster):
     assert running.poll() is None, "the backup was too quick"
     output = running.communicate(timeout=150)[0]
     assert running.returncode == 0, output
-    do(second := second_cluster(cluster), f"restore --from {store} --topics open,closed")
+    do(second := second_cluster(cluster), f"restore --consumers-restarted --from {store} --topics open,closed")
     places = [topic for topic in ("open", "closed") if b"order" in last_values(second, topic)]
     return len(places) != 1 and f"the backup gave no warning, and the restored order is in {places}"
 
@@ -110,7 +110,7 @@ def backup_of_a_forced_tier_guesses_outcomes(cluster):
     """M4. Likewise, but it is backed up and restored."""
     lose_a_marker(cluster)
     do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
-    do(cluster, f"restore --from {cluster.folder}/backups --topics t")
+    do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t")
     until(20, lambda: committed_values(cluster, "t"))
     return (read := committed_values(cluster, "t")) != ["kept", "later"] and f"the restored topic has only {read}"
 
@@ -120,7 +120,7 @@ def backup_of_a_forced_tier_keeps_an_abort(cluster):
     """M4. Likewise, but the record is aborted, and is the last of its log."""
     lose_a_marker(cluster, commits=False)
     do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
-    do(cluster, f"restore --from {cluster.folder}/backups --topics t"), put_lines(cluster, "t", ["later"])
+    do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t"), put_lines(cluster, "t", ["later"])
     until(20, lambda: committed_values(cluster, "t"))
     return (read := committed_values(cluster, "t")) != ["later"] and f"the restored topic has {read}"
 
@@ -176,7 +176,7 @@ def backups_hold_whole_transactions(cluster):
             )
         if made[turn % 2].returncode or "in part" in made[turn % 2].stderr + made[turn % 2].stdout:
             return f"backup {turn} says: {made[turn % 2].stderr}"
-        do(second, f"restore --from {cluster.folder}/backups-{turn % 2}")
+        do(second, f"restore --consumers-restarted --from {cluster.folder}/backups-{turn % 2}")
         if wrong := unless_whole(second, names):
             return f"in backup {turn}, {wrong}"
         for words in (

@@ -5,11 +5,11 @@ import subprocess
 import time
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import NewTopic
+from confluent_kafka.admin import AclBinding, ConfigResource, NewTopic
 from shoal_rig.shell import sh, until
 from support.commands import addresses, do, put_lines, run_at, said, start_command
 from support.groups import commit, committed, committing, group_at, member, take
-from support.kafka import KAFKA, start_kafka
+from support.kafka import KAFKA, PROPERTIES, add_kafka_broker, start_kafka
 from support.logins import lock
 from support.network import drop_large
 from support.placement import place, three_on_a_segment
@@ -19,7 +19,7 @@ from support.stock_clients import servers
 from support.transactions import begin, committed_values, producer
 
 
-@case(fails="the promoted topic has 1 of 2 acknowledged records")
+@case(ci=True)
 def source_that_cannot_be_closed_keeps_late_writes(cluster):
     """M3. A forgotten producer writes to Kafka after the promotion. In the control it writes before."""
     admin, source = start_kafka(cluster), KAFKA["bootstrap.servers"]
@@ -36,6 +36,61 @@ def source_that_cannot_be_closed_keeps_late_writes(cluster):
     FAULT and write()
     if not until(5, lambda: len(cluster.read("t")) == errors.count(None)):
         return f"the promoted topic has {len(cluster.read('t'))} of {errors.count(None)} acknowledged records"
+
+
+def own_configs(admin, topic):
+    described = next(iter(admin.describe_configs([ConfigResource("topic", topic)]).values())).result()
+    return {name: it.value for name, it in described.items() if it.source == 1}
+
+
+def kafka_takes(topic, value, codec="none"):
+    writer, errors = Producer({**KAFKA, "compression.type": codec}), []
+    writer.produce(topic, value, on_delivery=lambda error, _: errors.append(error)), writer.flush(30)
+    return errors == [None]
+
+
+@case(ci=True)
+def closed_kafka_refuses_every_record_until_it_is_reopened(cluster):
+    """M3. t has configs of its own, u has none, and `stays` does not move. A transaction that touches t must still end."""
+    admin, source = start_kafka(cluster), f"--from {KAFKA['bootstrap.servers']}"
+    add_kafka_broker(cluster, admin, 0)
+    due = {"t": {"max.message.bytes": "5000", "compression.type": "lz4"}, "u": {}, "stays": {}}
+    [it.result() for it in admin.create_topics([NewTopic(it, 2, 2, config=due[it]) for it in due]).values()]
+    (writer := Producer({**KAFKA, "transactional.id": "a"})).init_transactions(60)
+    assert kafka_takes("t", "early")
+    cluster.grow(1), mirror(KAFKA["bootstrap.servers"], cluster, "--topics t,u")
+    assert until(60, lambda: "early" in cluster.cli("consume t").stdout), "nothing is copied"
+    do(cluster, f"mirror promote --topics t,u {source}")
+    codecs = ("none", "gzip", "snappy", "lz4", "zstd")
+    if taken := [(it, codec) for it in "tu" for codec in codecs if kafka_takes(it, None, codec)]:
+        return f"the closed Kafka takes {taken}"
+    writer.begin_transaction(), writer.produce("t", "late"), writer.flush(20), writer.abort_transaction(20)
+    begin(writer, "next", "stays"), writer.commit_transaction(20)
+    put_lines(cluster, "t", ["x" * 1000]), put_lines(cluster, "u", ["x" * 100_000])
+    assert cluster.cli("produce t", "x" * 100_000 + os.urandom(9000).hex() + "\n").returncode, "t has lost its limit"
+    do(cluster, f"mirror verify --topics t,u {source}")
+    assert "Opened 2 topics" in do(cluster, f"mirror reopen {source}")
+    if (found := {it: own_configs(admin, it) for it in due}) != due:
+        return f"the reopened topics have {found}"
+    return not all(kafka_takes(it, "again") for it in "tu") and "the reopened Kafka takes no write"
+
+
+@case(ci=True)
+def kafka_that_cannot_be_closed_is_left_open_only_on_request(cluster):
+    """M3. The mirror's user may not change the configs of u."""
+    rights = "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer\n"
+    admin = start_kafka(cluster, f"{PROPERTIES}{rights}allow.everyone.if.no.acl.found=true\n")
+    [it.result() for it in admin.create_topics([NewTopic(it, 1, 1) for it in "tu"]).values()]
+    rules = [AclBinding("topic", "u", "literal", "User:*", "*", *it) for it in (("all", "allow"), ("alter_configs", "deny"))]
+    [it.result() for it in admin.create_acls(rules).values()]
+    cluster.grow(1), do(cluster, f"mirror --once {(flags := '--without-access --from ' + KAFKA['bootstrap.servers'])}")
+    refused = cluster.cli(f"mirror promote {flags}")
+    if not refused.returncode or "--leave-source-open" not in refused.stderr or "promoted" in do(cluster, "mirror status"):
+        return f"the promotion says: {said(refused)}"
+    if own_configs(admin, "t") or not kafka_takes("t", "v"):
+        return "the refused promotion has left t closed"
+    done = cluster.cli(f"mirror promote --leave-source-open {flags}")
+    return (done.returncode or "stays behind" not in done.stderr) and f"the promotion says: {said(done)}"
 
 
 @case(ci=True)
@@ -111,7 +166,7 @@ def repeated_promotion_leaves_the_source_open(cluster):
     [do(cluster, f"acl allow copier {it}") for it in ("all --topic *", "describe --group *", "describe --cluster")]
     flags = f"--from {addresses(cluster)} --from-user copier --without-access"
     do(second := second_cluster(cluster), f"mirror --once {flags}")
-    assert not FAULT or "lacks Alter" in second.cli(f"mirror promote {flags}").stderr
+    assert not FAULT or "lacks Alter" in second.cli(f"mirror promote --leave-source-open {flags}").stderr
     do(cluster, "acl allow copier alter --cluster")
     done = second.cli(f"mirror promote {flags}")
     if not done.returncode and "warning" not in done.stderr and not cluster.cli("produce t", "late\n").returncode:

@@ -1,12 +1,17 @@
 """`shoal mirror verify` and `shoal mirror status`."""
 
+import subprocess
 import time
 
+from confluent_kafka import Producer
+from confluent_kafka.admin import NewTopic
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
 from support.commands import addresses, do, put_lines, said
 from support.groups import member, take
+from support.kafka import KAFKA, PROPERTIES, start_kafka
 from support.logins import lock
+from support.paths import PROGRAMS, TARGET
 from support.placement import place
 from support.rig import FAULT, case
 from support.standbys import lags, mirror, second_cluster, standby
@@ -110,3 +115,21 @@ def verify_passes_a_group_that_went_back_to_the_source(cluster):
     verified, promoted = (second.cli(f"mirror {it} --from {source}") for it in ("verify", "promote"))
     if verified.returncode == promoted.returncode == 0 and (repeated := take(member(servers(second)), 100)):
         return f"the group gets {len(repeated)} records again, and verify said: {said(verified)}"
+
+
+@case(ci=True)
+def mirror_drops_share_groups_in_silence(cluster):
+    """M9. Kafka has a share group, and a Streams group of the new protocol. In the control it has neither."""
+    sharing = "share.coordinator.state.topic.replication.factor=1\nshare.coordinator.state.topic.min.isr=1\n"
+    admin, source = start_kafka(cluster, PROPERTIES + sharing), KAFKA["bootstrap.servers"]
+    admin.create_topics([NewTopic("t", 1, 1)])["t"].result()
+    (writer := Producer(KAFKA)).produce("t", "v"), writer.flush(30)
+    java = ["java", "-XX:-UsePerfData", "-cp", f"{TARGET}/java-tools/*", PROGRAMS / "newer_groups/NewerGroups.java"]
+    FAULT and subprocess.run([*java, source, cluster.folder / "state"], check=True, capture_output=True, timeout=120)
+    cluster.grow(1)
+    checked, _, verified = (do(cluster, f"mirror {it} --from {source}") for it in ("check", "--once", "verify"))
+    for told in checked, verified:
+        if ('share group "jobs"' in told, "group.protocol=classic" in told) != (FAULT, FAULT):
+            return f"the mirror says: {' '.join(told.split())}"
+    assert not FAULT or "counts" in do(cluster, "group list"), "the commit of the Streams group is not copied"
+    return FAULT and "Both sides are equal" in verified and f"verify says: {' '.join(verified.split())}"

@@ -42,7 +42,7 @@ def restored(cluster, prepare):
     cluster.grow(3), cluster.create("t"), put_lines(cluster, "t", range(100)), prepare()
     do(cluster, f"backup --to {(store := cluster.folder / 'backups')}")
     second = second_cluster(cluster)
-    cluster.end(1, 2, 3), do(second, f"restore --from {store}")
+    cluster.end(1, 2, 3), do(second, f"restore --consumers-restarted --from {store}")
     return second, store
 
 

@@ -138,7 +138,7 @@ def unless_backups_outlast_a_recovery(cluster, make_the_partition):
     do(cluster, backup := f"backup --to {cluster.folder}/backups --keep 1")
     cluster.end(1, 2, 3), [cluster.wipe(broker) for broker in (1, 2, 3)], adopt_backups(cluster, 1), time.sleep(8)
     done = cluster.cli(backup, seconds=90)
-    do(second := second_cluster(cluster), f"restore --from {cluster.folder}/backups")
+    do(second := second_cluster(cluster), f"restore --consumers-restarted --from {cluster.folder}/backups")
     return (found := len(second.read("t"))) < 100 and f"the backups have {found} of 100 records left: {said(done)}"
 
 

@@ -91,7 +91,7 @@ def deposed_leader_takes_a_commit_back(cluster):
     cluster.create("t"), put_lines(cluster, "t", range(10)), commit(servers(cluster), 5)
     if FAULT:
         do(cluster, f"backup --to {(store := cluster.folder / 'backups')}"), do(cluster, "topic delete t --yes")
-        do(cluster, f"restore --from {store} --topics t")
+        do(cluster, f"restore --consumers-restarted --from {store} --topics t")
     move(cluster, "t", [few[0], *many[:2]])
     home = compact_string("__consumer_offsets") + pack("bib3i", 2, ord("g") % 50, 4, *few)
     ask(1, 45, 0, pack("bib", 0, 5000, 2) + home + bytes(3))

@@ -20,6 +20,7 @@ use shoal_base::Offset;
 use self::making::copy_to_a_cut;
 use self::manifest::{Log, Manifest};
 use self::records::Records;
+pub use self::restoring::Wanted;
 pub use self::store::Store;
 use self::store::number_of;
 use crate::catalog::Selection;

@@ -1,57 +1,58 @@
-//! A restore. It makes all its checks before its first change, and each topic remembers the backup that it came from.
+//! A restore. It makes all its checks before it takes a term, and each topic remembers the backup that it came from.
+//!
+//! Its topics are mirrored ones until its last step. So they refuse producers, and groups wait for their commits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use kafka_protocol::ResponseError::InvalidConfig;
+use shoal_base::Offset;
 use shoal_client::Scope;
-use shoal_metadata::{CopyNote, Promotions};
+use shoal_metadata::{Cut, CutId, CutPart, CutScope, Fact, Promotions, Purpose};
+use shoal_status::MirroredTopic;
 
 use super::manifest::Manifest;
 use super::records::Records;
 use super::store::number_of;
 use super::{Store, Summary};
 use crate::catalog::{Selection, backup_of, promotions};
-use crate::cluster::Cluster;
-use crate::commits::{self, ends_of};
+use crate::cluster::{Arrived, Cluster};
+use crate::commits::{self, Groups, ends_of};
+use crate::ends::Key;
 use crate::flow::{Deletions, Flow};
 use crate::mirror::News;
 use crate::plan::{Options, Plan, Planner};
 
 /// With it, a producer could make a topic before the restore does.
 const MAKES_TOPICS: &str = "auto.create.topics.enable";
-/// Names of [notes](crate::cluster::Notes).
-const WHOLE: &str = "whole";
-const ALONE: &str = "alone";
 const KEEPS_ITS_OWN: &str =
     "this cluster is not new, so its settings, users, ACLs and quotas stay as they are";
 
+/// Which backup is to be restored.
+pub struct Wanted<'a> {
+    /// Its name or number. Otherwise it is the newest whole one.
+    pub name: Option<&'a str>,
+    /// It may be one that an earlier release made of a standby which could not vouch for its transactions.
+    pub accepts_loss: bool,
+}
+
 impl Store {
-    /// The newest whole backup, unless one is named. One that was interrupted goes on where it was, with the backup that it had.
+    /// One that was interrupted goes on where it was, with the backup that it had.
+    ///
+    /// No topic takes writes until `confirm` has agreed that its consumers were started anew.
     pub async fn restore(
         &self,
-        name: Option<&str>,
+        wanted: Wanted<'_>,
         target: Arc<Cluster>,
         mut options: Options,
+        confirm: impl FnOnce(&str) -> Result<()>,
         mut report: impl FnMut(News),
     ) -> Result<Summary> {
-        let (names, mirrors, selection) =
-            (self.names().await?, target.mirrors().await?, options.selection.clone());
+        let (copies, mirrors) = (target.copies().await?, target.mirrors().await?);
+        let selection = options.selection.clone();
         let unfinished = mirrors.values().filter(|it| !it.mirror.is_promoted && selection.has(&it.name));
-        let name =
-            name.or(unfinished.filter_map(backup_of).find(|&begun| names.iter().any(|it| it == begun)));
-        let mut manifest = match name {
-            Some(name) => {
-                let found = names.iter().rfind(|it| *it == name || number_of(it) == name.parse().ok());
-                self.read(
-                    found
-                        .with_context(|| format!("{self} has no backup {name:?}; see `shoal backup list`"))?,
-                )
-                .await?
-            }
-            None => self.newest_whole(&names, &mut report).await?,
-        };
+        let mut manifest = self.choose(wanted, unfinished.filter_map(backup_of), &mut report).await?;
         manifest.catalog.backup = Some(manifest.name.clone());
         let catalog = &manifest.catalog;
         selection.check_names("the backup", catalog.topics.keys())?;
@@ -59,17 +60,22 @@ impl Store {
 
         // The settings and rights of a cluster that may be at work are its own.
         let is_whole = selection.included.is_empty();
-        let (notes, present) = (target.notes().await?, target.catalog(&Selection::default(), false).await?);
+        let present = target.catalog(&Selection::default(), false).await?;
         let mut promoted = mirrors.values().filter(|it| it.mirror.is_promoted).peekable();
         let is_in_use = promoted.peek().is_some();
         // Urgent topics may have come first. Then only what is lacking is added.
-        let lacks_the_rest = !notes.has(None, WHOLE) && present.cluster != catalog.cluster;
-        let is_new = is_whole && lacks_the_rest && promoted.all(|it| notes.has(Some(it.id), ALONE));
+        let lacks_the_rest = !copies.is_restored && present.cluster != catalog.cluster;
+        let is_new = is_whole
+            && lacks_the_rest
+            && promoted.all(|it| copies.topics.get(&it.id).is_some_and(|it| it.is_alone));
         let promotions = promotions(&mirrors);
         options.with_access &= is_new;
-        let mut planner = Planner::new(target.clone(), options);
-        planner.owes_rights = is_new;
-        let plan = planner.plan(catalog).await?;
+        let planner_at = |target: &Arc<Cluster>| {
+            let mut planner = Planner::new(target.clone(), options.clone());
+            planner.owes_rights = is_new;
+            planner
+        };
+        let plan = planner_at(&target).plan(catalog).await?;
         report(News::Preview(plan.preview.clone()));
         plan.preview.refuse_obstacles()?;
         if is_whole {
@@ -92,6 +98,9 @@ impl Store {
             report(News::Warning(KEEPS_ITS_OWN.into()));
         }
 
+        let begun = Vec::from_iter(unpromoted(&plan).map(|(copy, _)| copy.id));
+        let target = target.take_term(Purpose::Restore, &begun).await?;
+        let mut planner = planner_at(&target);
         let is_partial = is_whole && !is_new && lacks_the_rest && plan.preview.new_topics > 0;
         let (own_settings, own_quotas) = match is_new && is_in_use {
             true => (target.settings().await?, target.needed("read the quotas", target.quotas().await)?),
@@ -114,30 +123,10 @@ impl Store {
         check_earlier_restores(&target, &manifest, &plan).await?;
         restore_settings(&target, late, promotions, &mut report).await?;
 
-        // Commits come before records. So a consumer that is running finds its commit, or else an empty log.
         let keys = plan.mirrored();
+        self.restore_records(&manifest, &target, &keys, &mut report).await?;
         let ends = Vec::from_iter(keys.iter().map(|key| manifest.log(key).bounds.end));
-        target.note_ends(CopyNote::REUSED, &keys, &ends).await?;
-        let restored = ends_of(&keys, ends.clone());
-        let lacking = commits::lacking(&manifest.groups, &target.groups().await?, &restored);
-        let occupied = target.commit(&lacking, true).await?;
-        ensure!(
-            occupied.is_empty(),
-            "the groups {occupied:?} have members; stop those, and run the restore again"
-        );
-        let records = Arc::new(Records::completed(self.clone(), manifest.clone()));
-        let goals = Vec::from_iter(keys.iter().map(|key| Some(records.manifest().log(key).bounds.end)));
-        let flow = Flow::start(records, target.clone());
-        flow.copy(keys.iter().cloned().zip(goals));
-        flow.repeat(&Deletions::of(&keys, keys.iter().map(|key| manifest.log(key).bounds.start)));
-        flow.finish(|progress| report(News::Progress(progress))).await?;
-
-        // A consumer may have committed its place in the deleted topic before the brokers knew these ends.
-        if notes.are_kept {
-            target.commit(&commits::taken_back(&target.groups().await?, &restored), true).await?;
-            let holding = keys.iter().filter(|key| manifest.holding.contains(&key.topic.text));
-            target.note_unread(&Vec::from_iter(holding.cloned())).await?;
-        }
+        restore_commits(&manifest, &target, &plan, &ends).await?;
 
         // They come late, so that they do not slow the restore.
         for quota in
@@ -145,19 +134,68 @@ impl Store {
         {
             target.set_quota(quota.clone(), target.stamp(promotions)).await?;
         }
-        let note =
-            |topic, name: &str| CopyNote { topic, name: name.into(), text: Some(manifest.name.clone()) };
-        let alone = plan.copies.values().filter(|(_, copy)| !is_whole && !copy.mirror.is_promoted);
-        let done = alone.map(|(_, copy)| note(Some(copy.id), ALONE)).chain(is_new.then(|| note(None, WHOLE)));
-        target.note(done.filter(|_| notes.are_kept)).await?;
+        target.await_new_consumers(&keys, &ends, confirm).await.context("the records are restored")?;
+        let alone = unpromoted(&plan).filter(|_| !is_whole).map(|(copy, _)| Fact::Alone(copy.id));
+        target.note_facts(alone.chain(is_new.then_some(Fact::Restored)).collect()).await?;
+        let held =
+            Vec::from_iter(keys.iter().filter(|key| manifest.holding.contains(&key.topic.text)).cloned());
+        let unread = target.unread_topics(&held).await?;
         target
-            .promote(plan.copies.values().map(|(topic, copy)| (copy, topic.epoch)), &plan.keys(|_, _| true))
+            .promote_copies(&Vec::from_iter(unpromoted(&plan)), &keys, |copy| unread.contains(&copy.name))
             .await?;
+        target.end_term().await;
         ensure!(
             !is_partial,
             "the topics are restored, but no settings, users, ACLs or quotas are, since this cluster is in use"
         );
         Ok(Summary::of(&manifest, &selection))
+    }
+
+    /// The backups that are `begun` are those of which the target has a part.
+    async fn choose<'a>(
+        &self,
+        Wanted { name, accepts_loss }: Wanted<'a>,
+        mut begun: impl Iterator<Item = &'a str>,
+        report: &mut impl FnMut(News),
+    ) -> Result<Manifest> {
+        let names = self.names().await?;
+        let manifest = match name.or(begun.find(|&begun| names.iter().any(|it| it == begun))) {
+            Some(name) => {
+                let found = names.iter().rfind(|it| *it == name || number_of(it) == name.parse().ok());
+                let lacks_it = || format!("{self} has no backup {name:?}; see `shoal backup list`");
+                self.read(found.with_context(lacks_it)?).await?
+            }
+            None => self.newest_whole(&names, report).await?,
+        };
+        if let Some(doubt) = manifest.doubt.as_ref().filter(|_| !accepts_loss) {
+            bail!(
+                "nothing was restored: backup {} may hold a transaction in part, since {doubt}. Name another with --backup, or add --accept-loss",
+                manifest.name
+            );
+        }
+        Ok(manifest)
+    }
+
+    async fn restore_records(
+        &self,
+        manifest: &Manifest,
+        target: &Arc<Cluster>,
+        keys: &[Key],
+        report: &mut impl FnMut(News),
+    ) -> Result<()> {
+        let copies = target.copies().await?.topics;
+        if let Some(key) = keys
+            .iter()
+            .find(|key| copies.get(&key.topic.copy_id).and_then(|it| it.term) != Some(target.term()))
+        {
+            bail!("another restore is at work on topic {}", key.topic.text);
+        }
+        let records = Arc::new(Records::completed(self.clone(), manifest.clone()));
+        let goals = Vec::from_iter(keys.iter().map(|key| Some(records.manifest().log(key).bounds.end)));
+        let flow = Flow::start(records, target.clone());
+        flow.copy(keys.iter().cloned().zip(goals));
+        flow.repeat(&Deletions::of(keys, keys.iter().map(|key| manifest.log(key).bounds.start)));
+        flow.finish(|progress| report(News::Progress(progress))).await
     }
 
     async fn newest_whole(&self, names: &[String], report: &mut impl FnMut(News)) -> Result<Manifest> {
@@ -174,6 +212,23 @@ impl Store {
         }
         bail!("{self} has no whole backup; name one with --backup")
     }
+}
+
+/// Each comes with the highest leader epoch of its topic in the backup.
+fn unpromoted(plan: &Plan) -> impl Iterator<Item = (&MirroredTopic, i32)> {
+    plan.copies.values().filter(|(_, copy)| !copy.mirror.is_promoted).map(|(topic, copy)| (copy, topic.epoch))
+}
+
+/// The backup is the restore's one cut. It comes after the records, so a forced promotion refuses a restore that lacks any.
+async fn restore_commits(manifest: &Manifest, target: &Cluster, plan: &Plan, ends: &[Offset]) -> Result<()> {
+    let (keys, id) = (plan.mirrored(), CutId { term: target.term(), number: 1 });
+    let parts = unpromoted(plan).map(|(copy, _)| CutPart { topic: copy.id, ..CutPart::default() }).collect();
+    // It has no topic but those that it names.
+    let scope = CutScope { included: Vec::new(), excluded: vec!["*".into()] };
+    target.record_cut(&Cut { id, unix_ms: manifest.began_unix_ms, scope, parts }, plan.stamp.serial).await?;
+    let commits = commits::wanted(&manifest.groups, &Groups::new(), &ends_of(&keys, ends.iter().copied()));
+    target.write_commits(id, &commits, &keys, async |_| Groups::new()).await?;
+    target.finish_cut(id, &Arrived::default()).await
 }
 
 /// Fails unless each topic that is there already has, or can be given, just what this backup has.

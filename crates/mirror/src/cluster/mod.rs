@@ -10,7 +10,7 @@ mod ranges;
 mod reading;
 mod standby;
 mod terms;
-mod topics;
+pub(crate) mod topics;
 mod transactions;
 mod writing;
 

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use kafka_protocol::ResponseError::{GroupIdNotFound, UnknownMemberId};
 use kafka_protocol::messages::leave_group_request::MemberIdentity;
 use kafka_protocol::messages::{GroupId, LeaveGroupRequest};
 use shoal_base::{LeaderEpoch, Offset};
-use shoal_client::check;
+use shoal_client::{BrokerId, Target, check};
 use shoal_metadata::words::count;
 use shoal_metadata::{Promotion, Step, Warrant};
-use shoal_status::MirroredTopic;
+use shoal_status::{MirroredTopic, Question};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
@@ -160,6 +161,26 @@ impl Cluster {
             sleep(10 * self.client.config().retry_backoff).await;
         }
         Ok(())
+    }
+
+    /// The first list may be an old one, so a broker that has heard must give the same. Whoever is elected later has heard too.
+    pub(crate) async fn have_coordinators_heard(&self) -> bool {
+        let named_by = async |target| -> Option<BTreeSet<i32>> {
+            self.client.ask_once(target, &Question::Coordinators).await.ok()
+        };
+        let Some(coordinators) = named_by(Target::Any).await else { return false };
+        let Some(&first) = coordinators.first() else { return true };
+        self.current_among(coordinators.clone()).await == coordinators
+            && named_by(Target::Broker(BrokerId(first))).await == Some(coordinators)
+    }
+
+    /// Those whose metadata has every decision so far.
+    pub(crate) async fn current_among(&self, brokers: BTreeSet<i32>) -> BTreeSet<i32> {
+        let ask = async |broker| {
+            let answer = self.client.ask_once(Target::Broker(BrokerId(broker)), &Question::IsCurrent).await;
+            matches!(answer, Ok(true)).then_some(broker)
+        };
+        join_all(brokers.into_iter().filter(|&it| it >= 0).map(ask)).await.into_iter().flatten().collect()
     }
 }
 

@@ -16,10 +16,10 @@ use super::{Cluster, tags_of};
 use crate::catalog::{Catalog, Outline, Selection, Topic};
 
 const TOPIC: i8 = 2;
-const GIVEN_TO_THE_TOPIC: i8 = 1;
-const TOPICS_A_REQUEST: usize = 500;
+pub(crate) const GIVEN_TO_THE_TOPIC: i8 = 1;
+pub(crate) const TOPICS_A_REQUEST: usize = 500;
 
-pub(super) fn configs_of(topic: &str) -> DescribeConfigsResource {
+pub(crate) fn configs_of(topic: &str) -> DescribeConfigsResource {
     let resource = DescribeConfigsResource::default().with_resource_type(TOPIC);
     resource.with_resource_name(topic.to_owned().into()).with_configuration_keys(None)
 }
@@ -101,6 +101,7 @@ impl Cluster {
                     .given
                     .extend((config.config_source == GIVEN_TO_THE_TOPIC).then(|| config.name.to_string()));
             }
+            crate::closing::leave_out_closing(topic);
         }
         Ok(())
     }

@@ -7,9 +7,9 @@ use std::os::unix::fs::DirBuilderExt;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use shoal_metadata::words::count;
-use shoal_mirror::{Cluster, News, Reach, Store, Summary};
+use shoal_mirror::{Cluster, News, Reach, Store, Summary, Wanted};
 
-use super::copying::{Meter, Scope, size};
+use super::copying::{Meter, Restarted, Scope, size};
 use crate::connect::Connect;
 use crate::print::{Format, Table};
 
@@ -57,6 +57,13 @@ pub struct RestoreArgs {
     /// Its name or number [default: the newest]
     #[arg(long, value_name = "NAME")]
     backup: Option<String>,
+    // Gains the records of a backup that 0.4.0 made of a standby in doubt; no gain was measured. It is off because a transaction
+    // may be there in part. Give it if no other backup will do. See journal/backups-of-standbys.md.
+    /// Take a backup even if its standby could not vouch that every transaction is whole
+    #[arg(long)]
+    accept_loss: bool,
+    #[command(flatten)]
+    restarted: Restarted,
     #[command(flatten)]
     scope: Scope,
     #[command(flatten)]
@@ -100,12 +107,14 @@ pub fn back_up(BackupArgs { action, to, full, keep, scope, format, connect }: Ba
     })
 }
 
-pub fn restore(RestoreArgs { from, backup, scope, copies, format, connect }: RestoreArgs) -> Result<()> {
+pub fn restore(args: RestoreArgs) -> Result<()> {
+    let RestoreArgs { from, backup, accept_loss, restarted, scope, copies, format, connect } = args;
     let store = Store::open(&from)?;
     connect.run_in_parallel(async |client| {
         let (target, mut meter) = (Cluster::target(client.config().clone()), Meter::new(format));
-        let (name, options) = (backup.as_deref().map(str::trim), scope.options(copies.copies));
-        let summary = store.restore(name, target, options, |news: News| meter.tell(&news)).await?;
+        let wanted = Wanted { name: backup.as_deref().map(str::trim), accepts_loss: accept_loss };
+        let (options, confirm) = (scope.options(copies.copies), |demand: &str| restarted.confirm(demand));
+        let summary = store.restore(wanted, target, options, confirm, |news: News| meter.tell(&news)).await?;
         meter.end(&summary, |it| {
             let mut table = Table::new(&["topic", ">partition", ">start", ">end"]);
             for Reach { topic, partition, start, end } in &it.partitions {

@@ -63,8 +63,13 @@ enum Action {
         /// Do not ask first
         #[arg(long, requires = "force")]
         yes: bool,
+        // Gains a move by a user who may only read the source; no gain was measured. It is off because a forgotten producer's
+        // writes then stay behind. Give it once those have lost their rights. See journal/closing-kafka.md.
+        /// Go on even if the source cannot be made to refuse writes
+        #[arg(long, conflicts_with = "force")]
+        leave_source_open: bool,
     },
-    /// At a former source: let the topics that a promotion has closed take writes and commits again
+    /// Let the topics that a promotion has closed take writes again: those of --from, or else those of this cluster
     Reopen,
 }
 
@@ -161,10 +166,11 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                 if verdict.differences.is_empty() { Ok(()) } else { Err(Exit(1).into()) }
             }
             Some(Action::Reopen) => {
-                let opened = target.reopen(&options.selection).await?;
+                let source = if from.from.is_empty() { target.clone() } else { from.open().await? };
+                let opened = source.reopen(&target, &options.selection).await?;
                 format.show(&opened, |topics| format!("Opened {}.", count(topics.len(), "topic")))
             }
-            Some(Action::Promote { wait, force, yes }) => {
+            Some(Action::Promote { wait, force, yes, leave_source_open }) => {
                 let promoted = if force {
                     if !yes {
                         eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted.");
@@ -173,7 +179,7 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                     promote_by_force(&target, &options.selection, |words| eprintln!("{words}")).await?
                 } else {
                     let mut mirror = mirror().await.context("nothing was promoted; if the source is gone, add --force")?;
-                    mirror.promote(Duration::try_from(wait)?, |words| eprintln!("warning: {words}")).await?
+                    mirror.promote(Duration::try_from(wait)?, leave_source_open, |words| eprintln!("warning: {words}")).await?
                 };
                 format.show(&promoted, |topics| format!("Promoted {}. Producers may write here now.", count(topics.len(), "topic")))
             }
