@@ -67,7 +67,9 @@ fn a_backup_has_each_transaction_whole_with_its_offsets_or_not_at_all() {
     drop(billing);
     for backup in 1..=4 {
         let restored = Cluster::of(1);
-        restored.shell(&format!("shoal restore --consumers-restarted --from {store} --backup {backup} --copies 1"));
+        restored.shell(&format!(
+            "shoal restore --consumers-restarted --from {store} --backup {backup} --copies 1"
+        ));
         // This comes behind whatever transaction was open.
         restored.shell("for p in 0 1 2; do echo end | shoal produce invoices -p $p; done");
         let invoices =

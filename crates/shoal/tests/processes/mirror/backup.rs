@@ -150,7 +150,10 @@ fn backups_share_objects_and_a_damaged_one_is_never_restored() {
     terminal.run("shoal topic delete trips --yes");
     terminal.refuses("shoal restore --exclude fares", "has topics of its own");
     terminal.refuses("shoal restore --consumers-restarted --topics trips --backup 1", "has no backup \"1\"");
-    terminal.says("shoal restore --consumers-restarted --topics trips --backup 2 --json", "\"start\":0,\"end\":200");
+    terminal.says(
+        "shoal restore --consumers-restarted --topics trips --backup 2 --json",
+        "\"start\":0,\"end\":200",
+    );
     assert_eq!(terminal.run("shoal consume trips"), terminal.run("seq 200"));
     terminal.says("shoal group describe dispatch --json", "\"committed\":150");
     terminal.refuses("shoal restore --consumers-restarted --topics trips", "has been restored before");
@@ -163,11 +166,15 @@ fn backups_share_objects_and_a_damaged_one_is_never_restored() {
     has(&told, &format!("warning: {damaged}"));
     has(&told, &format!("error: cannot copy {damaged}"));
     terminal.refuses("echo early | shoal produce trips", "shoal mirror promote");
-    terminal.refuses(&format!("rm {second}\nshoal restore --consumers-restarted --topics trips"), "is missing");
+    terminal
+        .refuses(&format!("rm {second}\nshoal restore --consumers-restarted --topics trips"), "is missing");
     terminal.run(&format!("cp sound {second}\nshoal restore --consumers-restarted --topics trips"));
     assert_eq!(terminal.run("shoal consume trips"), terminal.run("seq 300"));
 
     terminal.run("shoal backup --full --keep 1");
     assert_eq!(objects().lines().count(), 1);
-    terminal.refuses("sed -i s/trips/traps/ store/backups/*\nshoal restore --consumers-restarted --topics trips", "it is damaged");
+    terminal.refuses(
+        "sed -i s/trips/traps/ store/backups/*\nshoal restore --consumers-restarted --topics trips",
+        "it is damaged",
+    );
 }
