@@ -9,6 +9,7 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, ConfigResource, NewPartitions, NewTopic
 from shoal_rig.codec import about, batch, blob, pack
 from shoal_rig.shell import until
+from support.standbys import take_over
 from support.commands import addresses, do
 from support.groups import commit, committed
 from support.kafka import KAFKA, start_kafka
@@ -223,7 +224,7 @@ def standby_is_promoted_by_force(cluster):
     cluster.end(1, 2, 3)
     if second.cli(f"mirror status --json --from {source}").returncode != 1:
         return "the status does not exit with 1"
-    do(second, "mirror promote --force --yes")
+    take_over(second)
     assert second.write("t", batch(b"k", b"new"))
     if (offset := committed(servers(second))[0]) > 11:
         return f"the group is at {offset}, and would miss records"
