@@ -1,5 +1,7 @@
 # A standby keeps two commits
 
+Release 0.5.0 has [replaced this](mirror-terms.md).
+
 ## The problem
 
 A group that moves needs its newest commit. A forced promotion needs the last one whose output has been copied. With room for one, the mirror guessed

@@ -1,12 +1,6 @@
 # group-that-moves-without-a-mirror-loses-its-place
 
-**Status:** open, tried. **Kind:** A.
-
-**What is left:** A group that moves while no mirror runs finds its last safe commit, or none.
-
-**Met:** in one fault.
-
-**Test:** `group-that-moves-without-a-mirror-loses-its-place`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** reading, while its neighbours were fixed.
 
@@ -23,4 +17,4 @@ Both ways were built, and run against the case.
 
 No answer can let the case hold. The standby's disks and the group's requests are the same whether the source has a commit of 40, of 70 or none, so no answer is right for all three. Only a refusal is never wrong.
 
-The guide says to move a group only while the mirror runs.
+**The fix.** It is the refusal, with [terms and cuts](../mirror-terms.md). A group waits for a cut, `shoal status` says so, and `shoal mirror release-group` exempts one that belongs to the standby. The case `group-that-moves-without-a-mirror-loses-its-place` now starts the mirror again, and demands the place.

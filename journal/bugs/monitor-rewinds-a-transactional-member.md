@@ -1,12 +1,6 @@
 # monitor-rewinds-a-transactional-member
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** If a group starts at a standby before a forced promotion, and a monitor asks for its commit by partition before its first commit there, the promotion takes it back, and it repeats that work.
-
-**Met:** in rare faults.
-
-**Test:** `monitor-rewinds-a-transactional-member`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check of the fixes.
 
@@ -15,4 +9,4 @@
 **The cause.** The standby remembers only the last connection that got the safe offset (`groups/src/offsets/copies.rs`). Transactions are held to that since the fix of [monitor-hides-a-moved-transactional-group](monitor-hides-a-moved-transactional-group.md).
 We kept that fix, since skipped work is worse than work that is repeated with a notice.
 
-**A fix to try:** Remember several connections.
+**The fix.** With [terms and cuts](../mirror-terms.md), reading a commit changes nothing, and a member that starts early waits for the promotion. See the case `monitor-rewinds-a-transactional-member`.

@@ -1,12 +1,6 @@
 # old-standby-keeps-an-outdated-commit
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** Before cluster version 11, if a running group goes back while its output lags, a forced promotion leaves it at its old commit, and it skips work.
-
-**Met:** in rare faults.
-
-**Test:** `old-standby-keeps-an-outdated-commit`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the fixes.
 
@@ -14,4 +8,4 @@
 
 **The cause.** Where a standby keeps one commit, `Trailing::write` writes nothing for a running group of which it knows no safe one, even if the group has gone back.
 
-**Not tried,** for lack of time. The mirror could write the log's start then.
+**The fix.** The new commands refuse a standby below cluster version 12. With [terms and cuts](../mirror-terms.md), one that has been raised has no cut, so a forced promotion refuses until it gets one. See the case `old-standby-keeps-an-outdated-commit`. [A seek after the last cut](seek-after-the-last-cut-is-lost.md) is a limit.

@@ -1,12 +1,6 @@
 # safe-commit-outlives-its-outputs-copy
 
-**Status:** open, no time. **Kind:** A.
-
-**What is left:** If an output's copy is deleted, and the source is lost before it has been copied again, a forced promotion skips that work and ends with 0.
-
-**Met:** in rare faults.
-
-**Test:** `safe-commit-outlives-its-outputs-copy`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of the fixes.
 
@@ -14,4 +8,4 @@
 
 **The cause.** A copy that is made again holds back only the commits that still wait for a horizon, not those that are safe already.
 
-**Not tried,** for lack of time. A doubt on a new copy, until it reaches the source's end, would make the promotion say so. A whole fix lowers the safe commits.
+**The fix.** With [terms and cuts](../mirror-terms.md), deleting a copy voids the cut that named it. A forced promotion then refuses, and with `--accept-loss` takes the groups to the start. See the case `safe-commit-outlives-its-outputs-copy`.

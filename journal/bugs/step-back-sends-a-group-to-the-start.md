@@ -1,12 +1,6 @@
 # step-back-sends-a-group-to-the-start
 
-**Status:** open, tried. **Kind:** B.
-
-**What is left:** If a group steps back while the mirror restarts and its output lags, a forced promotion takes it to the log's start.
-
-**Met:** in rare faults.
-
-**Test:** `step-back-sends-a-group-to-the-start`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the fixes.
 
@@ -15,3 +9,5 @@
 **The cause.** A regression of [stale-safe-commit](stale-safe-commit.md). A mirror that knew no safe commit compared the source's with the standby's newest, not with its safe one.
 
 **What failed.** Comparing with the standby's safe commit made the case hold. But a group that had gone far back unseen, and then stood between its safe and its newest commit, could skip work. Repeated work is the lesser harm, so that was not kept.
+
+**The fix.** With [terms and cuts](../mirror-terms.md) there is one commit, that of the last cut. See the case `step-back-sends-a-group-to-the-start`.

@@ -123,8 +123,10 @@ fn encoded_parts(layouts: &str) -> Vec<(&str, Vec<&str>)> {
 }
 
 /// The first is read as `Owned`, and a `Subject` is only hashed. The others are only ever JSON.
-const WITHOUT_BYTES: [&str; 5] = [
+const WITHOUT_BYTES: [&str; 7] = [
     "metadata::Borrowed",
+    "metadata::CopiesView",
+    "metadata::CopyView",
     "metadata::QuorumStatus",
     "metadata::Subject",
     "metadata::VoterStatus",

@@ -1,0 +1,15 @@
+# position-without-an-epoch-skips-new-records
+
+**Status:** limit. **Kind:** A.
+
+**What is left:** After a restore or a forced promotion, a program that keeps its old position without its leader epoch, although the operator has confirmed that all were reset, misses the new records before that position.
+
+**Met:** in rare faults.
+
+**Two histories:** A topic is restored to 100 records, and gets 100 more. One consumer reads those up to 150, and commits 150. Another had read up to 150 before the loss, and commits 150 now, or fetches from there. Without a leader epoch, both send the same bytes.
+
+**Test:** `position-without-an-epoch-skips-new-records`, `an_old_place_without_its_epoch_passes_once_the_log_has_regrown`.
+
+**Found by:** reasoning, as the rest of [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md).
+
+While the log is still shorter than such a commit, it is taken back to the copied end. A gap in the offsets would end this limit, and [was turned down](../mirror-terms.md).
