@@ -49,7 +49,7 @@ For clients, a new partition begins above every epoch of a deleted one. An elect
 
 ## What it costs
 
-- About 20 bytes of each checkpoint for a reign. A log keeps 1,000 whose records are all deleted.
+- About 20 bytes of each checkpoint for a reign. A log keeps 1,000 whose records are all deleted, and [all of them while a broker is away](deletions-kept-twice.md).
 - A few bytes in a session's opening for each uncommitted batch. A follower that is out of sync, or whose tail is not in memory, takes one more round trip and a read at each end.
 - Nothing on the path of a write. The effect on a failover's time was not measured by itself.
 - The change added 927 lines and deleted 789, with its tests.

@@ -12,7 +12,7 @@ If the voters went back to before a move, and every broker that knew better was 
 **Why that is enough.** A write is acknowledged by two brokers, in two racks where there are three. If the unheard are one broker or one such rack, one of the two has been heard.
 It remembers the move, so the alarm is raised, and then every election waits for everybody. If that one has gone back too, [nothing that is up can tell](bugs/voters-go-back-beside-one-dead-machine.md).
 
-The rule is `Image::unheard_could_hold`. It goes by the copies and the racks on record, which are the old ones. It needs no new record, so it holds at cluster version 11.
+The rule is `Image::unheard_could_hold`. It goes by the copies and the racks on record, which are the old ones. A partition that is moving to or from a single copy counts as one. It needs no new record, so it holds at cluster version 11.
 
 ## Where this differs from the proposal
 

@@ -1,19 +1,19 @@
 # deletion-that-no-replica-reports-is-forgotten
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** A forced leader may serve deleted values or records if no replica that knows better is up. Records that were given up return if the metadata goes back.
-
-**Met:** in rare faults.
-
-**Test:** `a_record_that_was_given_up_stays_so_when_the_metadata_goes_back`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0, by reading.
 
-It is what [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md) left. A promise to compact is only in the logs, a floor reaches back over eight unvouched elections, and a skip is only in the metadata.
+**How it showed.** It is what [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md) left. Three scripts show it on 0.4.0's code.
 
-**A fix to try:** Keep skips in the logs, as a tier's start is.
+- A record was given up, and a disk that had it was mounted late. Once all metadata had gone back, the two copies served different records.
+- A replica was away for a tombstone's whole life, and was then forced to lead alone. It served the values that the others had purged.
+- A replica missed a DeleteRecords and eleven forced elections. Forced to lead, it served all ten deleted records.
 
-**What was tried.** One of three replicas, among five brokers, was stopped while DeleteRecords took 60 of 100 records. The other two were then stopped, or in a second run killed, and it was forced to lead. It served no deleted record. A missed compaction and many elections were not tried.
+**The cause.** A skip was only in the metadata, a promise to compact was only in the logs, and a floor reached back over only eight unvouched elections.
 
-**How it shows.** In the test a record is given up, and a disk that has it is mounted late. Once all metadata has gone back, the two copies serve different records.
+**The fix.** From cluster version 12 [a deletion is kept twice, and history is not cut short](../deletions-kept-twice.md). A forced leader that never got a tombstone has lost a write, as its alarm says.
+
+**The tests.** `a_record_that_was_given_up_stays_so_when_the_metadata_goes_back`, `a_late_log_puts_a_forgotten_skip_back_on_record`, `nor_does_a_forced_leader_that_was_away_for_the_tombstones_whole_life` and `a_deletion_reaches_an_absent_replica_however_many_forced_elections_follow`.
+
+**The cost.** While a replica is out of sync, each pass that finds tombstones costs one record of the metadata.

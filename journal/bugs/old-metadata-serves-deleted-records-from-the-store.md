@@ -1,12 +1,6 @@
 # old-metadata-serves-deleted-records-from-the-store
 
-**Status:** partly fixed. **Kind:** B.
-
-**What is left:** If all metadata goes back, and the leader's disk too, deleted records are served from the object store until a follower has told of them. Below cluster version 11 the metadata alone is enough, and they stay.
-
-**Met:** in rare faults.
-
-**Test:** `a_leader_that_has_forgotten_a_deletion_along_with_the_metadata_never_shows_it`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -18,8 +12,10 @@
 
 At first a follower looked only when its metadata changed, which may be before its log has been compared. It now looks then too.
 
+If the leader's disk had gone back too, it still served them until a follower had told of them. From cluster version 12 each log reports that start to the election, and [the entry that names the leader raises it](../deletions-kept-twice.md).
+
 A note in the store would outlast the disks too. But it would outlast a cluster that is reverted with its memory as well, and then delete the records that took those offsets.
 
-**The tests.** The case, `deleted_records_do_not_return_with_old_metadata` and `followers_tell_of_a_deletion_that_the_metadata_and_the_leader_have_forgotten`.
+**The tests.** The case, `deleted_records_do_not_return_with_old_metadata`, `followers_tell_of_a_deletion_that_the_metadata_and_the_leader_have_forgotten` and `a_leader_that_has_forgotten_a_deletion_along_with_the_metadata_never_shows_it`.
 
 **The cost.** One small entry of the write-ahead log each time the start moves.

@@ -10,7 +10,8 @@
 
 **Found by:** an independent check of 0.4.0, as the rest of [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md).
 
-**The two histories.** In one, the power fails, and machine A does not return. In the other, a partition first moves to A and broker 0 and takes a write, and after the power cut every disk but A's is put back to before the move.
-All that run hold the same bytes in both. The first must serve, since [one dead machine must not stop the cluster](../waiting-for-a-later-isr.md). Brokers that joined after the snapshot are on no list, so nothing could wait for any number of them.
+**Two histories:** In one, the power fails, and machine A does not return. In the other, a partition first moves to A and broker 0 and takes a write, and after the power cut every disk but A's is put back to before the move. All that run hold the same bytes in both, and the first must serve, since one dead machine must not stop the cluster.
+
+[The rule](../waiting-for-a-later-isr.md) waits for any more than that. Brokers that joined after the snapshot are on no list, so nothing could wait for any number of them.
 
 **What does happen.** The test plays both. The old replicas lead at once. In the second history A's return raises the alarm of lost decisions, and A sets its records aside.

@@ -110,6 +110,18 @@ impl Parts {
                     reports.into_iter().map(|(report, last_epoch)| LogReport { last_epoch, ..report });
                 self.reports.hear(draft, from, &Vec::from_iter(whole))
             }
+            Request::ReportLogsAndDeletions { logs, skips } => {
+                election_histories::recall_skips(draft, &skips);
+                let whole = logs.into_iter().map(|(report, last_epoch, tier_start)| LogReport {
+                    last_epoch,
+                    tier_start,
+                    ..report
+                });
+                self.reports.hear(draft, from, &Vec::from_iter(whole))
+            }
+            Request::RecordPromises(promises) => {
+                election_histories::record_promises(draft, from.id, &promises)
+            }
             Request::ReportRepaired(repaired) => disks::hear_repaired(draft, from.id, repaired),
             Request::ReportDamage(damaged) => {
                 in_sync::distrust(draft, &self.reports, &mut self.distrusted, from.id, &damaged)

@@ -243,6 +243,10 @@ impl<'a> Draft<'a> {
     pub fn edit_election_history(&mut self, id: PartitionId, edit: impl FnOnce(&mut ElectionHistory)) {
         let mut election_history = self.image.election_history(id).cloned().unwrap_or_default();
         edit(&mut election_history);
+        // A broker of 0.4.0 sums up only one at a take-over, so it must never find more.
+        if self.image.version < shoal_base::Version::V12 {
+            election_history.sum_up_old_recoveries();
+        }
         if self.image.election_history(id) != Some(&election_history) {
             self.push(Record::ElectionHistoryChanged(id, Box::new(election_history)));
         }

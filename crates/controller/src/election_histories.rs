@@ -1,7 +1,9 @@
 //! What brokers tell of the logs that a partition's election history is about.
 
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId};
-use shoal_metadata::LogReport;
+use std::slice;
+
+use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId};
+use shoal_metadata::{ElectionHistory, LogReport, Skip};
 
 use crate::draft::Draft;
 
@@ -31,5 +33,35 @@ pub fn recall_promise(draft: &mut Draft, id: PartitionId, winner: &LogReport, re
     let forgotten = forgotten.max(on_record.min(winner.end));
     if forgotten != on_record {
         draft.edit_election_history(id, |election_history| election_history.forgotten_promise = forgotten);
+    }
+}
+
+/// Binds every later leader, also a forced one that was away while the tombstones aged.
+pub fn record_promises(draft: &mut Draft, leader: BrokerId, promises: &[(PartitionId, LeaderEpoch, Offset)]) {
+    for &(id, epoch, before) in promises {
+        if draft.image().partition(id).is_some_and(|it| it.leader == Some(leader) && it.epoch == epoch) {
+            draft.edit_election_history(id, |it| it.forgotten_promise = it.forgotten_promise.max(before));
+        }
+    }
+}
+
+/// Any log is believed. A skip names its records' epochs, so it hides none of another history.
+pub fn recall_skips(draft: &mut Draft, skips: &[(PartitionId, Skip)]) {
+    for (id, skip) in skips {
+        let image = draft.image();
+        if image.partition(*id).is_some()
+            && image.forgotten_skips(*id, slice::from_ref(skip)).next().is_some()
+        {
+            draft.edit_election_history(*id, |election_history| election_history.add_skip(skip.clone()));
+        }
+    }
+}
+
+pub fn sum_up(draft: &mut Draft, id: PartitionId) {
+    let image = draft.image();
+    if image.election_history(id).is_some_and(ElectionHistory::has_old_recoveries)
+        && image.may_forget_history(id)
+    {
+        draft.edit_election_history(id, ElectionHistory::sum_up_old_recoveries);
     }
 }

@@ -7,7 +7,7 @@ use shoal_metadata::{Image, InSyncProposal, Partition, ReplicaState};
 use crate::draft::Draft;
 use crate::leadership::{self, Tally};
 use crate::recovery::Reports;
-use crate::{disks, words};
+use crate::{disks, election_histories, words};
 
 pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
     let Some(before) = subject(draft.image(), leader, proposal).cloned() else { return };
@@ -27,6 +27,7 @@ pub fn change(draft: &mut Draft, leader: Sender, proposal: &InSyncProposal) {
     }
     // Also when refused: the new version tells the leader that this proposal can never take effect.
     draft.change(proposal.partition, &before, after);
+    election_histories::sum_up(draft, proposal.partition);
 }
 
 /// The partition, unless the proposal is out of date.

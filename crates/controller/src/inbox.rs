@@ -94,6 +94,8 @@ impl Inbox {
             Request::RaiseFloors(deleted) => deleted.len(),
             Request::ReportDropped(dropped) => dropped.len(),
             Request::ReportLogsAndEpochs(reports) => reports.len(),
+            Request::ReportLogsAndDeletions { logs, skips } => logs.len() + skips.len(),
+            Request::RecordPromises(promises) => promises.len(),
             Request::ReportLogs(reports) => reports.len(),
             Request::ReportDamage(damaged) | Request::ReportRepaired(damaged) => damaged.len(),
             Request::ReportOwedCompactions(owed) => owed.len(),

@@ -77,7 +77,7 @@ impl Reports {
             if shortest.is_none_or(|shortest| self.waited(draft, id) < shortest) {
                 continue;
             }
-            if before.lowest_min_isr() <= held_by_unheard
+            if before.smallest_isr() <= held_by_unheard
                 && !absentees::excuses_silence(draft, self.waited(draft, id))
             {
                 mark!("controller: an election waits for unheard brokers that could hold a later ISR");

@@ -356,6 +356,10 @@ impl Image {
             let version = partition.version.wrapping_add(LEAP);
             let mut election_history = self.election_history(id).cloned().unwrap_or_default();
             election_history.add_take_over(epoch);
+            // Brokers of 0.4.0 apply the same entry, and must build the same image.
+            if self.version < Version::V12 {
+                election_history.sum_up_old_recoveries();
+            }
             let changed = Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() });
             [changed, Record::ElectionHistoryChanged(id, Box::new(election_history))]
         };

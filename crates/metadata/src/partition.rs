@@ -137,6 +137,11 @@ impl Partition {
             .map(|replica| replica.broker)
     }
 
+    /// The same as [`Self::lowest_min_isr`], now or once any reassignment is over.
+    pub fn smallest_isr(&self) -> usize {
+        self.lowest_min_isr().min(self.destination().count().max(1))
+    }
+
     /// The fewest replicas that must hold a write: two, unless the partition has a single copy.
     pub fn lowest_min_isr(&self) -> usize {
         self.replicas

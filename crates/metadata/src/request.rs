@@ -91,13 +91,31 @@ pub enum Request {
     ReportLogsAndEpochs(Vec<(LogReport, Option<LeaderEpoch>)>),
     /// From cluster version 11.
     RecallConfigs(crate::RecalledConfigs),
+    /// From cluster version 12, in place of [`Self::ReportLogs`].
+    ReportLogsAndDeletions {
+        /// Each comes with its [`LogReport::last_epoch`] and [`LogReport::tier_start`].
+        logs: Vec<(LogReport, Option<LeaderEpoch>, Offset)>,
+        /// Those that the sender's logs remember, and its metadata lacks.
+        skips: Vec<(PartitionId, Skip)>,
+    },
+    /// From cluster version 12. The sender leads these in these epochs, and a replica that is out of sync has yet to
+    /// promise to compact this far. The tombstones age once the promise is on record.
+    RecordPromises(Vec<(PartitionId, LeaderEpoch, Offset)>),
 }
 
 impl Request {
-    pub fn of_log_reports(reports: Vec<LogReport>, version: Version) -> Self {
-        match version >= Version::V11 {
-            true => Self::ReportLogsAndEpochs(reports.into_iter().map(|it| (it, it.last_epoch)).collect()),
-            false => Self::ReportLogs(reports),
+    pub fn of_log_reports(
+        reports: Vec<LogReport>,
+        skips: Vec<(PartitionId, Skip)>,
+        version: Version,
+    ) -> Self {
+        let reports = reports.into_iter();
+        match version >= Version::V12 {
+            true => Self::ReportLogsAndDeletions {
+                logs: reports.map(|it| (it, it.last_epoch, it.tier_start)).collect(),
+                skips,
+            },
+            false => Self::ReportLogsAndEpochs(reports.map(|it| (it, it.last_epoch)).collect()),
         }
     }
 
@@ -119,6 +137,7 @@ impl Request {
             | Self::ReportRefusals { .. }
             | Self::ReportFrames(_)
             | Self::RecallConfigs(_)
+            | Self::RecordPromises(_)
             | Self::ReportOwedCompactions(_)
             | Self::Tiering(_)
             | Self::ReportDropped(_) => true,
@@ -179,6 +198,8 @@ pub struct LogReport {
     pub was_trusted: bool,
     /// The last epoch in its history. A copy that is catching up has that before it has a stamp.
     pub last_epoch: Option<LeaderEpoch>,
+    /// The log start offset of a tiered partition, as far as this log has seen it rise.
+    pub tier_start: Offset,
 }
 
 shoal_base::stored_form! {
@@ -193,7 +214,7 @@ shoal_base::stored_form! {
         committed_within: Option<Reach>,
         was_trusted: bool,
     }
-    without last_epoch
+    without last_epoch, tier_start
 }
 
 impl LogReport {

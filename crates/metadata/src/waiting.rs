@@ -41,7 +41,7 @@ impl Image {
         unheard.into_iter().flatten().copied()
     }
 
-    /// The largest [`Partition::lowest_min_isr`] for which lost decisions could have put a whole ISR on the unheard brokers.
+    /// The largest [`Partition::smallest_isr`] for which lost decisions could have put a whole ISR on the unheard brokers.
     /// The old replicas of such a partition would give its offsets out again, so they elect no leader.
     ///
     /// An ISR of two is not on one broker, nor in one rack of three or more. So one dead machine or rack stops only the
@@ -64,7 +64,7 @@ impl Image {
         }
         let held = self.unheard_could_hold();
         let waiting =
-            self.partitions().filter(|(_, it)| it.leader.is_none() && it.lowest_min_isr() <= held).count();
+            self.partitions().filter(|(_, it)| it.leader.is_none() && it.smallest_isr() <= held).count();
         let is_absent = |&broker: &BrokerId| self.broker_state(broker).is_some_and(BrokerState::is_absent);
         for broker in self.unheard().iter().copied().filter(|it| waiting > 0 && is_absent(it)) {
             counts.entry(broker).and_modify(|it| *it = waiting.max(*it)).or_insert(waiting);
@@ -116,7 +116,7 @@ impl Image {
             )
         } else if up.is_empty() {
             format!("waiting for {} to return: no in-sync replica is up", list(&down, "or"))
-        } else if awaited.is_empty() && partition.lowest_min_isr() <= self.unheard_could_hold() {
+        } else if awaited.is_empty() && partition.smallest_isr() <= self.unheard_could_hold() {
             let unheard = list(&Vec::from_iter(self.unheard().iter().copied()), "and");
             format!("waiting to hear from {unheard} since the blackout: the partition may have moved there")
         } else if awaited.is_empty() {

@@ -235,6 +235,7 @@ impl DataPlane {
                 self.outputs.push(DataOutput::Control(health_check));
                 let reports = replicas.unreported_set_aside().into_iter().chain(replicas.unreported_damage());
                 let reports = reports.chain(replicas.unreported_cramped_log());
+                let reports = reports.chain(replicas.unreported_skips());
                 let reports = reports.chain(replicas.unreported_frames()).chain(of_old_logs);
                 self.outputs.extend(reports.map(FromData::Ask).map(DataOutput::Control));
                 if self.has_floating_ip {

@@ -64,7 +64,13 @@ fn lacks_uploads(cx: &Context, id: PartitionId, parting: Parting) -> bool {
 /// dealt with when the two logs are compared.
 pub fn delete_before(cx: &mut Context, id: PartitionId, start: Offset) {
     let start = doubted_from(cx, id).map_or(start, |from| from.min(start));
+    raise_start(cx, id, start);
+}
+
+/// The reigns of deleted records stay for as long as some log may have to be compared with them.
+pub fn raise_start(cx: &mut Context, id: PartitionId, start: Offset) {
     cx.store.raise_start(id, start);
+    cx.store.forget_old_reigns(id, || cx.image.may_forget_history(id));
 }
 
 /// The leader has all that the log holds, so no earlier election casts doubt on it any more.

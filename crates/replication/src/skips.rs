@@ -1,13 +1,14 @@
 //! No record is given up until the metadata says so, and from then on no copy serves it.
 //!
 //! The leader asks for a [`Skip`], and only then puts empty batches in the place of those records. A copy that still has
-//! them keeps them, but its readers get an empty batch too.
+//! them keeps them, but its readers get an empty batch too. Each log keeps the skips as well, in case the metadata goes back.
 
 use std::cmp::Reverse;
 use std::ops::Range;
 
 use shoal_base::{Batch, Offset, PartitionId};
 use shoal_metadata::Skip;
+use shoal_storage::Log;
 
 use crate::context::{Asked, Context};
 use crate::timeouts::ASK_AGAIN_AT_LEISURE;
@@ -75,8 +76,26 @@ impl Context {
         })
     }
 
+    /// Those that the log remembers, and the metadata lacks.
+    pub fn forgotten_skips(&self, id: PartitionId) -> impl Iterator<Item = (PartitionId, Skip)> {
+        let remembered = self.store.log(id).map_or(&[][..], Log::skips);
+        self.image.forgotten_skips(id, remembered).map(move |skip| (id, skip.clone()))
+    }
+
+    /// Writes the metadata's skips to the log. Returns whether the log has others, of which the controller must be told.
+    pub fn keep_skips(&mut self, id: PartitionId) -> bool {
+        let forgotten = Vec::from_iter(self.forgotten_skips(id).map(|(_, skip)| skip));
+        self.store.set_skips(id, [self.image.skips(id), &forgotten].concat());
+        !forgotten.is_empty()
+    }
+
+    pub fn has_skips(&self, id: PartitionId) -> bool {
+        !self.image.skips(id).is_empty() || !self.log(id).skips().is_empty()
+    }
+
     /// To be done to whatever is read for a client.
-    pub fn hide_skipped<'a>(&self, id: PartitionId, batches: impl IntoIterator<Item = &'a mut Batch>) {
-        Skip::hide(self.image.skips(id), batches);
+    pub fn hide_skipped(&self, id: PartitionId, batches: &mut [Batch]) {
+        Skip::hide(self.image.skips(id), &mut *batches);
+        Skip::hide(self.log(id).skips(), batches);
     }
 }

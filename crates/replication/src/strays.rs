@@ -11,7 +11,7 @@ use shoal_base::{Moment, PartitionId, mark};
 use shoal_metadata::Request;
 use shoal_storage::Certainty;
 
-use crate::asks::report_of;
+use crate::asks::{report_of, request_with};
 use crate::context::Context;
 use crate::fingerprints::Fingerprints;
 use crate::inquiry::Inquiries;
@@ -93,10 +93,7 @@ impl Strays {
         };
         let reports = Vec::from_iter(self.removed_at.keys().filter_map(report));
         let dropped = (!dropped.is_empty()).then_some(Request::ReportDropped(dropped));
-        dropped
-            .into_iter()
-            .chain((!reports.is_empty()).then(|| Request::of_log_reports(reports, cx.image.version)))
-            .collect()
+        dropped.into_iter().chain((!reports.is_empty()).then(|| request_with(cx, reports))).collect()
     }
 
     /// The log has a replica again.

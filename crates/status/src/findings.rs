@@ -230,7 +230,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
         let leaderless = from.image.partitions().filter(|(_, partition)| partition.leader.is_none());
         let held = from.image.unheard_could_hold();
         let (only_awaits, id) = leaderless
-            .map(|(id, it)| (it.lowest_min_isr() <= held || !from.image.awaited_by(it).is_empty(), id))
+            .map(|(id, it)| (it.smallest_isr() <= held || !from.image.awaited_by(it).is_empty(), id))
             .min()
             .expect("it was counted");
         let (name, why) = (words::partitions(from.image, &[id]), from.image.waiting_for(id));

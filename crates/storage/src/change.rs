@@ -1,7 +1,7 @@
 //! What the WAL records. A live store and a recovering one apply the very same changes.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId, Version};
+use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId, Skip, Version};
 
 use crate::log::{FirstChecksum, History, Label, PastProducers, Provenance, SharedTransactions, Transferred};
 
@@ -58,6 +58,8 @@ pub(crate) enum Change {
     TierStart(Offset),
     /// Since version 11: the log's start, while it [is newly tiered](crate::Log::is_newly_tiered).
     UntieredStart(Option<Offset>),
+    /// Since version 12: sets [`Log::skips`](crate::Log::skips).
+    Skips(Vec<Skip>),
 }
 
 impl Change {
@@ -86,6 +88,7 @@ impl Change {
             Self::Adopt(transferred) => transferred.bytes(),
             Self::Restart { past, .. } => past.bytes(),
             Self::Checksums(checksums) => size_of_val(&**checksums) as u64,
+            Self::Skips(skips) => size_of_val(&**skips) as u64,
             Self::Expect(history) => history.bytes(),
             Self::Transactions(transactions, _) => transactions.get().bytes(),
             Self::AdoptWith(transferred, transactions) => transferred.bytes() + transactions.get().bytes(),

@@ -48,6 +48,9 @@ pub(crate) struct Checkpoint {
     /// Since version 11, of the logs that have deleted records and were then tiered, until their tiers meet them.
     #[serde(deserialize_with = "or_default")]
     pub untiered_starts: Vec<(PartitionId, Offset)>,
+    /// Since version 12, of the logs whose partitions have given records up.
+    #[serde(deserialize_with = "or_default")]
+    pub skips: Vec<(PartitionId, Vec<shoal_base::Skip>)>,
 }
 
 impl Checkpoint {
@@ -66,6 +69,7 @@ impl Checkpoint {
         tier_starts: Vec::new(),
         fingerprints: Vec::new(),
         untiered_starts: Vec::new(),
+        skips: Vec::new(),
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.

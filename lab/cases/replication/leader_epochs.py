@@ -185,7 +185,7 @@ def hand_over(cluster, replicas):
         ask(replicas[0], 43, 0, about("t", pack("i", 5000)))
 
 
-@case(fails="nothing is lost, and there is an alarm")
+@case
 def very_old_log_raises_a_false_alarm(cluster):
     """A follower is away while 1,100 leaders each take a record, all are deleted, and a voter takes over, which loses
     nothing. In the control there are 100 leaders."""

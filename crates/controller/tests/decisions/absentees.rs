@@ -40,6 +40,7 @@ fn report(world: &World, end: i64) -> LogReport {
         end,
         committed_within: None,
         last_epoch: None,
+        tier_start: 0,
         was_trusted: false,
     }
 }

@@ -136,6 +136,7 @@ impl Chaos {
                 end,
                 committed_within: None,
                 last_epoch: None,
+                tier_start: 0,
                 was_trusted: false,
             }
         });

@@ -186,6 +186,7 @@ fn a_winner_is_bound_to_compact_as_far_as_any_other_had_promised() {
                 end,
                 committed_within: None,
                 last_epoch: None,
+                tier_start: 0,
                 was_trusted: false,
             };
             world.send(broker, Request::ReportLogs(vec![report]));
@@ -216,6 +217,7 @@ fn a_promise_that_was_recalled_outlasts_later_elections() {
                         end,
                         committed_within: None,
                         last_epoch: None,
+                        tier_start: 0,
                         was_trusted: false,
                     };
                     world.send(broker, Request::ReportLogs(vec![report]));
@@ -242,6 +244,7 @@ fn a_report_dies_with_its_epoch_and_with_its_process() {
         end: 0,
         committed_within: None,
         last_epoch: None,
+        tier_start: 0,
         was_trusted: false,
     };
     world.send(3, Request::ReportLogs(vec![early]));
@@ -429,6 +432,7 @@ fn a_damaged_log_does_not_yield_to_a_blank_one() {
             end,
             committed_within: None,
             last_epoch: None,
+            tier_start: 0,
             was_trusted: false,
         };
         world.send(broker, Request::ReportLogs(vec![report]));
@@ -575,6 +579,7 @@ fn a_forced_leader_is_bound_by_what_the_others_have_deleted_and_promised() {
                 end,
                 committed_within: None,
                 last_epoch: None,
+                tier_start: 0,
                 was_trusted: false,
             };
             world.send(broker, Request::ReportLogs(vec![report]));

@@ -314,6 +314,7 @@ impl World {
             end,
             committed_within: None,
             last_epoch: None,
+            tier_start: 0,
             was_trusted: false,
         };
         self.send(from, Request::ReportLogs(vec![report]));

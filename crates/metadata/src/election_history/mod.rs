@@ -2,7 +2,8 @@
 //! replica that was removed.
 //!
 //! Whether a log has parted from its leader's is found by comparing the two. This is for what must be decided before
-//! that. The latest recoveries are known one by one. Of older ones there is only a summary, which casts more doubt.
+//! that. Recoveries are known one by one until [every log has been compared](Image::may_forget_history). Of all but the
+//! latest there is then only a summary, which casts more doubt.
 
 mod stored;
 #[cfg(test)]
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, Skip};
 
-use crate::Image;
+use crate::{Broker, Image, Replica, ReplicaState};
 
 const RECOVERIES_KEPT: usize = 8;
 const SKIPS_KEPT: usize = 1000;
@@ -35,7 +36,7 @@ pub struct ElectionHistory {
     pub stand_ins: BTreeMap<BrokerId, BrokerId>,
     /// Oldest first. None covers another.
     skips: Vec<Skip>,
-    /// The promise to compact that the winner of an election had forgotten, or zero. Every leader since has those
+    /// A promise to compact that some replica may have forgotten or missed, or zero. Every leader since has those
     /// records, and makes it again. An override or a take-over leaves only as much of it as is sure to be of the same history.
     pub forgotten_promise: Offset,
 }
@@ -101,8 +102,16 @@ impl ElectionHistory {
             self.forgotten_promise = self.forgotten_promise.min(recovery.parts_from());
         }
         self.recoveries.push((epoch, recovery));
-        if self.recoveries.len() > RECOVERIES_KEPT {
-            let (began, oldest) = self.recoveries.remove(0);
+    }
+
+    pub fn has_old_recoveries(&self) -> bool {
+        self.recoveries.len() > RECOVERIES_KEPT
+    }
+
+    /// Only while [`Image::may_forget_history`].
+    pub fn sum_up_old_recoveries(&mut self) {
+        for (began, oldest) in self.recoveries.drain(..self.recoveries.len().saturating_sub(RECOVERIES_KEPT))
+        {
             let earlier = self.summary.map_or(Offset::MAX, |(_, from)| from);
             self.summary = Some((began, oldest.parts_from().min(earlier)));
         }
@@ -172,6 +181,32 @@ impl ElectionHistory {
 }
 
 impl Image {
+    /// Whether every log of the partition has been compared with its leader's, so that none needs old reigns or recoveries.
+    /// Any broker that is away may hold one, since lost decisions may have given it a replica.
+    pub fn may_forget_history(&self, id: PartitionId) -> bool {
+        let is_trusted = |it: &Replica| it.replica_state == ReplicaState::Trusted;
+        self.partition(id).is_some_and(|it| it.leader.is_some() && it.replicas.iter().all(is_trusted))
+            && !self.has_strays(id)
+            && self.unheard().is_empty()
+            && self.brokers().all(Broker::is_live)
+    }
+
+    /// Whether a broker that is still registered may hold the log of a replica that was removed.
+    pub fn has_strays(&self, id: PartitionId) -> bool {
+        self.strays(id).any(|(broker, _)| self.broker(broker).is_some())
+    }
+
+    /// Of the skips that a log remembers, those that lost decisions have taken with them. A full list may have pushed them out.
+    pub fn forgotten_skips<'a>(
+        &'a self,
+        id: PartitionId,
+        remembered: &'a [Skip],
+    ) -> impl Iterator<Item = &'a Skip> {
+        let known = self.skips(id);
+        let is_forgotten = move |skip: &&Skip| !known.iter().any(|it| it.covers(skip));
+        remembered.iter().filter(is_forgotten).take(SKIPS_KEPT.saturating_sub(known.len()))
+    }
+
     pub fn skips(&self, id: PartitionId) -> &[Skip] {
         self.election_history(id).map_or(&[], ElectionHistory::skips)
     }

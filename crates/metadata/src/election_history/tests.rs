@@ -7,6 +7,7 @@ const ORIGIN: BrokerId = BrokerId(2);
 
 fn add_elections(election_history: &mut ElectionHistory, epochs: std::ops::Range<i32>) {
     epochs.for_each(|n| election_history.add_election(LeaderEpoch(n), Offset::from(n)));
+    election_history.sum_up_old_recoveries();
 }
 
 fn doubts<const N: usize>(

@@ -15,6 +15,7 @@ use shoal_storage::{Cutoffs, Log};
 use super::progress::{Feed, Progress};
 use crate::context::Context;
 use crate::message::{FromLeader, Message, Position};
+use crate::safekeeping::raise_start;
 
 /// Whether a follower that has our log up to `end` may hold a value whose tombstone we can no longer send.
 ///
@@ -79,7 +80,7 @@ impl Deletion {
             all_told &= tell(cx, follower, cutoffs);
         }
         if start <= committed && !followers.iter().any(|follower| holds_up(cx, follower, start)) {
-            cx.store.raise_start(id, start);
+            raise_start(cx, id, start);
         }
         !all_told || cx.log(id).cutoffs() != self.expired
     }

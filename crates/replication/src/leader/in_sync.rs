@@ -81,7 +81,7 @@ impl Leader {
         let is_too_early = cx.now.at < self.predecessors_serve_until(cx);
         self.deletion.review(cx, self.id, &mut self.followers)
             | self.settled_start.review(cx, self.id, self.epoch, &self.followers, asks)
-            | self.tombstones.review(cx, self.id, self.epoch, &mut self.followers, is_too_early)
+            | self.tombstones.review(cx, self.id, self.epoch, &mut self.followers, is_too_early, asks)
     }
 
     pub fn has_long_write_stall(&self, now: Moment) -> bool {

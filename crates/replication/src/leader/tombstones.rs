@@ -7,19 +7,23 @@
 //! - **A trusted follower is asked to compact,** and promises when it has. Its readers then need never wait.
 //! - **Any other must promise at once,** before it is vouched for, since tombstones may have aged without it. If it is
 //!   elected before it has compacted, its readers wait for that.
+//! - **For one that is away, the promise goes on record,** since an operator may force it to lead with no other copy up.
 
-use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId, Version, mark};
 use shoal_metadata::ReplicaState;
 
 use super::progress::{Feed, Progress};
-use crate::context::{AfterSync, Context};
+use crate::asks::Asks;
+use crate::context::{AfterSync, Asked, Context};
 use crate::message::{Compaction, FromLeader, Message};
+use crate::timeouts::ASK_AGAIN_AT_LEISURE;
 
 #[derive(Default)]
 pub struct Tombstones {
     /// How far our own log has promised.
     own_written: Offset,
     pub own_synced: Offset,
+    asked: Asked,
 }
 
 impl Tombstones {
@@ -32,6 +36,7 @@ impl Tombstones {
         epoch: LeaderEpoch,
         followers: &mut [Progress],
         is_too_early: bool,
+        asks: &mut Asks,
     ) -> bool {
         let before = cx.log(id).promised();
         if before == 0 {
@@ -40,13 +45,16 @@ impl Tombstones {
         if std::mem::replace(&mut self.own_written, before) != before {
             cx.after_sync(AfterSync::LeaderPromised(id, epoch, before));
         }
+        let counted = followers.iter().filter(|follower| follower.counts());
+        let promised = counted.map(Progress::promised).fold(self.own_synced, Offset::min);
+        let binding = promised.min(binding_on_all(cx, id, followers));
         if !is_too_early {
-            let counted = followers.iter().filter(|follower| follower.counts());
-            cx.store.age_tombstones(
-                cx.now,
-                id,
-                counted.map(Progress::promised).fold(self.own_synced, Offset::min),
-            );
+            cx.store.age_tombstones(cx.now, id, binding);
+        }
+        let awaits_record = binding.max(cx.log(id).aging_before()) < promised;
+        if awaits_record && self.asked.again_after(cx, ASK_AGAIN_AT_LEISURE) {
+            mark!("replication: a promise goes on record for a replica that is away");
+            asks.promises.push((id, epoch, promised));
         }
         let aging_before = cx.log(id).aging_before();
         let mut is_any_untold = false;
@@ -54,8 +62,18 @@ impl Tombstones {
             let is_binding = follower.replica_state != ReplicaState::Trusted;
             is_any_untold |= !tell(cx, follower, Compaction { before, is_binding, aging_before });
         }
-        is_any_untold || is_too_early && aging_before < before
+        is_any_untold || awaits_record || is_too_early && aging_before < before
     }
+}
+
+/// How far every other log would have to compact, if it were forced to lead.
+fn binding_on_all(cx: &Context, id: PartitionId, followers: &[Progress]) -> Offset {
+    if cx.image.version < Version::V12 {
+        return Offset::MAX;
+    }
+    let of_strays = cx.image.has_strays(id).then_some(0);
+    let promised = followers.iter().map(Progress::promised).chain(of_strays).min().unwrap_or(Offset::MAX);
+    promised.max(cx.image.election_history(id).map_or(0, |it| it.forgotten_promise))
 }
 
 /// Returns false if the follower has yet to be sent the records in question.

@@ -125,6 +125,9 @@ impl Replicas {
         if cx.log(id).label().is_none() {
             cx.store.label(id, Label { uuid: topic.uuid, name: topic.name.clone() });
         }
+        if cx.keep_skips(id) {
+            self.with_forgotten_skips.insert(id);
+        }
         if !self.meet_tier(id, partition) {
             return;
         }

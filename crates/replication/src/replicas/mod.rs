@@ -56,6 +56,8 @@ pub struct Replicas {
     replacements: Replacements,
     verifications: Verifications,
     strays: Strays,
+    /// The logs that may remember skips which the metadata lacks.
+    with_forgotten_skips: std::collections::BTreeSet<PartitionId>,
     inquiries: Inquiries,
     /// Those that have come, with their senders.
     transaction_messages: VecDeque<(BrokerId, TransactionMessage)>,
@@ -91,6 +93,7 @@ impl Replicas {
             replacements: Replacements::default(),
             verifications: Verifications::default(),
             strays: Strays::default(),
+            with_forgotten_skips: Default::default(),
             inquiries: Inquiries::default(),
             transaction_messages: VecDeque::new(),
             contact: Contact::default(),

@@ -93,7 +93,7 @@ impl Replicas {
                 }
             }
         }
-        if !self.cx.image.skips(read.id).is_empty() {
+        if self.cx.has_skips(read.id) {
             let mut batches = Vec::from_iter(span.pieces.drain(..).flat_map(Batches::split));
             self.cx.hide_skipped(read.id, &mut batches);
             span.pieces.extend(batches.into_iter().map(Batches::from));

@@ -95,6 +95,15 @@ impl Replicas {
         self.repairs.unreported(&self.cx, &self.own_registration()?.unreadable)
     }
 
+    /// What to tell the controller, if a log that was late for its election remembers skips that the metadata lacks.
+    pub fn unreported_skips(&mut self) -> Option<Request> {
+        let (cx, ids) = (&self.cx, &mut self.with_forgotten_skips);
+        ids.retain(|&id| self.roles.contains_key(&id) && cx.forgotten_skips(id).next().is_some());
+        let skips = Vec::from_iter(ids.iter().flat_map(|&id| cx.forgotten_skips(id)));
+        (!skips.is_empty() && cx.image.version >= Version::V12)
+            .then_some(Request::ReportLogsAndDeletions { logs: Vec::new(), skips })
+    }
+
     pub fn review_strays(&mut self, now: Now) -> Vec<Request> {
         self.set_time(now);
         self.strays.review(&mut self.cx, &mut self.inquiries)

@@ -64,7 +64,7 @@ impl Replicas {
         self.deletion_reporter.report(&self.cx, outputs);
         self.ask_about_expiries(outputs);
         self.cx.barrier.proposals.note(&self.cx.image, &asks.proposals);
-        outputs.extend(asks.into_requests(self.cx.image.version).map(Output::Ask));
+        outputs.extend(asks.into_requests(&self.cx).map(Output::Ask));
     }
 
     fn review_partition(&mut self, id: PartitionId, asks: &mut Asks) -> bool {

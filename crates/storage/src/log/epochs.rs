@@ -11,7 +11,7 @@ use shoal_base::{Incarnation, LeaderEpoch, Offset, prefetch_value};
 
 use super::Log;
 
-/// So many reigns whose records have all been deleted are remembered. Each takes about 20 bytes of every checkpoint.
+/// So many reigns whose records have all been deleted are remembered, and more while a broker is away. Each takes about 20 bytes of every checkpoint.
 const DELETED_KEPT: usize = 1000;
 
 /// One epoch of one run.
@@ -262,6 +262,10 @@ impl Log {
             earliest,
             latest: unknown.map_or(earliest, |it| it.first_batch.min(other.end).max(earliest)),
         }
+    }
+
+    pub(crate) fn has_old_reigns(&self) -> bool {
+        deleted(&self.state.epochs.0, self.kept_from().min(self.start())) > DELETED_KEPT
     }
 
     /// A replay of the WAL must not do this, since it cannot know what an object store still has.

@@ -61,6 +61,8 @@ pub struct Log {
     pub(crate) untiered_start: Option<Offset>,
     /// The same as recovery would find it. It is kept only until the tier meets the log.
     pub(crate) logged_untiered_start: Option<Offset>,
+    /// They outlast a restart of the log, which may be sent those records again.
+    skips: Vec<shoal_base::Skip>,
     /// The high watermark that recovery would find.
     pub(crate) logged_commit: Offset,
     /// The number of the first checkpoint that has the segments of its last flush.
@@ -159,6 +161,11 @@ impl SavedLog {
 impl Log {
     pub fn label(&self) -> Option<&Label> {
         self.state.label.as_ref()
+    }
+
+    /// What its partition has given up. The metadata has the same, unless it has gone back.
+    pub fn skips(&self) -> &[shoal_base::Skip] {
+        &self.skips
     }
 
     pub fn start(&self) -> Offset {
@@ -369,6 +376,7 @@ impl Log {
             | Change::Checksums(_)
             | Change::TierStart(_)
             | Change::UntieredStart(_)
+            | Change::Skips(_)
             | Change::Uptime(_) => true,
         }
     }
@@ -452,6 +460,10 @@ impl Log {
             }
             Change::UntieredStart(start) => {
                 self.logged_untiered_start = *start;
+                Vec::new()
+            }
+            Change::Skips(skips) => {
+                self.skips.clone_from(skips);
                 Vec::new()
             }
             Change::Uptime(_) => Vec::new(),

@@ -193,6 +193,10 @@ impl Store {
             untiered_starts: (self.logs.iter())
                 .filter_map(|(&id, log)| Some((id, log.logged_untiered_start?)))
                 .collect(),
+            skips: (self.logs.iter())
+                .filter(|(_, log)| !log.skips().is_empty())
+                .map(|(&id, log)| (id, log.skips().to_vec()))
+                .collect(),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo, erases);
         if erases {

@@ -132,7 +132,20 @@ impl Store {
     pub fn raise_start(&mut self, id: PartitionId, floor: Offset) {
         if let Some(log) = self.logs.get(&id).filter(|log| floor.min(log.end()) > log.start()) {
             self.record(id, Change::RaiseStart(floor.min(log.end())));
-            self.logs.get_mut(&id).into_iter().for_each(|log| log.forget_old_reigns());
+        }
+    }
+
+    /// Forgets all but the latest reigns of deleted records, if there are so many and the caller says that no other log needs them.
+    pub fn forget_old_reigns(&mut self, id: PartitionId, may_forget: impl FnOnce() -> bool) {
+        if let Some(log) = self.logs.get_mut(&id).filter(|log| log.has_old_reigns() && may_forget()) {
+            log.forget_old_reigns();
+        }
+    }
+
+    /// Sets [`Log::skips`](crate::Log::skips), from cluster version 12.
+    pub fn set_skips(&mut self, id: PartitionId, skips: Vec<Skip>) {
+        if self.wal.version() >= Version::V12 && self.logs.get(&id).is_some_and(|log| log.skips() != skips) {
+            self.record(id, Change::Skips(skips));
         }
     }
 

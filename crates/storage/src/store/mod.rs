@@ -484,6 +484,7 @@ impl Store {
             | Change::Checksums(_)
             | Change::TierStart(_)
             | Change::UntieredStart(_)
+            | Change::Skips(_)
             | Change::Uptime(_) => {
                 return Vec::new();
             }

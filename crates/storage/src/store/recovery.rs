@@ -106,6 +106,7 @@ impl Store {
             tier_starts,
             fingerprints,
             untiered_starts,
+            skips,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -155,6 +156,9 @@ impl Store {
         }
         for (id, transactions) in transactions {
             store.logs.entry(id).and_modify(|log| log.set_transactions(transactions));
+        }
+        for (id, skips) in skips {
+            store.logs.entry(id).and_modify(|log| _ = log.apply(&Change::Skips(skips)));
         }
         for (id, start) in untiered_starts {
             store.logs.entry(id).and_modify(|log| log.logged_untiered_start = Some(start));

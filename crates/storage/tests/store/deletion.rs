@@ -169,6 +169,7 @@ fn a_log_forgets_no_reign_whose_records_are_in_the_object_store() {
     rig.commit_all();
     rig.store.set_remote(P, Some(0..1100));
     rig.store.raise_start(P, 1090);
+    rig.store.forget_old_reigns(P, || true);
     rig.store.append(rig.now, P, NewBatch::wrap(b"record", 1, 0, None).place(1100, LeaderEpoch(1099)));
     rig.settle();
     let restarted = rig.after_power_cut(0);
@@ -177,6 +178,7 @@ fn a_log_forgets_no_reign_whose_records_are_in_the_object_store() {
 
     rig.store.set_remote(P, Some(1090..1100));
     rig.store.raise_start(P, 1100);
+    rig.store.forget_old_reigns(P, || true);
     assert_eq!(rig.log().reign_at(0), None);
 }
 

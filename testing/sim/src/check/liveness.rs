@@ -282,8 +282,8 @@ impl World {
         partition.leader.is_none()
             && match silent.len() {
                 0 => false,
-                1 => partition.lowest_min_isr() == 1,
-                _ => partition.lowest_min_isr() == 1 || racks(&silent) > 1 || racks(&present) < 3,
+                1 => partition.smallest_isr() == 1,
+                _ => partition.smallest_isr() == 1 || racks(&silent) > 1 || racks(&present) < 3,
             }
     }
 

@@ -270,6 +270,47 @@ fn records_that_were_deleted_between_two_forced_elections_stay_deleted() {
     });
 }
 
+/// The first election after the deletion is among empty disks, and casts doubt on all. The floor is older, and must not be doubted.
+#[test]
+fn a_deletion_reaches_an_absent_replica_however_many_forced_elections_follow() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.waive("t");
+        for _ in 1..10 {
+            producer.write().await;
+        }
+        sim.sleep(secs(1)).await;
+        drop_follower(sim, &partition, C).await;
+        producer.write().await;
+        sim.cut_power(B);
+        sim.crash(A);
+        sim.start(A);
+        let force_anew = async || {
+            sim.cut_power(A);
+            sim.start(A);
+            sim.sleep(secs(6)).await;
+            sim.force_leader(&partition).await.unwrap();
+            sim.sleep(secs(1)).await;
+        };
+        force_anew().await;
+        sim.start(B);
+        sim.within(FAILOVER, "it takes a write", producer.write()).await;
+        sim.delete_records(A, &partition, 12).await.unwrap();
+        sim.cut_power(B);
+        for _ in 0..10 {
+            sim.cut_power(A);
+            sim.wipe(A, &[Drive::Logs]);
+            force_anew().await;
+        }
+        sim.cut_power(A);
+        sim.start(C);
+        sim.sleep(secs(10)).await;
+        sim.force_leader(&partition).await.unwrap();
+        sim.sleep(secs(1)).await;
+        assert_eq!(sim.log_of(C, &partition).unwrap().start, 10, "deleted records are served");
+    });
+}
+
 /// The disk goes back too soon for the metadata to know how far it had got, so no operator is asked.
 #[test]
 fn an_old_deletion_holds_for_a_restored_disk_that_nobody_notices_and_spares_what_is_written_to_it() {

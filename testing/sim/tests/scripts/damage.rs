@@ -579,7 +579,6 @@ fn a_record_that_was_given_up_stays_so_when_a_disk_is_mounted_late() {
 
 /// `journal/bugs/deletion-that-no-replica-reports-is-forgotten.md`
 #[test]
-#[should_panic(expected = "the copies differ")]
 fn a_record_that_was_given_up_stays_so_when_the_metadata_goes_back() {
     apart(async |sim| {
         let (partition, _) = on_disk(sim, &[A, B]).await;
@@ -590,6 +589,32 @@ fn a_record_that_was_given_up_stays_so_when_the_metadata_goes_back() {
         sim.restore_all_metadata(&backups);
         sim.heal();
         assert_both_serve_the_same(sim, &partition).await;
+    });
+}
+
+/// The only log that remembers comes too late for the election.
+#[test]
+fn a_late_log_puts_a_forgotten_skip_back_on_record() {
+    apart(async |sim| {
+        let (partition, _) = on_disk(sim, &[A, B]).await;
+        let backups = back_up(sim);
+        give_up_before_b_is_mounted(sim, &partition).await;
+        sim.crash(B);
+        sim.sleep(FOR_GOOD).await;
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups);
+        sim.restore(&backups[B.0 as usize], &[Drive::Logs]);
+        sim.all_but(&[A]).into_iter().for_each(|broker| sim.start(broker));
+        sim.sleep(FOR_GOOD).await;
+        sim.force_leader(&partition).await.unwrap();
+        sim.sleep(secs(2)).await;
+        assert_eq!(served_by(sim, B, &partition).await.len(), 101);
+        sim.start(A);
+        sim.sleep(FOR_GOOD).await;
+        sim.crash(A);
+        sim.sleep(secs(5)).await;
+        assert_eq!(served_by(sim, B, &partition).await.len(), 100, "the copies differ");
     });
 }
 

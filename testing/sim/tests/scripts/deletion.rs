@@ -511,6 +511,37 @@ fn nor_does_an_election_beside_an_old_disk_bring_such_a_value_back() {
     });
 }
 
+/// No replica that has promised is up to report it.
+#[test]
+fn nor_does_a_forced_leader_that_was_away_for_the_tombstones_whole_life() {
+    apart(async |sim| {
+        let partition = sim.create_partition_with("t", &[A, B, C], PURGES_SOON).await;
+        let mut producer = sim.producer(&partition).await;
+        producer.record_bytes = 1;
+        sim.delay_jobs(B, JobKind::Segments, ms(300));
+        producer.enqueue(20).await;
+        producer.flush().await;
+        producer.tombstone_share = 1.0;
+        producer.enqueue(60).await;
+        producer.flush().await;
+        drop_follower(sim, &partition, B).await;
+        sim.expect(secs(10), "A purges", || sim.log_of(A, &partition).unwrap().purged == 80).await;
+        [A, C].into_iter().for_each(|broker| sim.crash(broker));
+        sim.expect(FAILOVER, "nobody leads", || sim.leader_of(&partition).is_none()).await;
+        sim.delay_jobs(B, JobKind::Segments, secs(3));
+        sim.start(B);
+        sim.sleep(secs(1)).await;
+        sim.waive("t");
+        sim.force_leader(&partition).await.unwrap();
+
+        let served = || sim.tally_of("clients: records read");
+        let (mut consumer, before) = (sim.consumer(&partition), served());
+        consumer.max_bytes = 1;
+        consumer.read_to(20).await;
+        assert!(served() == before, "a value was served whose tombstone is gone from the other replicas");
+    });
+}
+
 /// Whatever the leader in between has served, its reader has a tombstone's whole life in which to reach the tombstone.
 #[test]
 fn a_tombstone_outlives_the_last_read_of_its_value_from_any_leader() {

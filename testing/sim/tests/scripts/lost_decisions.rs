@@ -1,7 +1,7 @@
 //! What a cluster does, and says, when its decisions are lost or cannot be made.
 
 use shoal_base::BrokerId;
-use shoal_metadata::Topic;
+use shoal_metadata::{ReplicaState, Topic};
 use shoal_sim::{Bookmark, Drive, JobKind, Setup, Sim, TopicPartition, secs};
 
 use crate::cast::*;
@@ -184,6 +184,42 @@ fn one_dead_machine_is_not_waited_for_and_sets_aside_what_all_others_have_forgot
             assert_eq!(image.broker(A).unwrap().set_aside.committed_files, u32::from(have_gone_back));
         });
     }
+}
+
+/// `journal/bugs/very-old-log-raises-a-false-alarm.md`
+#[test]
+fn a_log_that_has_missed_a_take_over_and_1100_deleted_reigns_raises_no_alarm() {
+    apart(async |sim| {
+        let [lost @ .., heir] = voters::<5>(sim).await;
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        drop_follower(sim, &partition, C).await;
+        for order in [[B, A, C], [A, B, C]].iter().cycle().take(1100) {
+            sim.reassign_at(A, &partition, Some(order)).await.unwrap();
+            while sim.leader_of(&partition) != Some(order[0]) {
+                _ = sim.elect_preferred_leaders().await;
+            }
+            while producer.try_write_at(order[0]).await.is_err() {}
+        }
+        sim.sleep(secs(3)).await;
+        lost.iter().for_each(|&broker| sim.cut_power(broker));
+        lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
+        sim.waive_all();
+        sim.waive_lost_decisions();
+        sim.sleep(secs(5)).await;
+        sim.restart_with_take_over(heir);
+        sim.expect(secs(30), "it takes over", || sim.controller() == Some(heir)).await;
+        start_all_but(sim, &[C]);
+        sim.sleep(FOR_GOOD).await;
+        let end = sim.within(FAILOVER, "writes resume", producer.write()).await + 1;
+        sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, end).await.unwrap();
+        sim.sleep(secs(3)).await;
+        let alarms = sim.image().losses().raised;
+        sim.start(C);
+        sim.expect(secs(60), "it is back", || replica_state(sim, &partition, C) == ReplicaState::Trusted)
+            .await;
+        sim.sleep(secs(3)).await;
+        assert_eq!(sim.image().losses().raised, alarms, "nothing is lost, and there is an alarm");
+    });
 }
 
 #[test]

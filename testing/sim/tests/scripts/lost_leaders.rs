@@ -449,7 +449,7 @@ fn a_lone_follower_on_an_old_disk_never_succeeds_a_demoted_leader() {
         sim.cut_power(B);
         sim.restore(&backups[B.0 as usize], &[Drive::Logs]);
         sim.hang_disk(A, Drive::Logs);
-        sim.lose_requests(A, |it| matches!(it, shoal_metadata::Request::ReportLogsAndEpochs(_)));
+        sim.lose_requests(A, |it| matches!(it, shoal_metadata::Request::ReportLogsAndDeletions { .. }));
         sim.cut(&[A], &[B]);
         sim.start(B);
         sim.expect_throughout(FOR_GOOD, "B does not lead", || sim.leader_of(&partition) != Some(B)).await;

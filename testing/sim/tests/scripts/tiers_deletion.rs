@@ -102,7 +102,6 @@ fn followers_tell_of_a_deletion_that_the_metadata_and_the_leader_have_forgotten(
 }
 
 #[test]
-#[should_panic(expected = "was deleted up to 5, but starts at 0")]
 fn a_leader_that_has_forgotten_a_deletion_along_with_the_metadata_never_shows_it() {
     forget_a_deletion(true, false);
 }
