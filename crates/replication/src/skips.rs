@@ -53,7 +53,7 @@ impl Context {
             false
         });
         if !unproven.is_empty() && reread.again_after(self, ASK_AGAIN_AT_LEISURE) {
-            unproven.into_iter().for_each(|offsets| self.store.test_damage_at(id, offsets.start));
+            unproven.into_iter().for_each(|offsets| self.disk.store.test_damage_at(id, offsets.start));
         }
         wanted
     }
@@ -78,14 +78,14 @@ impl Context {
 
     /// Those that the log remembers, and the metadata lacks.
     pub fn forgotten_skips(&self, id: PartitionId) -> impl Iterator<Item = (PartitionId, Skip)> {
-        let remembered = self.store.log(id).map_or(&[][..], Log::skips);
+        let remembered = self.disk.store.log(id).map_or(&[][..], Log::skips);
         self.image.forgotten_skips(id, remembered).map(move |skip| (id, skip.clone()))
     }
 
     /// Writes the metadata's skips to the log. Returns whether the log has others, of which the controller must be told.
     pub fn keep_skips(&mut self, id: PartitionId) -> bool {
         let forgotten = Vec::from_iter(self.forgotten_skips(id).map(|(_, skip)| skip));
-        self.store.set_skips(id, [self.image.skips(id), &forgotten].concat());
+        self.disk.store.set_skips(id, [self.image.skips(id), &forgotten].concat());
         !forgotten.is_empty()
     }
 

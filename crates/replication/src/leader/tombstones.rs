@@ -49,7 +49,7 @@ impl Tombstones {
         let promised = counted.map(Progress::promised).fold(self.own_synced, Offset::min);
         let binding = promised.min(binding_on_all(cx, id, followers));
         if !is_too_early {
-            cx.store.age_tombstones(cx.now, id, binding);
+            cx.disk.store.age_tombstones(cx.now, id, binding);
         }
         let awaits_record = binding.max(cx.log(id).aging_before()) < promised;
         if awaits_record && self.asked.again_after(cx, ASK_AGAIN_AT_LEISURE) {
@@ -87,11 +87,12 @@ fn tell(cx: &mut Context, follower: &mut Progress, compaction: Compaction) -> bo
     if let Some(deletions) = follower.deletions.as_mut().filter(|it| it.compaction != Some(compaction)) {
         mark!("replication: a returning follower is bound to compact", if compaction.is_binding);
         deletions.compaction = Some(compaction);
-        cx.links.send(follower.broker, &Message::ToFollower(session, FromLeader::Compact(compaction)));
+        cx.broker.links.send(follower.broker, &Message::ToFollower(session, FromLeader::Compact(compaction)));
     }
     true
 }
 
 fn is_being_fed(cx: &mut Context, broker: BrokerId, feed: &Feed) -> bool {
-    matches!(feed, Feed::Streaming { .. }) && cx.links.peer(broker).is_some_and(|peer| peer.link.is_some())
+    matches!(feed, Feed::Streaming { .. })
+        && cx.broker.links.peer(broker).is_some_and(|peer| peer.link.is_some())
 }
