@@ -8,7 +8,7 @@
 
 **The cause.** Only the changelog asked for its deletion.
 
-**The fix.** The raise from version 9 is refused while that topic exists, and until then it can be deleted.
+**The fix.** A broker does not start on metadata of version 9 that has that topic, and changes nothing. The former release can then delete it.
 
 **The tests.** The case.
 

@@ -8,8 +8,8 @@
 
 **The cause.** 0.3.0 has no [lease on rights](../lease-on-rights.md), and the answer took no account of versions.
 
-**The fix.** Below cluster version 11 the answer is "until a broker hears of it or is stopped". The manual names the exception.
+**The fix.** No broker of 0.3.0 [shares a cluster with this release](../oldest-cluster-version.md). Release 0.4.0 left the two minutes out below cluster version 11.
 
-**The tests.** The case, and `two_minutes_are_promised_only_once_every_broker_has_the_lease`.
+**The tests.** `new-broker-refuses-a-running-old-cluster`. The case of this name holds with a broker of the last release.
 
-**The cost.** Until the version is raised, the answer promises less than upgraded brokers do.
+**The cost.** None.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment, ProducerOwner, Version, earliest, prefetch_value};
+use shoal_base::{Frame, Moment, ProducerOwner, earliest, prefetch_value};
 use shoal_groups::Tick;
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_kafka_codec::{Encodable, Header, Writer};
@@ -395,11 +395,10 @@ impl Connections {
         self.open.get_mut(&id).map(|connection| &mut connection.given_up)
     }
 
-    pub fn producer_owner(&self, id: ConnectionId, version: Version) -> ProducerOwner {
+    pub fn producer_owner(&self, id: ConnectionId) -> ProducerOwner {
         let Some(it) = self.open.get(&id) else { return ProducerOwner::NOBODY };
-        // Where ACLs hold for it, a client without a login is a user like any other. Older brokers would refuse its ids.
-        let anonymous =
-            || it.rights.as_ref().filter(|it| version >= Version::V11 && !it.is_unbound()).map(|_| ANONYMOUS);
+        // Where ACLs hold for it, a client without a login is a user like any other.
+        let anonymous = || it.rights.as_ref().filter(|it| !it.is_unbound()).map(|_| ANONYMOUS);
         let user = it.logged_in_as.as_deref().or(it.origin.certificate.as_deref()).or_else(anonymous);
         user.map_or(ProducerOwner::NOBODY, ProducerOwner::of_user)
     }

@@ -109,6 +109,8 @@ pub struct Troubles {
     pub lacks_metadata: bool,
     pub cannot_commit: bool,
     pub busiest: Option<shoal_status::Busiest>,
+    /// The brokers for which a cluster that is below this binary's versions waits, before it raises itself.
+    pub awaited_by_raise: Vec<BrokerId>,
     /// Until it has registered, the metadata that it has, which may be of any age. Its users may ask what the broker waits for.
     pub unconfirmed: Option<Box<Image>>,
 }
@@ -272,9 +274,6 @@ impl Api {
         };
         if needs_metadata && (!self.registered || self.doubts(now.at, &to.rights)) {
             return request.handler.turn_away(self, Call { now, replicas, to });
-        }
-        if !table::exists_in(replicas.image().version, to.header.key as i16) {
-            return self.connections.close(to, "its request needs a later cluster version");
         }
         if (request.requires_read_index() || request.deletes_offsets()) && self.logins.policy.audit.is_full()
         {

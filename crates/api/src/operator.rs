@@ -43,6 +43,11 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Excuse { absences }) => {
                 excuse(api, &call, &absences).map_or_else(refuse, |()| answer(&()))
             }
+            Ok(Question::Gone { broker, .. })
+                if api.troubles.awaited_by_raise.contains(&BrokerId(broker)) =>
+            {
+                raise_without(api, &call, BrokerId(broker)).map_or_else(refuse, |()| answer(&()))
+            }
             Ok(_) if !api.registered => refuse(Failure::new(
                 ErrorCode::BrokerNotAvailable,
                 "This broker is not serving yet; `shoal status` says why.",
@@ -135,7 +140,7 @@ impl Handler for EnvelopeRequest {
 fn status(api: &Api, call: &Call<'_>) -> Status {
     let (image, is_confirmed) = (call.replicas.image(), call.to.read_index.is_some());
     let is_doubtful = api.registered && api.quorum.controller.is_some() && !is_confirmed;
-    Status::of(Viewpoint {
+    let status = Status::of(Viewpoint {
         me: api.me,
         registered: api.registered,
         image,
@@ -151,16 +156,31 @@ fn status(api: &Api, call: &Call<'_>) -> Status {
         cannot_read_transactions: api.transactions.coordinator.has_unreadable_log(),
         rights_have_lapsed: api.lease.has_lapsed(call.now.at),
         without_udp: &api.troubles.without_udp,
-    })
+    });
+    Status { awaited_by_raise: api.troubles.awaited_by_raise.iter().map(|id| id.0).collect(), ..status }
 }
 
 /// Until this broker has registered it knows no ACL, so only a super user has the right.
-fn excuse(api: &mut Api, call: &Call<'_>, absences: &[Absence]) -> Result<(), Failure> {
+fn check_may_go_on(api: &Api, call: &Call<'_>) -> Result<(), Failure> {
     call.to.rights.on_cluster(call.replicas.image(), Operation::Alter)?;
     if api.doubts(call.now.at, &call.to.rights) {
         let why = "This broker cannot tell whether your password still holds. Start it with SHOAL_ADMIN_PASSWORD, and ask as admin.";
         return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, why));
     }
+    Ok(())
+}
+
+/// The request may be lost on its way. The status shows when it has taken effect.
+fn raise_without(api: &mut Api, call: &Call<'_>, broker: BrokerId) -> Result<(), Failure> {
+    check_may_go_on(api, call)?;
+    let on_record = api.troubles.unconfirmed.as_ref().and_then(|image| image.broker(broker));
+    let since = on_record.ok_or_else(absence_has_ended)?.health.since;
+    api.forwarded_requests.create_unasked(&format!("gone {broker}"), || Admin::Gone { broker, since });
+    Ok(())
+}
+
+fn excuse(api: &mut Api, call: &Call<'_>, absences: &[Absence]) -> Result<(), Failure> {
+    check_may_go_on(api, call)?;
     let current = &api.quorum.absences;
     if current.is_empty() || !current.iter().all(|it| absences.contains(it)) {
         return Err(absence_has_ended());

@@ -2,7 +2,6 @@
 
 use std::ops::RangeInclusive;
 
-use shoal_base::Version;
 use shoal_kafka_codec::messages::*;
 use shoal_kafka_codec::{Decoded, Header, Malformed};
 
@@ -32,7 +31,6 @@ static APIS: &[Entry] = &[
     Entry {
         key: ApiKey::Produce as i16,
         versions: 0..=13,
-        since: Version::V9,
         longest_field: LONGEST_NAME,
         parse: Produce::parse,
     },
@@ -57,10 +55,10 @@ static APIS: &[Entry] = &[
     entry::<InitProducerIdRequest>(0..=5),
     entry::<OffsetForLeaderEpochRequest>(2..=4),
     // Later versions are for Kafka's brokers among themselves.
-    entry::<AddPartitionsToTxnRequest>(0..=3).since(Version::V10),
-    entry::<AddOffsetsToTxnRequest>(0..=4).since(Version::V10),
-    entry::<EndTxnRequest>(0..=5).since(Version::V10),
-    entry::<TxnOffsetCommitRequest>(0..=5).with_fields_up_to(LONGEST_TEXT).since(Version::V10),
+    entry::<AddPartitionsToTxnRequest>(0..=3),
+    entry::<AddOffsetsToTxnRequest>(0..=4),
+    entry::<EndTxnRequest>(0..=5),
+    entry::<TxnOffsetCommitRequest>(0..=5).with_fields_up_to(LONGEST_TEXT),
     entry::<DescribeAclsRequest>(1..=3),
     entry::<CreateAclsRequest>(1..=3),
     entry::<DeleteAclsRequest>(1..=3),
@@ -83,10 +81,10 @@ static APIS: &[Entry] = &[
     entry::<UpdateFeaturesRequest>(0..=2),
     entry::<EnvelopeRequest>(0..=0).with_fields_up_to(LONGEST_BYTES),
     entry::<DescribeClusterRequest>(0..=2),
-    entry::<DescribeProducersRequest>(0..=0).since(Version::V10),
+    entry::<DescribeProducersRequest>(0..=0),
     entry::<UnregisterBrokerRequest>(0..=0),
-    entry::<DescribeTransactionsRequest>(0..=0).since(Version::V10),
-    entry::<ListTransactionsRequest>(0..=1).since(Version::V10),
+    entry::<DescribeTransactionsRequest>(0..=0),
+    entry::<ListTransactionsRequest>(0..=1),
     signed::<ConsumerGroupHeartbeatRequest>(0..=1).with_fields_up_to(LONGEST_TEXT),
     entry::<ConsumerGroupDescribeRequest>(0..=1),
     entry::<ListConfigResourcesRequest>(0..=1),
@@ -98,17 +96,11 @@ type Parse = fn(Unparsed<'_>) -> Result<Decoded<Box<dyn Handler>>, Malformed>;
 pub(crate) struct Entry {
     key: i16,
     versions: RangeInclusive<i16>,
-    /// Before this cluster version it is neither advertised nor accepted.
-    since: Version,
     pub longest_field: usize,
     pub parse: Parse,
 }
 
 impl Entry {
-    const fn since(self, since: Version) -> Self {
-        Self { since, ..self }
-    }
-
     const fn with_fields_up_to(self, longest_field: usize) -> Self {
         Self { longest_field, ..self }
     }
@@ -120,7 +112,7 @@ const fn entry<R: shoal_kafka_codec::Request + Handler + 'static>(versions: Rang
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(message), memory })
     };
-    Entry { key: R::KEY, versions, since: Version::V9, longest_field: LONGEST_NAME, parse }
+    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, parse }
 }
 
 /// Likewise, for a handler that wants the client's name.
@@ -134,7 +126,7 @@ where
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(Signed { client, request: message }), memory })
     };
-    Entry { key: R::KEY, versions, since: Version::V9, longest_field: LONGEST_NAME, parse }
+    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, parse }
 }
 
 fn decode<R: shoal_kafka_codec::Request>(request: &Unparsed<'_>) -> Result<Decoded<R>, Malformed> {
@@ -148,10 +140,6 @@ fn decode<R: shoal_kafka_codec::Request>(request: &Unparsed<'_>) -> Result<Decod
 pub(crate) fn find(header: Header) -> Option<&'static Entry> {
     let entry = APIS.iter().find(|entry| entry.key == header.key as i16)?;
     entry.versions.contains(&header.version).then_some(entry)
-}
-
-pub(crate) fn exists_in(active: Version, key: i16) -> bool {
-    APIS.iter().any(|entry| entry.key == key && entry.since <= active)
 }
 
 /// Each API's key, and its versions.

@@ -20,7 +20,8 @@ impl Version {
     pub const FEATURE: &str = "shoal.version";
 }
 
-/// The versions at which a binary can work, both included.
+/// The versions at which a binary serves clients, both included. It opens the folders of earlier ones only to raise their
+/// cluster to the oldest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Versions {
     pub oldest: Version,
@@ -29,16 +30,10 @@ pub struct Versions {
 
 impl Versions {
     /// Of this binary. The state machines are given theirs, so that tests can mix them.
-    pub const SUPPORTED: Self = Self { oldest: Version::V9, newest: Version::V12 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V11, newest: Version::V12 };
 
-    /// Of release 0.2.0.
-    pub const FIRST: Self = Self { oldest: Version::V9, newest: Version::V9 };
-
-    /// Of release 0.3.0.
-    pub const SECOND: Self = Self { oldest: Version::V9, newest: Version::V10 };
-
-    /// Of release 0.4.0.
-    pub const THIRD: Self = Self { oldest: Version::V9, newest: Version::V11 };
+    /// As near as this code can play release 0.4.0. A cluster that it founds stays at version 11.
+    pub const LAST_RELEASE: Self = Self { oldest: Version::V11, newest: Version::V11 };
 
     pub fn contains(self, version: Version) -> bool {
         (self.oldest..=self.newest).contains(&version)

@@ -220,8 +220,7 @@ fn missing_disk(image: &Image, replica: &Replica, last_disk: Option<DiskId>) -> 
 }
 
 pub fn note_cramped_log(draft: &mut Draft, id: BrokerId, log: Option<shoal_base::PartitionId>) {
-    let (image, record) = (draft.image(), Record::CrampedLogReported(id, log));
-    if image.version >= record.since() && image.cramped_logs.get(&id) != log.as_ref() {
-        draft.push(record);
+    if draft.image().cramped_logs.get(&id) != log.as_ref() {
+        draft.push(Record::CrampedLogReported(id, log));
     }
 }

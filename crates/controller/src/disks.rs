@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, Version, mark};
+use shoal_base::{BrokerId, Incarnation, Moment, PartitionId, Sender, mark};
 use shoal_metadata::{BrokerState, Copied, LogDisk, Partition, Record, Registration, ReplicaState, Request};
 
 use crate::draft::Draft;
@@ -108,10 +108,7 @@ pub fn register(draft: &mut Draft, registration: &Registration) {
         draft.push(Record::DisksMoved);
     }
     let (image, last) = (draft.image(), draft.image().disk_of(registration.id));
-    let is_from_after_stop = match image.version >= Version::V11 {
-        true => registration.disk.is_some_and(|disk| disk.copy == Some(Copied::AfterStop)),
-        false => image.broker_state(registration.id) == Some(BrokerState::Stopped),
-    };
+    let is_from_after_stop = registration.disk.is_some_and(|disk| disk.copy == Some(Copied::AfterStop));
     // A take-over, which is also how backups are adopted, has raised the alarm for whatever is missing.
     let is_accounted_for =
         is_from_after_stop || image.broker(registration.id).is_some_and(|it| image.has_leapt_since(it));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, Version, mark};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, PartitionId, TopicId, mark};
 use shoal_metadata::{
     BrokerHealth, BrokerState, Delta, ElectionHistory, Event, EventKind, Fitness, Image, Partition,
     PartitionEdit, Record, Replica, ReplicaState, Task,
@@ -120,11 +120,6 @@ impl<'a> Draft<'a> {
         self.len += 1;
     }
 
-    /// `None` if the change must be recorded in full.
-    fn edit_for(&self, before: &Partition, after: &Partition) -> Option<PartitionEdit> {
-        (self.image.version >= Version::V10).then(|| PartitionEdit::between(before, after))?
-    }
-
     fn apply(&mut self, record: Record) {
         self.image.apply(record, &mut self.delta);
         self.delta.partitions.clear();
@@ -168,7 +163,7 @@ impl<'a> Draft<'a> {
             Some(before.version),
             "a change begins from the present state"
         );
-        if let Some(edit) = present.and_then(|present| self.edit_for(present, &after)) {
+        if let Some(edit) = present.and_then(|present| PartitionEdit::between(present, &after)) {
             add_edit(&mut self.records, id, edit);
             self.len += 1;
             // This has the same effect, and leaves the page decoded for the next change.
@@ -190,7 +185,7 @@ impl<'a> Draft<'a> {
         for (id, before) in image.partitions() {
             let Some(mut after) = decide(self, id, before) else { continue };
             note(self.complete_change(id, before, &mut after));
-            if let Some(edit) = self.edit_for(before, &after) {
+            if let Some(edit) = PartitionEdit::between(before, &after) {
                 add_edit(&mut edits, id, edit);
                 self.len += 1;
             } else {

@@ -34,6 +34,7 @@ mod recovery;
 mod repair;
 mod resignation;
 mod routine;
+mod self_raise;
 mod tiers;
 mod voters;
 mod witnesses;
@@ -60,6 +61,7 @@ use crate::recovery::Reports;
 pub use crate::repair::LoadMoves;
 use crate::repair::Repair;
 use crate::resignation::Resignations;
+pub use crate::self_raise::{SelfRaise, obstacle_to_raise};
 use crate::tiers::TierRequests;
 use crate::witnesses::Witnesses;
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use shoal_base::{BrokerId, DiskId, Moment, Version};
+use shoal_base::{BrokerId, DiskId, Moment};
 use shoal_metadata::{
     Admin, Broker, BrokerState, DeletionReport, Image, NameHold, Record, Refusal, RefusalKind, Registration,
     Topic,
@@ -68,7 +68,7 @@ pub fn disregard_twin(draft: &mut Draft, new: &Registration) {
         old.health.broker_state == BrokerState::Stopped || old.registration.peer_address == new.peer_address
     });
     let is_twin = !has_ended && old_disk != new.disk_id();
-    let disk_to_await = old_disk.filter(|_| is_twin && image.version >= Version::V11);
+    let disk_to_await = old_disk.filter(|_| is_twin);
     note_displaced(draft, disk_to_await, new.disk_id());
     if !is_twin {
         return;

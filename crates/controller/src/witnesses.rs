@@ -9,7 +9,7 @@
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Version};
+use shoal_base::{BrokerId, Moment};
 use shoal_metadata::{Broker, Record};
 
 use crate::draft::Draft;
@@ -47,8 +47,7 @@ impl Witnesses {
     pub fn review(&mut self, draft: &mut Draft) {
         let (image, heard) = (draft.image().clone(), mem::take(&mut self.heard));
         let mut unheard = Vec::from_iter(image.unheard().iter().filter_map(|&id| image.broker(id)));
-        if mem::take(&mut self.must_call_all) && image.version >= Version::V11 && image.brokers().count() > 1
-        {
+        if mem::take(&mut self.must_call_all) && image.brokers().count() > 1 {
             // A take-over has raised the alarm for all that the brokers from before it may know.
             unheard =
                 image.brokers().filter(|it| !image.is_gone(it.id()) && !image.has_leapt_since(it)).collect();

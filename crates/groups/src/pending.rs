@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, Threshold, Version, or_default, threshold};
+use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, Threshold, or_default, threshold};
 
 use crate::context::Context;
 use crate::fence::Fence;
@@ -24,7 +24,7 @@ const OVERDUE_AFTER: Threshold<Duration> = threshold!(
 /// A producer's id, and the number of its transaction.
 pub type TransactionKey = (i64, u64);
 /// A producer's id, and a slot that tells its pending offsets of one partition apart. Slots are used again, since each key
-/// leaves a tombstone. Before cluster version 11 the slot is the transaction's number.
+/// leaves a tombstone. In records from before cluster version 11 the slot is the transaction's number.
 pub type Place = (i64, u64);
 
 pub struct PendingOffset {
@@ -97,7 +97,7 @@ impl Pending {
         let (transaction, order) = ((producer.id, number), self.next_order);
         let fence = Fence::against_all(cx.world.shared.tick.advance(), Tick::default()).by_transaction();
         for (id, position) in positions {
-            let slot = self.slot_for(transaction, id, cx.world.image.version);
+            let slot = self.slot_for(transaction, id);
             let (epoch, number) = (producer.epoch, (number != slot).then_some(number));
             let entry =
                 PendingOffset { position, epoch, order, owner: cx.owner, number, slot, fence, consumer };
@@ -107,9 +107,9 @@ impl Pending {
         Ok(())
     }
 
-    fn slot_for(&self, (producer, number): TransactionKey, id: PartitionId, version: Version) -> u64 {
+    fn slot_for(&self, (producer, number): TransactionKey, id: PartitionId) -> u64 {
         let own = self.entries.get(&(producer, number)).and_then(|offsets| offsets.get(&id));
-        let first = own.map_or(if version < Version::V11 { number } else { 0 }, |entry| entry.slot);
+        let first = own.map_or(0, |entry| entry.slot);
         let is_free = |&slot: &u64| self.holder_of((producer, slot), id).is_none_or(|(_, it)| it == number);
         (first..u64::MAX).find(is_free).expect("few are taken")
     }

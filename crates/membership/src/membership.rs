@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, HealthReport, Moment, Now, PeerHealth, Sender, Stall, Version, earliest, encode};
+use shoal_base::{BrokerId, HealthReport, Moment, Now, PeerHealth, Sender, Stall, earliest, encode};
 use shoal_metadata::{BrokerState, Image};
 
 use crate::clocks::{Clocks, Comparison};
@@ -161,8 +161,7 @@ impl Membership {
                 self.lost.extend(ids.into_iter().filter(|&id| self.image.is_live(id)));
             }
             (Body::AskDate(echo), _) if self.replies.len() < MOST_REPLIES => {
-                let setback =
-                    self.clocks.tell_of_setback(now.at, echo).filter(|_| self.image.version >= Version::V11);
+                let setback = self.clocks.tell_of_setback(now.at, echo);
                 self.replies.extend(setback.map(|body| (way, from.address, body)));
                 self.replies.push((way, from.address, Body::Date { echo, unix_ms: now.unix_ms }));
             }

@@ -172,6 +172,13 @@ impl Image {
         self.broker(id).is_some_and(Broker::is_live)
     }
 
+    /// The brokers without which a cluster that is below version `to` does not raise itself to that.
+    pub fn awaited_by_raise(&self, to: Version) -> Vec<BrokerId> {
+        let is_awaited =
+            |it: &&Broker| self.version < to && it.versions.oldest < to && !self.is_gone(it.id());
+        self.brokers().filter(is_awaited).map(Broker::id).collect()
+    }
+
     pub fn is_gone(&self, id: BrokerId) -> bool {
         self.gone.contains(&id)
     }
@@ -345,7 +352,7 @@ impl Image {
     pub fn leap_past_lost_decisions(&mut self, unix_ms: i64) {
         self.registrations += LEAP;
         self.unheard.clear();
-        // Groups and transactions know topics by id. An older broker would take the skipped ones for deleted.
+        // Groups and transactions know topics by id. Entries from before version 11 must replay as they did then.
         if self.version >= Version::V11 {
             let by_date = LeaderEpoch::at_date(unix_ms).0.cast_unsigned();
             self.next_topic = TopicId(self.next_topic.0.max(by_date).saturating_add(LEAP));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Offset, PartitionId, Retention, Version};
+use shoal_base::{Offset, PartitionId, Retention};
 
 use crate::{CopyNote, Event, Image, Record, Topic};
 
@@ -124,12 +124,6 @@ impl Image {
         })
     }
 
-    /// Whether the broker's binary would let records expire though the settings are in doubt, if it had a read index.
-    pub fn ignores_doubt(&self, id: BrokerId) -> bool {
-        self.broker(id).is_some_and(|it| it.versions.newest < Version::V11)
-            && self.losses().are_settings_in_doubt()
-    }
-
     /// What its replicas may drop from their own disks now.
     pub fn local_retention_of(&self, topic: &Topic) -> Retention {
         topic.config.local_part_of(self.retention_of(topic))
@@ -149,7 +143,7 @@ impl Unreadable {
 
 #[cfg(test)]
 mod tests {
-    use shoal_base::TopicId;
+    use shoal_base::{TopicId, Version};
     use uuid::Uuid;
 
     use super::*;

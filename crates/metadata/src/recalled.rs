@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::Version;
 use uuid::Uuid;
 
 use crate::Image;
@@ -22,7 +21,7 @@ pub struct RecalledConfigs {
 impl RecalledConfigs {
     /// Only while the alarm is open, so that an operator sees them before any takes a record away.
     pub fn of(lost: &Image, shared_until: u64, image: &Image) -> Option<Self> {
-        if image.version < Version::V11 || !image.losses().are_settings_in_doubt() {
+        if !image.losses().are_settings_in_doubt() {
             return None;
         }
         let of_topics = lost.topics().filter_map(|topic| {

@@ -180,6 +180,11 @@ impl Body {
 }
 
 impl Message {
+    /// Whether its sender has any metadata, and so knows a cluster version.
+    pub fn is_informed(&self) -> bool {
+        self.news.applied > 0
+    }
+
     pub(crate) fn is_plausible(&self) -> bool {
         let fits = |run: &Run, term| run.after.index < LARGEST_COUNT && run.is_possible_in(term);
         let body = match &self.body {

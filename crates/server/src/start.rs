@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::thread;
+use std::time::Duration;
 
 use mio::Interest;
 use shoal_auth::Password;
@@ -27,6 +28,9 @@ use crate::listeners::{ClientListener, refuse_shared_ports};
 use crate::mail::ControlMail;
 use crate::names::JoinNames;
 use crate::{Error, Secret, TlsFiles, clock, names, process};
+
+/// A broker whose cluster is below its versions exits if that cluster is still running. It writes nothing meanwhile.
+const TIME_TO_MEET_OLDER_BROKERS: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Config {
@@ -162,7 +166,10 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
         folder::once_there_is_room(|| folder::mark(&**disk).map_err(unusable))?;
     }
     let with_memos = [metadata.clone(), logs.clone()];
+    let may_be_refused = plane.awaits_raise() && plane.cluster().is_some();
+    let hold_writes = if may_be_refused { TIME_TO_MEET_OLDER_BROKERS } else { Duration::ZERO };
     let data_thread = move || {
+        thread::sleep(hold_writes);
         // The control thread goes on meanwhile, so a voter that waits here still votes.
         let storage = shoal_node::storage::Limits::default().with_secret_file_numbers(clock::random() as u32);
         let recover = || DataPlane::recover(&node, &*logs, storage).map_err(Error::Logs);
@@ -185,7 +192,7 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
     // The reason may be that the machine was put back to a snapshot, and its memos with it.
     let outcome =
         ControlLoop { plane, reactor, peers, signals, disk: metadata.clone(), data, mover, client_ports }
-            .run();
+            .run(hold_writes);
     if outcome.is_ok() && was_hidden.load(Ordering::SeqCst) {
         return Err(Error::FolderHidden(config.data_dir));
     }

@@ -161,17 +161,6 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
             "nothing expires or is compacted, since settings may have gone back".to_owned(),
             "Disks fill meanwhile. Check each topic's retention and cleanup.policy, and `shoal settings`; then run `shoal losses acknowledge`.",
         );
-        let old =
-            Vec::from_iter(from.image.brokers().map(Broker::id).filter(|&it| from.image.ignores_doubt(it)));
-        if !old.is_empty() {
-            found(
-                format!(
-                    "the binary of {} is too old to pause, so it takes no admin requests, and deletes records if it becomes the controller",
-                    words::brokers(&old)
-                ),
-                "Check retention at once, by way of an upgraded broker, or keep the others stopped until they are upgraded.",
-            );
-        }
     }
     let unheard = Vec::from_iter(from.image.unheard().iter().copied().filter(|&it| !from.image.is_live(it)));
     if !unheard.is_empty() && !losses.are_settings_in_doubt() && partitions.offline == 0 {

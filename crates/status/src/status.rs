@@ -65,6 +65,9 @@ pub struct Status {
     /// The absent brokers that an election waits for, until they return or are said to be gone.
     #[serde(default)]
     pub awaited: Vec<i32>,
+    /// The brokers that must start on this release, or be said to be gone, before the cluster raises its version and serves.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited_by_raise: Vec<i32>,
     pub partitions: Counts,
     pub brokers: Vec<BrokerStatus>,
     pub topics: Vec<TopicSummary>,
@@ -163,6 +166,11 @@ impl Status {
         self.registered && self.controller.is_some()
     }
 
+    /// Whether the broker that answered has a controller, which waits only for [`Self::awaited_by_raise`].
+    pub fn awaits_raise(&self) -> bool {
+        self.controller.is_some() && !self.awaited_by_raise.is_empty()
+    }
+
     /// The one that answered, once it has registered.
     pub fn own_broker(&self) -> Option<&BrokerStatus> {
         self.brokers.iter().find(|broker| broker.id == self.seen_by && self.registered)
@@ -248,6 +256,7 @@ impl Status {
             voters,
             absences: from.quorum.absences.clone(),
             awaited,
+            awaited_by_raise: Vec::new(),
             partitions,
             brokers,
             topics,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_base::{
     About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Query, Ruling, Threshold,
-    TransactionMessage, Version, decode, earliest, encode, mark, threshold,
+    TransactionMessage, decode, earliest, encode, mark, threshold,
 };
 use shoal_coordinator::{Doubt, Sender, Term, Tick, Ticket, Turn, read_key};
 use shoal_metadata::Topic;
@@ -449,17 +449,10 @@ fn with_context<T>(
     room: usize,
     act: impl FnOnce(&mut Context) -> T,
 ) -> (T, bool) {
-    let (unix_ms, version) = (world.unix_ms(), world.replicas.image().version);
+    let unix_ms = world.unix_ms();
     let new_id = &mut |owner| world.shared.producer_ids.next_at_home(world.replicas, owner, term.id.index);
-    let mut cx = Context {
-        unix_ms,
-        version,
-        coordinator_epoch: term.epoch.0,
-        room,
-        new_id,
-        must_sync: false,
-        ended: None,
-    };
+    let mut cx =
+        Context { unix_ms, coordinator_epoch: term.epoch.0, room, new_id, must_sync: false, ended: None };
     let result = act(&mut cx);
     let Context { must_sync, ended, .. } = cx;
     let tally = &mut world.shared.tally;
@@ -534,8 +527,8 @@ impl shoal_coordinator::Shard for Shard {
         let (unix_ms, expiry, image) = (world.unix_ms(), world.expiry(), replicas.image());
         for (name, mut entry) in std::mem::take(&mut self.entries) {
             entry.started = self.elected;
-            entry.state.resume(image.version);
-            entry.state.may_be_outdated = image.losses().open() > 0 && image.version >= Version::V11;
+            entry.state.resume();
+            entry.state.may_be_outdated = image.losses().open() > 0;
             if entry.state.may_be_outdated && entry.state.is_open() {
                 let groups = image.topic_named(Topic::OF_GROUPS).map(|topic| topic.id);
                 let with_markers = entry.state.possible_partitions().filter(|id| Some(id.topic) != groups);

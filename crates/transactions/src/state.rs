@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, Marker, PartitionId, ProducerEpoch, ProducerOwner, Version, mark, or_default};
+use shoal_base::{Account, Marker, PartitionId, ProducerEpoch, ProducerOwner, mark, or_default};
 
 use crate::limits::{FEW_USUAL, LAST_EPOCH, MOST_ENDINGS, MOST_FORMER_COMMITS, MOST_PARTITIONS};
 use crate::{Description, Fingerprint, Flow, Phase, Refusal, Summary};
@@ -28,7 +28,7 @@ pub struct State {
     /// A transaction may take these without a write. They grow only when one ends.
     usual: Partitions,
     /// The next transaction may even begin without a write. In the explicit flow a new coordinator could not tell the end of
-    /// such a transaction from a retry of the last one's. Before cluster version 11 it could not ask whether one is open.
+    /// such a transaction from a retry of the last one's.
     may_begin_unsynced: bool,
     /// Of the last transaction that ended.
     number: u64,
@@ -94,7 +94,6 @@ struct Ending {
 /// What a change needs from outside.
 pub struct Context<'a> {
     pub unix_ms: i64,
-    pub version: Version,
     pub coordinator_epoch: i32,
     /// The bytes by which the state may grow.
     pub room: usize,
@@ -141,9 +140,9 @@ impl State {
     }
 
     /// Once it has been read from the log.
-    pub fn resume(&mut self, version: Version) {
+    pub fn resume(&mut self) {
         self.is_unsure = self.is_open() || self.may_begin_unsynced;
-        if self.is_unsure && version >= Version::V11 {
+        if self.is_unsure {
             self.unheard = &self.usual - &self.open;
         }
     }
@@ -229,9 +228,7 @@ impl State {
         let successor =
             if is_own && !self.may_be_outdated { self.successor(cx)? } else { cx.new_producer(owner)? };
         self.may_be_outdated = false;
-        if cx.version >= Version::V11 {
-            self.keep_last_commit();
-        }
+        self.keep_last_commit();
         if self.may_be_open() {
             mark!("transactions: a new producer aborts its predecessor's transaction");
             self.decide(cx, Cause::Aborted, successor);
@@ -332,7 +329,7 @@ impl State {
         }
         let successor = if flow == Flow::Implicit { self.successor(cx)? } else { producer };
         self.decide(cx, cause, successor);
-        self.may_begin_unsynced = flow == Flow::Implicit && cx.version >= Version::V11;
+        self.may_begin_unsynced = flow == Flow::Implicit;
         Ok(successor)
     }
 

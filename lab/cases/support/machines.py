@@ -16,7 +16,7 @@ from shoal_rig.codec import batch, string
 from shoal_rig.disk import put_back
 from shoal_rig.shell import sh, until
 from support.commands import at_broker, cli_at, status_at
-from support.paths import OF_VERSION_9
+from support.paths import LAST_RELEASE
 from support.placement import place_with_configs
 from support.requests import in_sync, put, set_retention
 from support.rig import FAULT, Cluster, ask, host
@@ -203,10 +203,23 @@ def roll(cluster, program, brokers=(1, 2, 3)):
         assert until(60, lambda: cluster.http(broker, "/readyz")) and cluster.healthy(), f"broker {broker} is not back"
 
 
-def old_cluster(cluster, size, release=OF_VERSION_9):
+def old_cluster(cluster, size, release=LAST_RELEASE):
     new, cluster.shoal = cluster.shoal, release
     cluster.grow(size), cluster.create("t")
     cluster.shoal = new
+
+
+def files_of(cluster: Cluster, broker: int) -> dict[str, int]:
+    return {str(file): hash(file.read_bytes()) for file in cluster.data(broker).rglob("*") if file.is_file()}
+
+
+def upgrade_by_full_stop(cluster: Cluster) -> None:
+    """The only way on from a cluster version below 11. The cluster raises itself to that."""
+    brokers = list(cluster.running)
+    cluster.end(*brokers, how=signal.SIGTERM)
+    for broker in brokers:
+        cluster.start(broker)
+    assert cluster.healthy(60), "the cluster does not serve after its upgrade"
 
 
 def take_snapshots(cluster, brokers):

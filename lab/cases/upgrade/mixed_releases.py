@@ -13,7 +13,7 @@ from support.commands import do, must, partition_of, status_at
 from support.groups import coordinator
 from support.logins import enter, locked, log_in
 from support.machines import old_cluster, roll, start_as, take_over
-from support.paths import LAST_RELEASE
+from support.paths import LAST_RELEASE, OF_VERSION_10
 from support.placement import hand_over, place
 from support.requests import write
 from support.rig import FAULT, ask, case, connect, frame, host
@@ -80,7 +80,7 @@ def old_broker_expires_while_the_alarm_says_that_nothing_does(cluster):
     assert len(cluster.read("w")) == 101
 
 
-@case(fails="records were deleted while the status said")
+@case(ci=True)
 def old_controller_expires_while_the_alarm_says_that_nothing_does(cluster):
     """The same, but the new broker then dies, and an old one becomes the controller."""
     take_over_beside_old_brokers(cluster), cluster.end(1)
@@ -89,9 +89,9 @@ def old_controller_expires_while_the_alarm_says_that_nothing_does(cluster):
 
 @case
 def upgrade_locks_groups_out(cluster):
-    """U1. 420 groups have offsets in 4,000 partitions, which take 60% of the last release's room. The control
+    """U1. 420 groups have offsets in 4,000 partitions, which take 60% of the room of 0.3.0. The control
     restarts that release."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_10
     cluster.grow(1), cluster.create("wide", "--partitions 4000"), cluster.create("t")
     assert until(30, lambda: cluster.write("t", batch(b"k", b"v")))
     assert until(30, lambda: ask(1, 10, 0, string("g")).take("h") == 0)
@@ -121,7 +121,7 @@ def upgrade_locks_groups_out(cluster):
 
 @case
 def two_minutes_are_promised_for_an_old_broker(cluster):
-    """P86. Amid an upgrade a user is deleted, while a broker of 0.3.0 is cut off. In the control that one is upgraded."""
+    """P86. Amid an upgrade a user is deleted, while a broker of the last release is cut off. In the control that one is upgraded."""
     new, cluster.shoal = cluster.shoal, LAST_RELEASE
     cluster.segment(6), locked(cluster, 5), cluster.grow(6), do(cluster, "topic delete t --yes")
     cluster.shoal = new

@@ -2,13 +2,12 @@
 
 import time
 
-from confluent_kafka import KafkaException
 from shoal_rig.codec import batch
 from shoal_rig.shell import sh, until
 from support.commands import do, must
 from support.groups import commit, committed
-from support.machines import old_cluster, roll, start_as, writing
-from support.paths import LAST_RELEASE, OF_VERSION_9
+from support.machines import files_of, old_cluster, roll, start_as, writing
+from support.paths import LAST_RELEASE
 from support.placement import place
 from support.requests import put
 from support.rig import FAULT, case
@@ -19,10 +18,10 @@ from support.transactions import begin, producer, unless_read
 @case(ci=True)
 def stop_before_the_raise_is_not_believed(cluster):
     """A broker is stopped cleanly to move its folder, and the cluster version is raised meanwhile."""
-    old_cluster(cluster, 4, LAST_RELEASE), place(cluster, "one", [4]), must(cluster, "produce one", "v\n")
+    old_cluster(cluster, 4), place(cluster, "one", [4]), must(cluster, "produce one", "v\n")
     roll(cluster, cluster.shoal, [1, 2, 3, 4])
-    FAULT or must(cluster, "raise-version 11")
-    time.sleep(2), cluster.stop(4), must(cluster, "raise-version 11")
+    FAULT or must(cluster, "raise-version 12")
+    time.sleep(2), cluster.stop(4), must(cluster, "raise-version 12")
     sh(f"cd {cluster.folder} && cp -a 4 new && rm -r 4 && mv new 4"), cluster.start(4)
     return not cluster.healthy(20) and "it needs an operator: " + cluster.cli("status").stdout.splitlines()[2]
 
@@ -37,7 +36,7 @@ def new_config_value_stops_the_controller(cluster):
     old_cluster(cluster, 3), roll(cluster, cluster.shoal, [1])
     for _ in range(12):
         if (controller := until(10, cluster.controller)) != 1:
-            roll(cluster, OF_VERSION_9, [controller]), time.sleep(1)
+            roll(cluster, LAST_RELEASE, [controller]), time.sleep(1)
     assert until(10, cluster.controller) == 1, "the new broker did not become the controller"
     place(cluster, "w", [3, 2, 1]), cluster.cli(unlimited_local_retention()), time.sleep(5)
     said = cluster.cli("status").stdout.split(".")[0]
@@ -55,25 +54,15 @@ def new_config_value_bars_the_way_back(cluster):
     """P107, U2. Every broker is upgraded, and the version is not raised. A topic is given local.retention.bytes=-1. One broker goes back."""
     old_cluster(cluster, 3), roll(cluster, cluster.shoal)
     cluster.cli(unlimited_local_retention()), cluster.cli("topic unset t local.retention.bytes")
-    cluster.stop(1), start_as(cluster, 1, OF_VERSION_9)
+    cluster.stop(1), start_as(cluster, 1, LAST_RELEASE)
     if not cluster.healthy(20):
-        return f"at cluster version 9 the old binary does not serve: `{last_words(cluster, 1)}`"
+        return f"at cluster version 11 the old binary does not serve: `{last_words(cluster, 1)}`"
 
 
 @case(ci=True)
-def raise_keeps_a_users_transaction_topic(cluster):
-    """X8. The last release has a topic named __transaction_state, which the operator forgets to delete before the upgrade."""
-    old_cluster(cluster, 3), FAULT and cluster.create("__transaction_state"), roll(cluster, cluster.shoal)
-    if cluster.cli("raise-version 10").returncode == 0:
-        refusal = cluster.cli("topic delete __transaction_state --yes").stderr.strip()
-        try:
-            producer(cluster, "a")
-        except KafkaException as failure:
-            return f"the version was raised, no transaction can begin ({failure.args[0].name()}), and the deletion gets `{refusal}`"
-
-
-def go_forward_and_back(cluster, release):
-    old_cluster(cluster, 3, release)
+def upgrade_from_the_last_release_is_undone(cluster):
+    """U1, U2. While every broker is new, the operator does all that the new command line allows. Then all go back."""
+    old_cluster(cluster, 3)
     with writing(cluster) as sent:
         roll(cluster, cluster.shoal), commit(servers(cluster), 7)
         (
@@ -83,7 +72,7 @@ def go_forward_and_back(cluster, release):
         for words in "topic set t remote.storage.enable=true", f"backup --to {cluster.folder}/b", "transaction list":
             cluster.cli(words)
         if FAULT:
-            cluster.end(1), start_as(cluster, 1, release), cluster.healthy(), roll(cluster, release, (2, 3))
+            cluster.end(1), start_as(cluster, 1, LAST_RELEASE), cluster.healthy(), roll(cluster, LAST_RELEASE, (2, 3))
     found = committed(servers(cluster))
     return (
         unless_read(cluster, "t", sent)
@@ -94,41 +83,22 @@ def go_forward_and_back(cluster, release):
 
 
 @case
-def upgrade_is_undone(cluster):
-    """U1, U2. While every broker is new, the operator does all that the new command line allows. Then all go back."""
-    return go_forward_and_back(cluster, OF_VERSION_9)
-
-
-@case(ci=True)
-def upgrade_from_the_last_release_is_undone(cluster):
-    """U1, U2. The same, from the last release."""
-    return go_forward_and_back(cluster, LAST_RELEASE)
-
-
-@case
 def raise_waits_for_every_broker(cluster):
-    """U2, U3, X8. One broker is old, and then down too. After the raise its folder is given to the old binary again."""
+    """U2, U3. One broker is old, and then down too. After the raise its folder is given to the old binary again."""
     old_cluster(cluster, 4)
     with writing(cluster) as sent:
         roll(cluster, cluster.shoal)
-        early = cluster.cli("raise-version 10").returncode == 0
+        early = cluster.cli("raise-version 12").returncode == 0
         cluster.stop(4)
-        if early or cluster.cli("raise-version 10").returncode == 0:
+        if early or cluster.cli("raise-version 12").returncode == 0:
             return "the version is raised past an old broker"
         cluster.start(4), cluster.healthy()
-        began = time.monotonic()
-        try:
-            return producer(cluster, "a") is not None and "a transactional producer starts at version 9"
-        except KafkaException as failure:
-            if not failure.args[0].fatal() or time.monotonic() > began + 10:
-                return f"a transactional producer is not stopped at once: {failure}"
-        do(cluster, "raise-version 10"), cluster.create("u")
+        do(cluster, "raise-version 12"), cluster.create("u")
         begin(writer := producer(cluster, "a"), "x", "u"), writer.commit_transaction(20)
         cluster.end(4)
-        files = lambda: {file: hash(file.read_bytes()) for file in cluster.data(4).rglob("*") if file.is_file()}  # noqa: E731
-        before = files()
-        start_as(cluster, 4, OF_VERSION_9)
-        if not until(20, cluster.running[4].poll) or files() != before:
+        before = files_of(cluster, 4)
+        start_as(cluster, 4, LAST_RELEASE)
+        if not until(20, cluster.running[4].poll) or files_of(cluster, 4) != before:
             return "the old binary runs on a folder of the new version, or has changed it"
         cluster.start(4)
         assert cluster.healthy()

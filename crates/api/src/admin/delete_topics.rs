@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shoal_base::Version;
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::delete_topics_request::DeleteTopicState;
 use shoal_kafka_codec::messages::delete_topics_response::DeletableTopicResult;
@@ -72,10 +71,7 @@ fn find<'a>(image: &'a Image, rights: &Rights, asked: &DeleteTopicState) -> Resu
         _ => return Err(Failure::new(ErrorCode::InvalidRequest, "Give either a topic's name or its id.")),
     };
     may_delete(&topic.name)?;
-    // Before transactions existed, anybody could make a topic of that name.
-    if topic.name != Topic::OF_TRANSACTIONS || image.version >= Version::V10 {
-        topics::refuse_internal(topic)?;
-    }
+    topics::refuse_internal(topic)?;
     if !image.settings().may_delete_topics {
         return Err(Failure::new(
             ErrorCode::TopicDeletionDisabled,

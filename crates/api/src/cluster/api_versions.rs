@@ -8,7 +8,7 @@ use shoal_kafka_codec::messages::api_versions_response::{
 use shoal_kafka_codec::messages::{ApiVersionsRequest, ApiVersionsResponse};
 
 use crate::handler::{Call, Handler};
-use crate::{Api, supported_versions, table};
+use crate::{Api, supported_versions};
 
 const FEATURES_SINCE: i16 = 3;
 /// Clients that know of KIP-890 use it only if this is finalized.
@@ -42,10 +42,9 @@ impl Handler for ApiVersionsRequest {
                 &self,
             );
         }
-        let active = call.replicas.image().version;
-        let mut response = response(error, active);
+        let mut response = response(error);
         if call.to.header.version >= FEATURES_SINCE {
-            add_features(&mut response, api.versions, active);
+            add_features(&mut response, api.versions, call.replicas.image().version);
         }
         api.connections.respond(call.to, &response);
     }
@@ -56,8 +55,7 @@ pub(crate) struct TooNew;
 
 impl Handler for TooNew {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        api.connections
-            .respond(call.to, &response(Some(ErrorCode::UnsupportedVersion), call.replicas.image().version));
+        api.connections.respond(call.to, &response(Some(ErrorCode::UnsupportedVersion)));
     }
 }
 
@@ -70,34 +68,29 @@ fn add_features(response: &mut ApiVersionsResponse, supported: Versions, active:
         .with_name(Version::FEATURE.into())
         .with_min_version_level(active.0.into())
         .with_max_version_level(active.0.into());
-    (response.supported_features, response.finalized_features) = (vec![supported], vec![finalized]);
-    if active >= Version::V10 {
-        let (name, level) = TRANSACTION_VERSION;
-        response.supported_features.push(
-            SupportedFeatureKey::default()
-                .with_name(name.into())
-                .with_min_version(level)
-                .with_max_version(level),
-        );
-        response.finalized_features.push(
-            FinalizedFeatureKey::default()
-                .with_name(name.into())
-                .with_min_version_level(level)
-                .with_max_version_level(level),
-        );
-    }
+    let (name, level) = TRANSACTION_VERSION;
+    response.supported_features = vec![
+        supported,
+        SupportedFeatureKey::default().with_name(name.into()).with_min_version(level).with_max_version(level),
+    ];
+    response.finalized_features = vec![
+        finalized,
+        FinalizedFeatureKey::default()
+            .with_name(name.into())
+            .with_min_version_level(level)
+            .with_max_version_level(level),
+    ];
     // It only rises, so it can be its own epoch.
     response.finalized_features_epoch = active.0.into();
 }
 
-fn response(error: Option<ErrorCode>, active: Version) -> ApiVersionsResponse {
-    let apis =
-        supported_versions().filter(|&(key, _)| table::exists_in(active, key)).map(|(key, versions)| {
-            ApiVersion::default()
-                .with_api_key(key)
-                .with_min_version(*versions.start())
-                .with_max_version(*versions.end())
-        });
+fn response(error: Option<ErrorCode>) -> ApiVersionsResponse {
+    let apis = supported_versions().map(|(key, versions)| {
+        ApiVersion::default()
+            .with_api_key(key)
+            .with_min_version(*versions.start())
+            .with_max_version(*versions.end())
+    });
     ApiVersionsResponse::default()
         .with_error_code(error.map_or(0, |error| error.code()))
         .with_api_keys(apis.collect())

@@ -7,8 +7,7 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{
-    About, BatchHeader, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, Version,
-    prefetch_value,
+    About, BatchHeader, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, prefetch_value,
 };
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
@@ -47,7 +46,6 @@ const GAP_OF_ABORT: &str =
 const LEFT_CONNECTION: &str = "its producer has gone on over a newer connection";
 /// From this version on a write adds its partition to its transaction, and each transaction has an epoch of its own.
 const IMPLICIT_FLOW: i16 = 12;
-const TOO_OLD: &str = "Transactions need cluster version 10.";
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
 /// Of a batch. The processor streams the rest of a longer one by itself.
@@ -359,7 +357,7 @@ impl Entry {
         self.stage = Stage::Appended { broker_time, records, first_record };
         if let Some(sequence) = self.sequence
             && !to.rights.is_unbound()
-            && !connections.producer_owner(to.connection, Version::V11).may_use(sequence.producer)
+            && !connections.producer_owner(to.connection).may_use(sequence.producer)
         {
             return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
         }
@@ -390,9 +388,6 @@ impl Entry {
         (name, producer): (Option<&str>, ProducerEpoch),
         write: (Waiter, NewBatch),
     ) -> Result<Option<NewBatch>, Failure> {
-        if replicas.image().version < Version::V10 {
-            return Err(Failure::new(ErrorCode::InvalidRecord, TOO_OLD));
-        }
         let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
         to.rights.on_transactional_id(replicas.image(), Operation::Write, name)?;
         let is_implicit = to.header.version >= IMPLICIT_FLOW;

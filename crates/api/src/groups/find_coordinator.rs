@@ -5,7 +5,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use shoal_base::{PartitionId, Version};
+use shoal_base::PartitionId;
 use shoal_kafka_codec::messages::find_coordinator_response::Coordinator;
 use shoal_kafka_codec::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use shoal_kafka_codec::{ErrorCode, StrBytes};
@@ -43,7 +43,6 @@ impl Handler for FindCoordinatorRequest {
                     let right = to.rights.on_group(image, Operation::Describe, &key);
                     right.map_err(Failure::from).and_then(|()| find(shoal_groups::TOPIC, &key))
                 }
-                TRANSACTION if image.version < Version::V10 => Err(version_too_low(to.header.version)),
                 TRANSACTION => {
                     let right = to.rights.on_transactional_id(image, Operation::Describe, &key);
                     right.map_err(Failure::from).and_then(|()| find(shoal_transactions::TOPIC, &key))
@@ -96,20 +95,6 @@ fn likely_leader(
     let others = partition.in_sync().filter(|&it| Some(it) != partition.leader);
     let beyond = others.filter(|it| replicas.is_cut_off() || replicas.beyond_a_cut().contains(it));
     beyond.max_by_key(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one((asker, it)))
-}
-
-/// Not an error that clients retry, or they would wait for ever.
-fn version_too_low(version: i16) -> Failure {
-    // Librdkafka, which asks in versions up to 2, retries all but the first. Java would drop the message that comes with it.
-    let code = if version <= 2 {
-        ErrorCode::TransactionalIdAuthorizationFailed
-    } else {
-        ErrorCode::UnsupportedVersion
-    };
-    Failure::new(
-        code,
-        format!("Transactions need cluster version {}; see `shoal raise-version`.", Version::V10),
-    )
 }
 
 fn describe(found: Result<(&Broker, &Endpoint), Failure>) -> Coordinator {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shoal_base::{BrokerId, Version};
+use shoal_base::BrokerId;
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, words};
 
@@ -29,32 +29,14 @@ impl Success {
             false => (0, "may still log in there, but can read and write no records"),
         };
         let brokers = words::brokers(&Vec::from_iter(unheard.iter().copied()));
-        // Before that version any of them may be of release 0.3.0, whose rights have no lease.
-        let bound =
-            if image.version < Version::V11 { " or is stopped" } else { ", and for two minutes at most" };
         let message = format!(
-            "The change is made, but {brokers} did not confirm it. Until a broker hears of it{bound}, \
-             whoever had the old password or right {risk}."
+            "The change is made, but {brokers} did not confirm it. Until a broker hears of it, and for two minutes at \
+             most, whoever had the old password or right {risk}."
         );
         Self(code, Some(message.into()))
     }
 
     pub fn unless<T>(&self, outcome: &Result<T, Failure>) -> (i16, Option<StrBytes>) {
         if outcome.is_ok() { (self.0, self.1.clone()) } else { (outcome.code(), outcome.message()) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn two_minutes_are_promised_only_once_every_broker_has_the_lease() {
-        let mut image = Image::default();
-        for (version, is_promised) in [(Version::V10, false), (Version::V11, true)] {
-            image.version = version;
-            let Success(_, message) = Success::despite(&image, &[BrokerId(1)].into());
-            assert_eq!(message.unwrap().contains("two minutes"), is_promised);
-        }
     }
 }

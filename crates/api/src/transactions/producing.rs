@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shoal_base::{ProducerEpoch, Version};
+use shoal_base::ProducerEpoch;
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
 use shoal_kafka_codec::messages::add_partitions_to_txn_response::{
@@ -27,7 +27,7 @@ impl Handler for InitProducerIdRequest {
 
     /// A producer without transactions that already has an id gets a new one, as it does from Kafka.
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let owner = api.connections.producer_owner(call.to.connection, call.replicas.image().version);
+        let owner = api.connections.producer_owner(call.to.connection);
         let response = |code, ProducerEpoch { id, epoch }| {
             InitProducerIdResponse::default()
                 .with_error_code(code)
@@ -37,8 +37,6 @@ impl Handler for InitProducerIdRequest {
         let id = match self.transactional_id.as_deref() {
             _ if (self.producer_id.0 == -1) != (self.producer_epoch == -1) => Err(ErrorCode::InvalidRequest),
             Some(id) if id.is_empty() => Err(ErrorCode::InvalidRequest),
-            // Whoever sent it here may know of a raise that we have missed. If there was none, FindCoordinator says so.
-            Some(_) if call.replicas.image().version < Version::V10 => Err(ErrorCode::NotCoordinator),
             Some(id) => {
                 let timeout = Duration::from_millis(self.transaction_timeout_ms.try_into().unwrap_or(0));
                 let was =

@@ -112,12 +112,13 @@ impl Cluster {
             links,
             replies,
         };
+        cluster.image.version = shoal_base::Versions::SUPPORTED.oldest;
         cluster.commit((0..3).map(|id| Record::BrokerRegistered(Box::new(registration(id)))));
         cluster.create(TOPIC, UUID, partitions);
         cluster
     }
 
-    /// To the newest cluster version, in which every API exists.
+    /// From the oldest cluster version to the newest.
     pub fn upgraded(mut self) -> Self {
         self.commit([Record::VersionRaised(shoal_base::Versions::SUPPORTED.newest)]);
         self

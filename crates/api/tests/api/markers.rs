@@ -243,10 +243,7 @@ fn a_new_leader_aborts_a_transaction_that_no_coordinator_knows_unless_its_produc
 }
 
 #[test]
-fn a_transactional_batch_needs_version_10_and_a_transactional_id() {
-    let mut old = Cluster::new(1);
-    let write = old.offer(11, 0, 0);
-    assert_eq!(old.outcome(write), Some(Err(ErrorCode::InvalidRecord)));
+fn a_transactional_batch_needs_a_transactional_id() {
     let nameless = cluster().write(0, &transactional(0, 0));
     assert_eq!(nameless.error_code, ErrorCode::TransactionalIdAuthorizationFailed.code());
 }

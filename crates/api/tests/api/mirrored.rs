@@ -111,16 +111,6 @@ fn a_mirror_that_has_missed_the_promotion_moves_no_group() {
     }
 }
 
-#[test]
-fn nothing_is_mirrored_before_cluster_version_10() {
-    let create = r#"{"ask":"mirror","change":{"Create":{"name":"t","source":"s","source_epoch":0,"partitions":1,"copies":null,"config":{}}}}"#;
-    for question in [r#"{"ask":"mirrors"}"#, create] {
-        let response =
-            Cluster::new(1).ask(0, 0, &EnvelopeRequest::default().with_request_data(question.into()));
-        assert!(str::from_utf8(&response.response_data.unwrap()).unwrap().contains("shoal raise-version"));
-    }
-}
-
 /// By these two a mirror knows that it must stop.
 #[test]
 fn a_marker_that_was_given_up_is_served_as_a_placeholder_before_which_a_copy_is_not_stable() {

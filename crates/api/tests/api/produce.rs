@@ -1,6 +1,6 @@
 use shoal_base::{NewBatch, Sequence};
 use shoal_kafka_codec::ErrorCode;
-use shoal_kafka_codec::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse, TransactionalId};
+use shoal_kafka_codec::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse};
 use shoal_metadata::{Operation, Record, Registration, ResourceKind, Settings};
 use shoal_records::Codec;
 
@@ -163,15 +163,13 @@ fn a_producer_goes_on_after_its_first_batch_was_refused_for_good() {
 }
 
 #[test]
-fn producer_ids_never_repeat_and_transactions_are_refused() {
+fn producer_ids_never_repeat() {
     let mut cluster = Cluster::new(1);
     let request = InitProducerIdRequest::default().with_transactional_id(None);
     let ids = [0, 0, 1].map(|broker| cluster.ask(broker, 0, &request).producer_id.0);
     let run = ids[0] >> 32;
     assert!(run > 1 << 18, "earlier releases have used the lower ones");
     assert_eq!(ids, [run << 32 | 1, run << 32 | 2, (run + 1) << 32 | 1]);
-    let transactional = request.clone().with_transactional_id(Some(TransactionalId("t".into())));
-    assert_eq!(cluster.ask(0, 5, &transactional).error_code, ErrorCode::NotCoordinator.code());
 
     // A process whose id another has taken must not count under its successor's ordinal.
     let successor = Registration { incarnation: shoal_base::Incarnation(99), ..registration(2) };

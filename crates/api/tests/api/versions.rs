@@ -55,17 +55,12 @@ fn old_librdkafka_finds_the_versions_that_turn_its_features_on() {
 }
 
 #[test]
-fn clients_are_told_the_cluster_version_and_no_api_answers_before_its_own() {
+fn clients_are_told_the_cluster_version() {
     let mut cluster = Cluster::new(1);
-    cluster.commit([Record::VersionRaised(Version(10))]);
+    cluster.commit([Record::VersionRaised(Version::V12)]);
     let features = cluster.ask(0, 3, &ApiVersionsRequest::default()).finalized_features;
     let levels = Vec::from_iter(features.iter().map(|feature| (&*feature.name, feature.max_version_level)));
-    assert_eq!(levels, [("shoal.version", 10), ("transaction.version", 2)]);
-
-    cluster.commit([Record::VersionRaised(Version(8))]);
-    let client = cluster.connect(0);
-    cluster.send(client, 12, &MetadataRequest::default());
-    assert!(cluster.frame(client).is_none());
+    assert_eq!(levels, [("shoal.version", 12), ("transaction.version", 2)]);
 }
 
 #[test]

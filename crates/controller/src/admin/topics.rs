@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use shoal_base::{BrokerId, LeaderEpoch, Threshold, TopicId, Version, threshold};
+use shoal_base::{BrokerId, LeaderEpoch, Threshold, TopicId, threshold};
 use shoal_metadata::{
     Image, Mirror, NewPartitions, Partition, Record, RefusalKind, Task, Topic, TopicConfig,
     check_keys_exist_in,
@@ -45,9 +45,6 @@ pub fn create(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng
     check_keys_exist_in(draft.image().version, &config.given)?;
     tiers::check_config(image, &name, &config)?;
     names::check_free(image, &name)?;
-    if image.version < Version::V11 {
-        check_no_commit_awaits(image)?;
-    }
     let wants_default = matches!(partitions, NewPartitions::Placed { copies: None, .. });
     let default_copies = image.settings().default_copies_of(&name);
     let assignment = assign(image, layout, None, partitions, default_copies)?;
@@ -146,8 +143,7 @@ fn check_no_commit_awaits(image: &Image) -> Answer {
 fn disown_earlier_commits(draft: &mut Draft, first_added: shoal_base::PartitionId) {
     let image = draft.image();
     let shares = image.topic_named(Topic::OF_GROUPS).into_iter().flat_map(Topic::partitions);
-    if image.version >= Version::V11
-        && (image.losses().raised > 0 || !image.unheard().is_empty())
+    if (image.losses().raised > 0 || !image.unheard().is_empty())
         && let Some(epoch) = shares.map(|(_, share)| share.epoch).min()
     {
         draft.push(Record::CommitsCountFrom(first_added, epoch));

@@ -2,7 +2,7 @@
 //! all on record support. So whoever is registered can read whatever is sent to it.
 
 use shoal_base::{Version, mark};
-use shoal_metadata::{Record, RefusalKind, Topic};
+use shoal_metadata::{Record, RefusalKind};
 
 use super::{Answer, refuse};
 use crate::draft::Draft;
@@ -26,22 +26,9 @@ pub fn raise(draft: &mut Draft, to: Version) -> Answer {
         );
         return refuse(RefusalKind::InvalidVersion, message);
     }
-    if active < Version::V10 && to > active && draft.image().topic_named(Topic::OF_TRANSACTIONS).is_some() {
-        let message = format!(
-            "Cluster version {to} needs the name {} for itself; delete that topic first.",
-            Topic::OF_TRANSACTIONS
-        );
-        return refuse(RefusalKind::InvalidVersion, message);
-    }
     if to > active {
         mark!("controller: the cluster version is raised");
         draft.push(Record::VersionRaised(to));
-        if active < Version::V11
-            && to >= Version::V11
-            && let Some(change) = draft.image().lineage().dating(draft.unix_ms())
-        {
-            draft.push(Record::Tiering(Box::new(change)));
-        }
         draft.note(format!("cluster version raised from {active} to {to} on request"));
     }
     Ok(())

@@ -17,25 +17,25 @@ fn it_is_raised_only_once_every_broker_on_record_supports_it_and_never_lowered()
     let mut world = World::new(3, 3);
     let raise =
         |world: &mut World, to| (world.admin(Admin::RaiseVersion(Version(to))), world.image.version.0);
-    assert!(restart_as(&mut world, 0, 9, 10) && restart_as(&mut world, 1, 9, 11));
-    assert!(restart_as(&mut world, 2, 9, 9));
+    assert!(restart_as(&mut world, 0, 11, 12) && restart_as(&mut world, 1, 11, 13));
+    assert!(restart_as(&mut world, 2, 11, 11));
     world.fence([2]);
-    assert_eq!(raise(&mut world, 10), (Err(RefusalKind::InvalidVersion), 9));
-    assert!(restart_as(&mut world, 2, 9, 10));
-    assert_eq!(raise(&mut world, 11), (Err(RefusalKind::InvalidVersion), 9));
-    assert_eq!(raise(&mut world, 10), (Ok(()), 10));
-    assert_eq!(raise(&mut world, 10), (Ok(()), 10));
-    assert_eq!(raise(&mut world, 9), (Err(RefusalKind::InvalidVersion), 10));
+    assert_eq!(raise(&mut world, 12), (Err(RefusalKind::InvalidVersion), 11));
+    assert!(restart_as(&mut world, 2, 11, 12));
+    assert_eq!(raise(&mut world, 13), (Err(RefusalKind::InvalidVersion), 11));
+    assert_eq!(raise(&mut world, 12), (Ok(()), 12));
+    assert_eq!(raise(&mut world, 12), (Ok(()), 12));
+    assert_eq!(raise(&mut world, 11), (Err(RefusalKind::InvalidVersion), 12));
 }
 
 #[test]
 fn a_broker_registers_only_if_it_supports_it() {
     let mut world = World::new(2, 2);
-    assert!(!restart_as(&mut world, 1, 10, 11));
-    assert!(restart_as(&mut world, 0, 9, 10) && restart_as(&mut world, 1, 9, 10));
-    world.admin(Admin::RaiseVersion(Version(10))).unwrap();
-    assert!(!restart_as(&mut world, 1, 9, 9));
-    assert!(restart_as(&mut world, 1, 10, 11));
+    assert!(!restart_as(&mut world, 1, 12, 13));
+    assert!(restart_as(&mut world, 0, 11, 12) && restart_as(&mut world, 1, 11, 12));
+    world.admin(Admin::RaiseVersion(Version(12))).unwrap();
+    assert!(!restart_as(&mut world, 1, 11, 11));
+    assert!(restart_as(&mut world, 1, 12, 13));
     assert_eq!(world.image.broker(BrokerId(1)).unwrap().versions, world.versions);
 }
 
@@ -53,9 +53,9 @@ fn no_config_is_taken_before_its_version() {
             config: [("retention.ms".into(), "2".into())].into(),
         },
     ] {
-        world.image.version = Version(8);
+        world.image.version = Version::V10;
         assert_eq!(world.admin(admin.clone()), Err(RefusalKind::InvalidConfig));
-        world.image.version = Version::V9;
+        world.image.version = Version::V11;
         assert_eq!(world.admin(admin), Ok(()));
     }
 }

@@ -70,6 +70,7 @@ impl World {
             age: AgeClock::default(),
             versions: Versions::SUPPORTED,
         };
+        world.image.version = Versions::SUPPORTED.oldest;
         (0..).zip(racks).for_each(|(id, rack)| world.queue_start(id, format!("rack{rack}")));
         world.commit();
         world

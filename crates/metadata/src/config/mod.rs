@@ -15,7 +15,7 @@ use std::time::Duration;
 
 pub use defaults::TopicDefault;
 pub use settings::Settings;
-use shoal_base::Version;
+use shoal_base::{Version, Versions};
 pub use tiering::TieringConfig;
 pub use topic::TopicConfig;
 pub use typed::{tidy_config_name, tidy_config_value};
@@ -25,15 +25,9 @@ use crate::{Refusal, RefusalKind};
 /// Every broker keeps every value, and none that makes sense is longer.
 const LONGEST_VALUE: usize = 1024;
 
-/// The keys that came, or got more values, after the first cluster version. Each has its version, and the only values that
-/// may be given before that. An older broker would not act on a new key, and could not even read a new value.
-const LATER_KEYS: &[(&str, Version, &[&str])] = &[
-    ("transaction.max.timeout.ms", Version::V10, &[]),
-    ("transactional.id.expiration.ms", Version::V10, &[]),
-    ("remote.storage.enable", Version::V10, &["false"]),
-    ("local.retention.ms", Version::V10, &["-2"]),
-    ("local.retention.bytes", Version::V10, &["-2"]),
-];
+/// The keys that came, or got more values, after the oldest cluster version that serves. Each has its version, and the only
+/// values that may be given before that. An older broker would not act on a new key, and could not even read a new value.
+const LATER_KEYS: &[(&str, Version, &[&str])] = &[];
 
 /// Refuses the keys and values that the active cluster version does not have yet, and values that could forge lines of a page.
 pub fn check_keys_exist_in(active: Version, given: &BTreeMap<String, String>) -> Result<(), Refusal> {
@@ -44,7 +38,7 @@ pub fn check_keys_exist_in(active: Version, given: &BTreeMap<String, String>) ->
         }
         let later =
             LATER_KEYS.iter().find(|(key, _, earlier)| key == name && !earlier.contains(&value.as_str()));
-        let since = later.map_or(Version::V9, |&(_, version, _)| version);
+        let since = later.map_or(Versions::SUPPORTED.oldest, |&(_, version, _)| version);
         if since > active {
             let message = format!("{name} needs cluster version {since}; see `shoal raise-version`.");
             return Err(Refusal::new(RefusalKind::InvalidConfig, message));
@@ -171,19 +165,6 @@ mod tests {
         settings.given.clear();
         settings.topic_defaults.given.clear();
         assert_eq!(settings, Settings::default());
-    }
-
-    #[test]
-    fn a_value_that_an_older_broker_cannot_read_waits_for_its_version() {
-        for (name, old, new) in [
-            ("local.retention.ms", "-2", "-1"),
-            ("local.retention.bytes", "-2", "-1"),
-            ("remote.storage.enable", "false", "true"),
-        ] {
-            let check = |version, value| check_keys_exist_in(version, &topic(name, value).unwrap().given);
-            assert!(check(Version::V9, old).is_ok() && check(Version::V10, new).is_ok());
-            assert!(check(Version::V9, new).unwrap_err().message.contains("needs cluster version 10"));
-        }
     }
 
     #[test]

@@ -18,7 +18,7 @@ use super::{ControlOutput, ControlPlane};
 /// It comes before the body, and never changes, so that a broker of any age can read it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Envelope {
-    /// The active one, as far as the sender knows. A broker that has no metadata yet speaks the first.
+    /// The active one, as far as the sender knows. See [`ControlPlane::version_for_envelopes`].
     pub version: Version,
     /// `None` from a broker that has not found its cluster yet.
     pub cluster: Option<ClusterId>,
@@ -67,7 +67,7 @@ pub struct ForwardedRequest {
 impl ControlPlane {
     pub(super) fn seal(&self, site: Site, body: &impl Serialize) -> Bytes {
         encode(&(
-            Envelope { version: self.image().version, cluster: self.cluster(), from: self.me, site },
+            Envelope { version: self.version_for_envelopes(), cluster: self.cluster(), from: self.me, site },
             body,
         ))
         .into()
@@ -89,8 +89,8 @@ impl ControlPlane {
             self.tell_of_copy(envelope.from);
             return None;
         }
-        if let Err(reason) = self.lifecycle.check_not_outdated(envelope.version) {
-            if self.cluster().is_none() || self.cluster() == envelope.cluster {
+        if let Err(reason) = self.versions.check_not_outdated(envelope.version) {
+            if self.may_be_ours(envelope.cluster) {
                 self.outputs.push(ControlOutput::Exit(Err(reason)));
             }
             return None;

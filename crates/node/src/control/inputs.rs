@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use bytes::Bytes;
 use shoal_base::{ClusterId, Now, Sender};
 use shoal_membership::{Knock, Presence, Way};
-use shoal_metadata::Request;
+use shoal_metadata::{Admin, Done, Request};
 
 use super::envelope::{Envelope, Letter};
 use super::read_indexes::ReadIndex;
@@ -44,10 +44,17 @@ impl ControlPlane {
                 }
             }
             ControlInput::Message(bytes) => {
-                if let Some((Envelope { from, cluster, .. }, body)) = self.open(&bytes) {
-                    self.membership.handle_sign_of_life(from);
-                    self.handle_letter(now, from, cluster, body);
+                let Some((envelope @ Envelope { from, cluster, .. }, body)) = self.open(&bytes) else {
+                    return;
+                };
+                if matches!(&body, Letter::Quorum(message) if message.is_informed())
+                    && self.may_be_ours(cluster)
+                    && let Err(reason) = self.check_peer_is_not_older(&envelope)
+                {
+                    return self.outputs.push(ControlOutput::Exit(Err(reason)));
                 }
+                self.membership.handle_sign_of_life(from);
+                self.handle_letter(now, from, cluster, body);
             }
             ControlInput::Knocked(address, knock) => {
                 if knock == Knock::Refused {
@@ -124,7 +131,7 @@ impl ControlPlane {
             // Founding and joining are the only talk across the edge of a cluster.
             Letter::Quorum(message) => self.quorum.handle_message(now, from, cluster, message),
             _ if !self.is_ours(cluster) => {}
-            Letter::Request(request) if self.active_controller.is_some() => {
+            Letter::Request(request) if self.quorum.leading().is_some() => {
                 self.send(now, from, Letter::Heard);
                 self.take_request(now, from, from, request);
             }
@@ -148,6 +155,13 @@ impl ControlPlane {
                 }
                 _ => self.take_request(now, origin, from, request),
             },
+            Letter::Admin(forwarded_request, Admin::Gone { broker, .. }, _)
+                if self.awaits_raise() && self.quorum.leading().is_some() =>
+            {
+                // The command looks at the status to learn whether this has been committed.
+                self.versions.self_raise.handle_gone(broker);
+                self.send(now, from, Letter::AdminReply(forwarded_request, Some(Ok(Done::at(0)))));
+            }
             Letter::Admin(forwarded_request, admin, fencing_token) => match &mut self.active_controller {
                 Some(active_controller) => {
                     if let Err(refusal) =
@@ -187,6 +201,10 @@ impl ControlPlane {
     }
 
     pub(super) fn take_request(&mut self, now: Now, from: Sender, via: Sender, request: Request) {
+        if self.awaits_raise() && self.quorum.leading().is_some() {
+            self.stirred = true;
+            return self.versions.self_raise.handle_request(from.id, &request);
+        }
         if let (Request::ReportHealth(report), Some(active_controller)) =
             (&request, &mut self.active_controller)
         {
@@ -230,6 +248,10 @@ impl ControlPlane {
             self.send(now, from, Letter::IdInUse(address));
         }
         presence == Presence::Gone
+    }
+
+    pub(super) fn may_be_ours(&self, cluster: Option<ClusterId>) -> bool {
+        self.cluster().is_none() || self.cluster() == cluster
     }
 
     fn is_ours(&self, cluster: Option<ClusterId>) -> bool {

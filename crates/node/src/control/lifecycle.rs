@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment, Version, Versions, earliest};
+use shoal_base::{BrokerId, Incarnation, Moment, Versions, earliest};
 use shoal_metadata::{BrokerState, Claim, Copied, Image, Listeners, LogDisk, Registration, Request};
 
 use super::addresses::OwnAddress;
@@ -88,25 +88,6 @@ impl Lifecycle {
 
     pub fn has_handed_over(&self) -> bool {
         self.handed_over
-    }
-
-    /// `active` is a version that the cluster has reached. A broker that is too old for it can only exit.
-    pub fn check_not_outdated(&self, active: Version) -> Result<(), String> {
-        if active <= self.versions.newest {
-            return Ok(());
-        }
-        Err(format!(
-            "the cluster version is {active}, and this Shoal supports only {}; upgrade it",
-            self.versions
-        ))
-    }
-
-    /// One that is too new can wait, since its metadata may only be behind.
-    pub fn waiting_for(&self, image: &Image) -> Option<String> {
-        let (active, oldest) = (image.version, self.versions.oldest);
-        (active < oldest).then(|| {
-            format!("waiting for cluster version {oldest}; this Shoal does not support {active}, so run an older one until that is raised")
-        })
     }
 
     /// This comes before the first health check, and so before the broker registers.
@@ -227,7 +208,7 @@ impl Lifecycle {
             };
             disk.copy = match world.were_folders_moved {
                 true => Some(Copied::AllWereMoved),
-                false => (is_sealed && world.image.version >= Version::V11).then_some(Copied::AfterStop),
+                false => is_sealed.then_some(Copied::AfterStop),
             };
         }
         let is_heir = replaces.is_some_and(|run| self.heir_of.contains(&run)) && !world.is_vote_in_doubt;

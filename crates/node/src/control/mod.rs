@@ -15,6 +15,7 @@ mod read_indexes;
 mod refusals;
 mod revocations;
 mod tickles;
+mod versions;
 mod vitals;
 
 use std::net::{IpAddr, SocketAddr};
@@ -23,6 +24,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_api::Troubles;
 use shoal_base::{BrokerId, ClusterId, Moment, Now, PeerHealth, Sender, Stall, Work, earliest};
+use shoal_controller::obstacle_to_raise;
 use shoal_disk::Disk;
 use shoal_membership::{self as membership, Membership, Way};
 use shoal_metadata::{AgeClock, BrokerState, Delta, Image, Issued, QuorumStatus, RecalledConfigs, Request};
@@ -41,6 +43,7 @@ pub use self::inputs::ControlInput;
 use self::lifecycle::{Circumstances, Lifecycle};
 use self::revocations::Revocations;
 use self::tickles::Tickles;
+use self::versions::VersionGate;
 use self::vitals::Vitals;
 use crate::{Config, ToData};
 
@@ -81,8 +84,9 @@ pub struct ControlPlane {
     seed: u64,
     quorum: Quorum,
     membership: Membership,
-    /// While this broker leads the quorum.
+    /// While this broker leads the quorum, at a cluster version at which it serves.
     active_controller: Option<ActiveController>,
+    versions: VersionGate,
     lifecycle: Lifecycle,
     addresses: Addresses,
     tickles: Tickles,
@@ -119,6 +123,11 @@ impl ControlPlane {
         let version = config.versions.newest;
         let of_quorum = quorum::Config { me, rack, join, pinned, logs_of, take_over, version, seed };
         let quorum = Quorum::recover(of_quorum, disk, now)?;
+        if quorum.image().version < config.versions.oldest
+            && let Some(obstacle) = quorum.image_at_end_of_log().as_ref().and_then(obstacle_to_raise)
+        {
+            return Err(StartError::CannotBeRaised(obstacle));
+        }
         Ok(Self {
             me,
             seed,
@@ -127,6 +136,7 @@ impl ControlPlane {
             quorum,
             membership: Membership::new(me, seed, now),
             active_controller: None,
+            versions: VersionGate::new(config.versions),
             addresses: Addresses::new(&registration, config.leases_addresses),
             tickles: Tickles::new(me, config.client_port),
             lifecycle: Lifecycle::new(registration, config.versions, config.listeners.clone()),
@@ -241,7 +251,7 @@ impl ControlPlane {
             if self.lifecycle.is_reverted(self.quorum.image()) {
                 return outputs.push(exit_of_a_reverted_run());
             }
-            if let Err(reason) = self.lifecycle.check_not_outdated(self.image().version) {
+            if let Err(reason) = self.versions.check_not_outdated(self.image().version) {
                 return outputs.push(ControlOutput::Exit(Err(reason)));
             }
             self.spread_news(now);
@@ -250,6 +260,7 @@ impl ControlPlane {
             self.poll_lifecycle(now, stall.is_some());
             self.poll_forwarded_requests(now);
             self.poll_revocations(now);
+            self.poll_self_raise(now);
             self.poll_active_controller(now);
         }
         let steps = self.tickles.poll(now.at, self.quorum.image(), |ip| self.addresses.holds(ip));
@@ -315,7 +326,7 @@ impl ControlPlane {
     }
 
     fn obstacle_to_admission(&self) -> Option<String> {
-        self.lifecycle.waiting_for(self.image()).or_else(|| self.addresses.waiting_for(self.image()))
+        self.waiting_for_raise().or_else(|| self.addresses.waiting_for(self.image()))
     }
 
     fn begin_health_check(&mut self, now: Moment) {
@@ -328,6 +339,7 @@ impl ControlPlane {
             lacks_metadata: self.vitals.metadata_stall(now).is_some_and(|stall| stall.lasted > STALE_AFTER),
             cannot_commit: self.cannot_commit(now),
             busiest: self.vitals.load.busiest.clone(),
+            awaited_by_raise: self.awaited_by_raise(),
             unconfirmed: (!self.serving).then(|| Box::new(newest.clone())),
         };
         self.outputs.push(ControlOutput::Data(ToData::HealthCheck(troubles)));
@@ -364,7 +376,7 @@ impl ControlPlane {
 
     fn keep_office(&mut self, now: Now) {
         self.age.follow(now.at, self.quorum.image());
-        let term = self.quorum.leading();
+        let term = self.quorum.leading().filter(|_| !self.awaits_raise());
         if self.active_controller.as_ref().map(|active_controller| active_controller.term) != term {
             self.active_controller = term.map(|term| {
                 ActiveController::new(self.me.id, term, self.seed, self.clock.correct(now), self.age)
@@ -528,11 +540,9 @@ impl ControlPlane {
             active_controller.expect_verdict(now, self.quorum.image());
         }
         let could_propose = self.quorum.can_propose();
-        let read_indexes = active_controller.read_indexes.take_due(
-            self.me.id,
-            &self.quorum,
-            Issued { term: active_controller.term, at: now.at },
-        );
+        let read_indexes = active_controller
+            .read_indexes
+            .take_due(&self.quorum, Issued { term: active_controller.term, at: now.at });
         let replies = active_controller.poll(self.clock.correct(now), &mut self.quorum);
         self.stirred |= could_propose && !self.quorum.can_propose();
         for (via, read_index) in read_indexes {

@@ -9,7 +9,7 @@ use std::iter;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Moment, Sender};
+use shoal_base::{Moment, Sender};
 use shoal_metadata::Issued;
 use shoal_quorum::{Quorum, Read};
 
@@ -58,13 +58,10 @@ impl ReadIndexes {
     }
 
     /// Each comes with whom to give it to.
-    pub fn take_due(&mut self, me: BrokerId, quorum: &Quorum, issued: Issued) -> Vec<(Sender, ReadIndex)> {
+    pub fn take_due(&mut self, quorum: &Quorum, issued: Issued) -> Vec<(Sender, ReadIndex)> {
         let index = quorum.image().index;
         let due = iter::from_fn(|| self.waiting.pop_front_if(|oldest| quorum.has_read(oldest.read)));
-        let is_too_old = |id| quorum.image().ignores_doubt(id);
-        // Somebody must be able to take the acknowledgement.
-        due.filter(|question| !is_too_old(question.from.id) || is_too_old(me))
-            .map(|Question { from, via, number, .. }| (via, ReadIndex { to: from, number, index, issued }))
+        due.map(|Question { from, via, number, .. }| (via, ReadIndex { to: from, number, index, issued }))
             .collect()
     }
 }

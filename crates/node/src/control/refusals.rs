@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, Version};
+use shoal_base::{Moment, Now};
 use shoal_metadata::{Refusals, Request};
 
 use super::ControlPlane;
@@ -27,12 +27,11 @@ impl ControlPlane {
             self.refusals.count = self.vitals.load.refused_after_eviction;
             self.refusals.shown_until = now.at + SHOWN_FOR;
         }
-        let has_all_bits = self.image().version >= Version::V11;
         let refusals = Refusals {
             evicted: now.at < self.refusals.shown_until,
             overdue: self.vitals.load.has_long_write_stall,
-            groups: has_all_bits && self.vitals.load.cannot_read_groups,
-            transactions: has_all_bits && self.vitals.load.cannot_read_transactions,
+            groups: self.vitals.load.cannot_read_groups,
+            transactions: self.vitals.load.cannot_read_transactions,
         };
         let is_news = self.image().broker(self.me.id).is_some_and(|me| me.refusals != refusals);
         if self.serving && is_news && (self.refusals.last != refusals || self.refusals.repeat_at <= now.at) {

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{BrokerId, Frame, Moment, PartitionId, Sender, TopicId, Version, encode};
+use shoal_base::{BrokerId, Frame, Moment, PartitionId, Sender, TopicId, encode};
 
 use crate::context::Context;
 use crate::message::{Message, RangeHead};
@@ -59,7 +59,7 @@ impl Soundings {
         for peer in
             cx.broker.links.peers().filter(|it| it.is_resting(now) && !it.is_resting(now + BEFORE_THE_END))
         {
-            if cx.image.version >= Version::V11 && peer.has_backlog() {
+            if peer.has_backlog() {
                 self.0.entry(peer.who.id).or_insert_with(|| {
                     outputs.push(Output::DialBulk(peer.who.address));
                     Sounding {

@@ -13,7 +13,6 @@
 //! | Used, but not by one batch since the last marker | Open | | `Reused` |
 //! | Used, but not by one remembered batch | None | | `OutOfOrder`, or new as a [`Shown::WindsBack`] if it is *apart* |
 //! | Used | | The same, or with headers repeated | A retry |
-//! | Used, and its checksum is lost, before version 11 | | The same date, and the same as far as any is left | A retry |
 //! | Used | | Other headers, or too little left to compare | `Unknowable`, or new as a [`Shown::Replacement`] |
 //! | Used | Open | Other keys or values | `Reused`: either batch may be a late one of an aborted transaction |
 //! | Used by the last batch | None | Other keys or values | New |
@@ -33,7 +32,7 @@ use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 
-use shoal_base::{Batch, BrokerId, Moment, NewBatch, Offset, PartitionId, Sequence, Version};
+use shoal_base::{Batch, BrokerId, Moment, NewBatch, Offset, PartitionId, Sequence};
 use shoal_records::{Likeness, RecordError, has_same_bytes, likeness, may_share_a_record};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
@@ -211,12 +210,6 @@ impl Leader {
             let stored = found.as_ref().filter(|it| it.header().sequence() == batch.header().sequence());
             match stored.map(|stored| compare(cx, batch, stored)).transpose()?.flatten() {
                 Some(Likeness::Same | Likeness::HeadersRepeated) => return Ok(Verdict::Retry(original)),
-                None if cx.image.version < Version::V11
-                    && original.checksum.is_none()
-                    && has_date_of(batch, &original, stored) =>
-                {
-                    return Ok(Verdict::Retry(original));
-                }
                 Some(Likeness::OtherHeaders) | None => verdict = Verdict::Unknowable,
                 Some(Likeness::Other) => {}
             }
@@ -240,7 +233,7 @@ fn read(cx: &mut Context, id: PartitionId, original: &Original) -> Poll<Option<B
 pub(super) fn tell_checksums(cx: &mut Context, to: BrokerId, session: Session, got: Range<Offset>) {
     let log = cx.log(session.partition);
     let whole_from = log.provenance().whole_from().max(log.start());
-    if cx.image.version >= Version::V11 && whole_from > 0 && got.start <= whole_from && !got.is_empty() {
+    if whole_from > 0 && got.start <= whole_from && !got.is_empty() {
         let mut checksums = log.checksums_within(got);
         checksums.retain(|it| it.base_offset < whole_from);
         for some in checksums.chunks(CHECKSUMS_A_MESSAGE) {
@@ -261,14 +254,6 @@ fn has_checksum_of(batch: &NewBatch, original: &Original) -> bool {
         || fits_with(NewBatch::set_log_append_time)
         || fits_with(NewBatch::set_create_time)
         || batch.as_sent.as_ref().is_some_and(|as_sent| has_checksum_of(as_sent, original))
-}
-
-/// Compaction leaves a batch its dates. Unlike the greatest, no broker overwrites the first.
-fn has_date_of(batch: &NewBatch, original: &Original, stored: Option<&Batch>) -> bool {
-    match stored {
-        Some(stored) => stored.header().base_timestamp() == batch.header().base_timestamp(),
-        None => original.max_timestamp == batch.header().max_timestamp(),
-    }
 }
 
 /// `None` if they are too large to compare, or agree only as far as compaction has left `stored`.

@@ -42,8 +42,7 @@ impl Replicas {
     /// What to tell the controller, if the metadata does not show whether a compaction waits for room.
     pub fn unreported_cramped_log(&self) -> Option<Request> {
         let (image, first) = (&self.cx.image, self.cx.disk.store.cramped_logs().next());
-        (image.version >= Version::V11 && image.cramped_logs.get(&self.cx.me.id) != first.as_ref())
-            .then_some(Request::ReportCrampedLog(first))
+        (image.cramped_logs.get(&self.cx.me.id) != first.as_ref()).then_some(Request::ReportCrampedLog(first))
     }
 
     pub(super) fn take_owed_compactions(&mut self) -> Option<Request> {

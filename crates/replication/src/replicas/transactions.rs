@@ -13,7 +13,6 @@ const MOST_AHEAD: Threshold<u64> =
     threshold!("replication: bytes on a link that a message about a transaction follows", 4 << 20, 1);
 
 impl Replicas {
-    /// Nothing may be sent before the cluster's version has transactions.
     pub fn send_transaction(&mut self, now: Now, to: BrokerId, message: TransactionMessage) {
         self.set_time(now);
 

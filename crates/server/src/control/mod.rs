@@ -64,8 +64,12 @@ pub struct ControlLoop {
 }
 
 impl ControlLoop {
-    pub fn run(mut self) -> Result<(), Error> {
+    /// The metadata folder is not written before `hold_writes` has passed.
+    pub fn run(mut self, hold_writes: Duration) -> Result<(), Error> {
         let disk_worker = Workers::new("metadata", 1);
+        if !hold_writes.is_zero() {
+            disk_worker.run(move || std::thread::sleep(hold_writes));
+        }
         let tickler = Workers::new("tickles", 1);
         let (hanger, client_ports) = (Workers::new("hang-ups", 1), Arc::new(self.client_ports.clone()));
         let (mut inputs, mut outputs, mut exit) = (Vec::new(), Vec::new(), None);

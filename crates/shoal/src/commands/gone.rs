@@ -66,15 +66,23 @@ pub fn run(Args { brokers, yes, connect }: Args) -> Result<()> {
             accept_risk()?;
             requests
         } else {
-            ensure_all_are_named(&status, &brokers)?;
+            if !status.awaits_raise() {
+                ensure_all_are_named(&status, &brokers)?;
+            }
             status
                 .findings
                 .iter()
                 .try_for_each(|it| print::line(format!("Broker {}: {}", status.seen_by, it.what)))?;
             accept_risk()?;
             let give_up = Instant::now() + TIME_TO_ELECT;
-            elect(&client, Question::Excuse { absences: status.absences }, give_up).await?;
-            print::line("The voters have elected a controller.")?;
+            if !status.awaits_raise() {
+                elect(&client, Question::Excuse { absences: status.absences }, give_up).await?;
+                print::line("The voters have elected a controller.")?;
+            }
+            if let still_awaited @ [_, ..] = &raise_without(&client, &brokers, give_up).await?[..] {
+                let whom = words::brokers(still_awaited);
+                return print::line(format!("The raise of the cluster version still waits for {whom}."));
+            }
             once_down(&client, &brokers, give_up + TIME_TO_NOTICE).await?
         };
         for request in requests {
@@ -101,7 +109,7 @@ async fn first_look(client: &Client) -> Result<Status> {
     let give_up = Instant::now() + TIME_TO_NOTICE;
     loop {
         let status = best_informed(client).await?;
-        if status.is_current() || !status.absences.is_empty() {
+        if status.is_current() || status.awaits_raise() || !status.absences.is_empty() {
             return Ok(status);
         }
         let why = status.findings.last().map_or("", |it| &it.what);
@@ -135,12 +143,30 @@ async fn elect(client: &Client, excuse: Question, give_up: Instant) -> Result<()
     );
     loop {
         sleep(LOOK_EVERY).await;
-        if matches!(timeout(ONE_LOOK, best_informed(client)).await, Ok(Ok(status)) if status.is_current()) {
+        if matches!(timeout(ONE_LOOK, best_informed(client)).await, Ok(Ok(it)) if it.is_current() || it.awaits_raise())
+        {
             return Ok(());
         }
         ensure!(Instant::now() < give_up, "the voters have elected no controller; see `shoal status`");
         // Messages between brokers may be lost.
         _ = timeout(ONE_LOOK, pass_on(client, &excuse)).await;
+    }
+}
+
+/// Lets a cluster that waits to raise its version do without these brokers. Returns the others that it waits for.
+async fn raise_without(client: &Client, brokers: &[BrokerId], give_up: Instant) -> Result<Vec<BrokerId>> {
+    loop {
+        let awaited = Vec::from_iter(best_informed(client).await?.awaited_by_raise.into_iter().map(BrokerId));
+        let named = Vec::from_iter(brokers.iter().filter(|it| awaited.contains(it)));
+        if named.is_empty() {
+            return Ok(awaited);
+        }
+        ensure!(Instant::now() < give_up, "the controller has not taken the request; see `shoal status`");
+        for &BrokerId(broker) in named {
+            let gone = Question::Gone { broker, since_unix_ms: None };
+            timeout(ONE_LOOK, pass_on(client, &gone)).await.unwrap_or(Ok(false))?;
+        }
+        sleep(LOOK_EVERY).await;
     }
 }
 

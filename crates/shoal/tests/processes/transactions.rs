@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use shoal_local_cluster::Process;
@@ -150,7 +149,7 @@ fn an_operator_finds_what_holds_readers_up_and_aborts_it() {
 }
 
 #[test]
-fn every_client_is_told_at_once_that_the_cluster_version_is_too_low_and_is_served_once_it_is_raised() {
+fn a_cluster_from_before_transactions_takes_them_once_it_has_raised_itself() {
     let mut cluster = Cluster::of(1);
     cluster.kill(&[0]);
     let (listen, peer_listen, old) =
@@ -162,22 +161,7 @@ fn every_client_is_told_at_once_that_the_cluster_version_is_too_low_and_is_serve
     let mut broker = cluster.folder.start("old", broker.arg(old.join("data")));
     broker.prints("listening for clients");
     cluster.shell(&format!("shoal adopt --moved --join {peer_listen}"));
-    // Each would try for ever if the error were one to retry. Franz-go drops the message.
-    let at_once = Duration::from_secs(10);
-    let clients: [(Program, _, _); 3] = [
-        // It first compiles its program.
-        (java_loop, "shoal raise-version", PATIENCE),
-        (librdkafka_loop, "shoal raise-version", at_once),
-        (franz_loop, "UNSUPPORTED_VERSION", at_once),
-    ];
-    for (program, words, limit) in clients {
-        let began = Instant::now();
-        let told = Folder::new().start("client", &mut program(&cluster.bootstrap())).fails();
-        assert!(told.contains(words) && began.elapsed() < limit, "after {:?}: {told}", began.elapsed());
-    }
-    assert!(cluster.shell("! shoal transaction").contains("shoal raise-version"));
-
-    cluster.shell("shoal raise-version 10 && shoal topic create billed");
+    cluster.shell("shoal status --wait 60 && shoal topic create billed");
     cluster.shell("echo once | kcat -b $SHOAL_BOOTSTRAP -P -t billed -X transactional.id=biller");
     eventually("the record", || records(&cluster, "billed").len() == 1);
 }

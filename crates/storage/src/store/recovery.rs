@@ -261,7 +261,7 @@ impl Store {
     /// Blocks. It is for a clean stop, after which damage to the last write cannot pass for a write that was torn.
     pub fn note_stop(&self, disk: &dyn Disk) -> io::Result<()> {
         self.wal.note_reach(disk)?;
-        // Only a run that has registered knows the cluster version.
+        // Until a run has registered, its folder may have to go back to a release that knows no seals.
         let run = self.memo.run().filter(|_| self.wal.version() >= shoal_base::Version::V11);
         run.map_or(Ok(()), |run| Identity::seal(disk, run, self.frames()))
     }

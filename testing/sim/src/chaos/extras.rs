@@ -1,17 +1,15 @@
 //! The clients that some seeds have beside their load: those of transactions, and mirrors.
 //!
-//! They begin as soon as the cluster version allows, and work through the storm and through the story that ends the seed.
+//! They work through the storm and through the story that ends the seed.
 
 use std::cell::Cell;
 use std::rc::Rc;
-
-use shoal_base::Version;
 
 use super::billing::Billing;
 use super::mirrored::Mirroring;
 use super::plan::Plan;
 use crate::check::TIME_TO_REPAIR;
-use crate::{Sim, Task, ms};
+use crate::{Sim, Task};
 
 #[derive(Default)]
 pub struct Extras {
@@ -29,9 +27,6 @@ impl Opening {
         let extras = Rc::<Cell<Extras>>::default();
         let opened = extras.clone();
         let task = sim.spawn(async move |sim| {
-            while (plan.has_mirror || plan.has_transactions) && sim.image().version < Version::V10 {
-                sim.sleep(ms(10)).await;
-            }
             let mirroring = if plan.has_mirror { Some(Mirroring::begin(&sim).await) } else { None };
             let billing = if plan.has_transactions { Some(Billing::begin(&sim, "").await) } else { None };
             opened.set(Extras { billing, mirroring });
@@ -43,7 +38,7 @@ impl Opening {
         !sim.is_running(&self.task)
     }
 
-    /// For a cluster that is well, and has the version that they need.
+    /// For a cluster that is well.
     pub async fn wait(&self, sim: &Sim) {
         sim.expect(TIME_TO_REPAIR, "the topics of mirrors and transactions are made", || self.is_over(sim))
             .await;

@@ -166,19 +166,12 @@ async fn storm(sim: Sim, plan: Plan) {
         }
     }
     let opening = Opening::begin(&sim, plan);
-    if plan.versions != Versions::FIRST {
-        opening.wait(&sim).await;
-    }
+    opening.wait(&sim).await;
     rage_and_heal(&sim, &mut nemesis, plan).await;
-    if !opening.is_over(&sim) {
-        // The storm has held the upgrade up, so what had to wait for that gets a storm of its own.
-        let quotas = sim.spawn(async |sim| lift_quotas(&sim).await);
-        sim.within(TIME_TO_REPAIR, "the cluster is upgraded", upgrade::complete(&sim)).await;
-        opening.wait(&sim).await;
-        sim.cancel(quotas);
-        rage_and_heal(&sim, &mut nemesis, plan).await;
-    }
     sim.spawn(async |sim| lift_quotas(&sim).await);
+    if plan.has_full_stop {
+        upgrade::by_full_stop(&sim).await;
+    }
     if sim.roll(|dice| dice.chance(0.1)) {
         outage::endure(&sim).await;
     } else if sim.roll(|dice| dice.chance(0.12)) {

@@ -21,6 +21,8 @@ pub struct Plan {
     pub has_transactions: bool,
     pub has_mirror: bool,
     pub has_upgrade: bool,
+    /// After the storm, for an upgrade after which the cluster raises itself.
+    pub has_full_stop: bool,
 }
 
 impl Plan {
@@ -32,14 +34,12 @@ impl Plan {
             _ => Story::Storm,
         };
         let versions = match dice.between(0, 4) {
-            0 => Versions::FIRST,
-            1 => Versions::SECOND,
+            0 | 1 => Versions::LAST_RELEASE,
             _ => Versions::SUPPORTED,
         };
-        let [has_object_store, has_transactions, has_mirror, wants_upgrade] =
-            [0.33, 0.1, 0.12, 0.3].map(|share| dice.chance(share));
-        let needs_upgrade = versions == Versions::FIRST && (has_transactions || has_mirror);
-        let has_upgrade = needs_upgrade || wants_upgrade && versions != Versions::SUPPORTED;
-        Self { story, has_object_store, versions, has_transactions, has_mirror, has_upgrade }
+        let [has_object_store, has_transactions, has_mirror, wants_upgrade, has_full_stop] =
+            [0.33, 0.1, 0.12, 0.6, 0.08].map(|share| dice.chance(share));
+        let has_upgrade = wants_upgrade && versions != Versions::SUPPORTED;
+        Self { story, has_object_store, versions, has_transactions, has_mirror, has_upgrade, has_full_stop }
     }
 }

@@ -1,7 +1,8 @@
-//! Brokers get a new binary one after the other, and the cluster version is raised.
+//! Brokers get a new binary one after the other, and the cluster version is raised. Or all get it in a full stop.
 
 use shoal_base::{Version, Versions};
 
+use crate::check::TIME_TO_REPAIR;
 use crate::{Sim, ms, secs};
 
 /// Those of this binary, or of an imagined next one for a cluster that began with this.
@@ -51,4 +52,48 @@ pub async fn advance(sim: &Sim) -> bool {
         sim.sleep(secs(2)).await;
     }
     false
+}
+
+/// For a cluster that has been healed. The new binary serves only above the active version, as this one does above 10.
+pub async fn by_full_stop(sim: &Sim) {
+    if !super::outage::is_whole_again(sim).await {
+        return;
+    }
+    let (dice, hasty, next) = (&mut sim.dice(), sim.any_broker(), Version(sim.image().version.0 + 1));
+    let new = Versions { oldest: next, newest: next };
+    if dice.chance(0.5) {
+        sim.crash(hasty);
+        sim.install(hasty, new);
+        sim.start(hasty);
+        sim.expect(secs(10), "a new binary exits beside old ones", || !sim.is_up(hasty)).await;
+    }
+    for broker in sim.brokers() {
+        if dice.chance(0.5) {
+            sim.crash(broker)
+        } else {
+            sim.cut_power(broker)
+        }
+        sim.install(broker, new);
+    }
+    for broker in sim.brokers() {
+        assert!(
+            sim.image().version < next || sim.image().broker(broker).is_none(),
+            "raised without {broker}"
+        );
+        sim.start(broker);
+        sim.sleep(dice.span(ms(1), ms(500))).await;
+        if dice.chance(0.3) {
+            let victim = dice.pick(&[broker, sim.brokers()[0]]);
+            sim.crash(victim);
+            sim.start(victim);
+        }
+    }
+    // A message that an old run sent may still arrive, and then its receiver exits.
+    let supervise = async {
+        while sim.image().version < next || sim.brokers().into_iter().any(|it| !sim.is_up(it)) {
+            sim.brokers().into_iter().filter(|&it| !sim.is_up(it)).for_each(|it| sim.start(it));
+            sim.sleep(secs(1)).await;
+        }
+    };
+    sim.within(TIME_TO_REPAIR, "the cluster raises itself", supervise).await;
 }

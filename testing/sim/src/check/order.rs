@@ -130,7 +130,7 @@ fn check_succession(earlier: &Image, later: &Image) {
     if earlier.cluster != later.cluster
         || earlier.next_topic_id() > later.next_topic_id()
         || earlier.version > later.version
-        || later.brokers().any(|it| !it.versions.contains(later.version))
+        || later.brokers().any(|it| it.versions.newest < later.version && !later.is_gone(it.id()))
         || !partitions_grew
         || !brokers_grew
     {

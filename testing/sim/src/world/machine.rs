@@ -291,8 +291,12 @@ impl World {
         }
         let is_twin = says("already in use") && self.machine(broker).twin_of.is_some();
         let is_outdated = says("upgrade it") && versions.newest < self.checks.order.newest.version;
-        let has_cause =
-            if outcome.is_ok() { terminating } else { saw_failing_disk || is_twin || is_outdated };
+        let is_too_new = says("runs an earlier release") && self.setup.versions.oldest < versions.oldest;
+        let has_cause = if outcome.is_ok() {
+            terminating
+        } else {
+            saw_failing_disk || is_twin || is_outdated || is_too_new
+        };
         if !has_cause {
             broken!(Survival, "broker {broker} exited unasked: {outcome:?}");
         }
@@ -300,7 +304,10 @@ impl World {
         _ = process.data.replicas().store().note_stop(&self.machine(broker).device(Drive::Logs).disk);
         kill(self);
         // Its supervisor starts the binary that has been installed since.
-        if is_outdated && self.machine(broker).versions.newest >= self.checks.order.newest.version {
+        let active = self.checks.order.newest.version;
+        if is_outdated && self.machine(broker).versions.newest >= active
+            || is_too_new && active >= versions.oldest
+        {
             self.start(broker);
         }
     }

@@ -1,6 +1,6 @@
 //! A leader that its followers cannot work with is replaced, whatever is cut, and whatever the witnesses say.
 
-use shoal_base::{BrokerId, Version, Versions};
+use shoal_base::BrokerId;
 use shoal_metadata::ReplicaState;
 use shoal_sim::{Cut, Drive, HANG, JobKind, Producer, Setup, Sim, TopicPartition, ms, script, secs};
 
@@ -228,19 +228,40 @@ fn an_idle_leader_that_is_cut_off_while_a_follower_restarts_is_replaced() {
 
 #[test]
 fn a_leader_that_never_reached_its_restarted_followers_makes_way_for_them() {
-    // From the next version on, the election itself trusts logs that equal the winner's.
-    let versions = Versions { newest: Version::V10, ..Versions::SUPPORTED };
-    apart_on(Setup { versions, ..Setup::of(8) }, async |sim| {
-        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
-        blackout(sim);
-        sim.cut(&[A], &[B, C]);
-        sim.brokers().into_iter().for_each(|broker| sim.start(broker));
-        let is_alone = || {
-            replica_state(sim, &partition, B) == ReplicaState::Suspect && sim.leader_of(&partition) == Some(A)
-        };
-        sim.expect(FAILOVER, "A is elected, and has vouched for nobody", is_alone).await;
-        sim.within(FAILOVER, "writes resume", producer.write()).await;
+    apart(async |sim| {
+        // The election itself trusts logs that equal the winner's, unless they are empty.
+        let partition = sim.create_partition("t", &[A, B, C]).await;
+        let producer = sim.producer(&partition).await;
+        sim.settle().await;
+        write_after_a_blackout_that_cuts_a_off(sim, &partition, producer).await;
     });
+}
+
+/// `journal/bugs/cut-off-leader-with-a-longer-log-is-elected-again.md`
+#[test]
+#[should_panic(expected = "writes resume")]
+fn a_cut_off_leader_makes_way_after_a_blackout_though_its_log_is_longer() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.cut(&[A], &[B, C]);
+        producer.enqueue(1).await;
+        producer.work_for(ms(50)).await;
+        write_after_a_blackout_that_cuts_a_off(sim, &partition, producer).await;
+    });
+}
+
+async fn write_after_a_blackout_that_cuts_a_off(
+    sim: &Sim,
+    partition: &TopicPartition,
+    mut producer: Producer,
+) {
+    blackout(sim);
+    sim.cut(&[A], &[B, C]);
+    sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+    let is_alone =
+        || replica_state(sim, partition, B) == ReplicaState::Suspect && sim.leader_of(partition) == Some(A);
+    sim.expect(FAILOVER, "A is elected, and has vouched for nobody", is_alone).await;
+    sim.within(FAILOVER, "writes resume", producer.write()).await;
 }
 
 /// One of them has an old disk, and the only other copy is the leader's.

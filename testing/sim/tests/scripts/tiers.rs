@@ -451,16 +451,6 @@ fn a_look_up_by_time_takes_few_requests_however_many_objects_there_are() {
     });
 }
 
-#[test]
-fn tiering_waits_for_its_cluster_version() {
-    script(Setup { versions: shoal_base::Versions::FIRST, ..with_store(3) }, async |sim| {
-        written(sim, "t", &sim.brokers()).await;
-        let enable = [("remote.storage.enable", Some("true".to_owned()))];
-        assert!(sim.configure_at(BrokerId(0), Some("t"), &enable).await.is_err());
-        assert_eq!(sim.tally_of(JOBS), 0);
-    });
-}
-
 /// Seed 180039433 of 6d6a9fe8.
 #[test]
 fn a_trimmed_partition_expires_at_once_however_many_objects_it_has() {

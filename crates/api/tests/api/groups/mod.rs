@@ -78,11 +78,9 @@ fn listed(cluster: &mut Cluster, broker: usize) -> Vec<String> {
 }
 
 #[test]
-fn the_first_use_of_a_group_creates_the_topic_and_transactions_are_refused() {
+fn the_first_use_of_a_group_creates_the_topic() {
     let mut cluster = Cluster::new(1);
     let find = FindCoordinatorRequest::default().with_key(group().0);
-    let transactional = cluster.ask(0, 3, &find.clone().with_key_type(1));
-    assert_eq!((transactional.error_code, cluster.asked.len()), (ErrorCode::UnsupportedVersion.code(), 0));
     for _ in 0..2 {
         assert_eq!(cluster.ask(0, 0, &find).error_code, ErrorCode::CoordinatorNotAvailable.code());
     }

@@ -148,15 +148,3 @@ fn a_new_coordinator_describes_the_partitions_that_were_not_written_down() {
         assert_eq!(Vec::from_iter(topics.into_iter().flat_map(|it| it.partitions)), [0, 2]);
     });
 }
-
-#[test]
-fn a_beginning_is_written_down_until_the_leaders_can_be_asked_about_it() {
-    let mut cluster = Cluster::new(3);
-    cluster.commit([Record::VersionRaised(shoal_base::Version::V10)]);
-    let cluster = &mut with_coordinators(cluster);
-    let mut producer = Producer::new(cluster, Implicit);
-    producer.transact(cluster, &[0]);
-    producer.write(cluster, 0).unwrap();
-    cluster.hand_over(cluster.home(), Some(1));
-    assert_eq!(cluster.state().unwrap(), "Ongoing");
-}

@@ -11,7 +11,7 @@ use kafka_protocol::messages::{
     TransactionalId, TxnOffsetCommitRequest,
 };
 use kafka_protocol::protocol::StrBytes;
-use shoal_base::{Offset, ProducerEpoch, Version};
+use shoal_base::{Offset, ProducerEpoch};
 use tracing::debug;
 
 use super::coordinator::{Coordinator, GROUP, TRANSACTION};
@@ -330,10 +330,10 @@ impl TransactionalProducer {
     pub async fn commit(&mut self) -> Result<(), ResponseError> {
         let id = self.transaction;
         self.sim.world().checks.transactions.send_commit(id);
-        let (version, before) = (self.sim.image().version, self.count_inits(0, 0));
+        let before = self.count_inits(0, 0);
         let outcome = self.end(true).await;
-        let may_be_forgotten = self.may_have_successor()
-            && (version < Version::V11 || self.count_inits(0, 0).answered >= before.answered + SUCCESSORS);
+        let may_be_forgotten =
+            self.may_have_successor() && self.count_inits(0, 0).answered >= before.answered + SUCCESSORS;
         let world = &mut *self.sim.world();
         match outcome {
             Ok(()) => {
