@@ -11,6 +11,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [kafka-protocol](kafka-protocol.md): why Shoal speaks Kafka's, and how an idle partition is made to cost nothing.
 - [codec-library](codec-library.md): a generated codec, held to a memory budget.
 - [cluster-version](cluster-version.md): upgrades of one broker at a time, which can go back until a raise.
+- [oldest-cluster-version](oldest-cluster-version.md): nothing is served below version 11, and an older cluster raises itself after a full stop.
 
 ## The path of a write
 
@@ -108,6 +109,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
 - [hearing-every-broker](hearing-every-broker.md): what waits after a blackout for brokers that may know of lost decisions.
+- [deletions-kept-twice](deletions-kept-twice.md): floors, tiers' starts, promises and skips in both the metadata and the logs, and when history may be trimmed.
 - [waiting-for-a-later-isr](waiting-for-a-later-isr.md): which elections wait for absent brokers after a blackout, so that one dead machine stops no cluster.
 - [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
 - [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.
