@@ -9,50 +9,92 @@ from confluent_kafka import Producer
 from shoal_rig.shell import sh, until
 from support.commands import addresses, do, put_lines, said
 from support.groups import committed, member, take
-from support.paths import LAST_RELEASE
-from support.rig import FAULT, case
-from support.standbys import mirror, second_cluster
+from support.network import drop_large, lag_from
+from support.paths import LAST_RELEASE, OF_VERSION_10
+from support.placement import move, place
+from support.rig import FAULT, case, host
+from support.standbys import mirror, second_cluster, take_over, upgrade
 from support.stock_clients import EAGER, everything, last_values, servers
-from support.stories import back_up_between_markers, lose_site_amid_a_backlog, output_lags
+from support.stories import lose_site_amid_a_backlog, move_and_work, output_lags, try_to_commit
 from support.transactions import backlog, begin, committed_values, producer, transact
 
 
 @case(ci=True)
 def backup_of_a_standby_hides_its_flaw(cluster):
-    """M4, N83. A standby that is known to have missed a tombstone is backed up. In the control it is made again first."""
+    """M4, N83. A standby that has missed a tombstone under 0.4.0 is backed up. In the control it is made again first."""
+    ours, cluster.shoal = cluster.shoal, LAST_RELEASE
     cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}")
     (writer := Producer(servers(cluster))).produce("t", "v", "gone"), writer.flush(20)
     do(second := second_cluster(cluster), copy := f"mirror --once --from {addresses(cluster)}")
     writer.produce("t", None, "gone")
     for _ in range(100):
         writer.produce("t", "v", "other"), writer.flush(20), time.sleep(0.2)
-    second.cli(copy)
+    second.cli(copy), upgrade(second, ours), do(second, "raise-version 12"), second.cli(copy)
     assert second.cli(f"mirror verify --from {addresses(cluster)}").returncode, "the copy has no flaw"
     FAULT or (do(second, "topic delete t --yes"), do(second, copy))
-    if (made := second.cli(f"backup --to {cluster.folder}/backups")).returncode or "warning" in made.stderr:
-        return None
-    do(cluster, "topic delete t --yes"), do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups")
-    return b"gone" in last_values(cluster, "t") and f"the deleted key is back: {said(made)}"
+    if (made := second.cli(f"backup --to {cluster.folder}/backups", seconds=90)).returncode:
+        return not (FAULT and "last value only in the copy" in made.stdout + made.stderr) and said(made)
+    restore(second, cluster.folder / "backups", "t")
+    return b"gone" in last_values(second, "t") and f"the deleted key is back: {said(made)}"
 
 
-def unless_backed_up_whole(cluster, standbys_program, is_slow):
-    made = back_up_between_markers(cluster, standbys_program, is_slow)
-    [do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t,u") for _ in range(2)]
-    until(10, lambda: committed_values(cluster, "u"))
-    found = [it for it in "tu" if "both" in committed_values(cluster, it)]
-    return len(found) < 2 and f"the transaction is restored only in {found}: {said(made)}"
+def restore(site, store, topics):
+    """In the place of the site's own topics of those names, which are letters."""
+    [do(site, f"topic delete {it} --yes") for it in topics]
+    do(site, f"restore --consumers-restarted --from {store} --topics {','.join(topics)}")
+
+
+def stop_between_markers(cluster, slow_link):
+    """The mirror dies when the standby has a transaction's marker of t. That of u travels with a large record.
+
+    If the link from the "source" is slow, it never arrives. If that to the "copy" is, a cut covers it, and it stays in the stage.
+    """
+    cluster.grow(2), place(cluster, "t", [1]), place(cluster, "u", [2])
+    second, writer = second_cluster(cluster), producer(cluster, "a", **{"transaction.timeout.ms": 300_000})
+    do(second, once := f"mirror --once --from {addresses(cluster)}")
+    begin(writer, "first", "t", "u"), writer.commit_transaction(20), begin(writer, "both", "t", "u"), do(second, once)
+    for topic in "t", "t~stage", "u~stage":
+        move(second, topic, [7, 8, 9])
+    move(second, "u", [8, 9, 7]), writer.produce("u", "x" * 30_000), writer.commit_transaction(20)
+    assert until(20, lambda: all("both" in committed_values(cluster, it) for it in "tu"))
+    slow_link == "source" and lag_from(2)
+    slow_link == "copy" and drop_large(f"ip daddr {host(8)} tcp dport 9092")
+    running = mirror(addresses(cluster), second)
+    assert slow_link == "source" or until(30, lambda: "both" in committed_values(second, "t")), "no marker is copied"
+    time.sleep(6), running.kill()
+    assert ("both" in committed_values(second, "u")) == (not slow_link), "the link was not slow"
+    sh("nft flush ruleset")
+    return second
+
+
+def unless_restored(cluster, due):
+    restore(cluster, cluster.folder / "backups", "tu")
+    [put_lines(cluster, it, ["last"]) for it in "tu"]
+    assert until(30, lambda: all("last" in committed_values(cluster, it) for it in "tu")), "a transaction stays open"
+    found = [[value for value in committed_values(cluster, it) if value in ("first", "both")] for it in "tu"]
+    return found != [due, due] and f"t and u are restored with {found}, and not with {due}"
 
 
 @case(ci=True)
 def backup_of_a_standby_may_tear_a_transaction(cluster):
-    """M8. In the control both markers are copied."""
-    return unless_backed_up_whole(cluster, cluster.shoal, FAULT)
+    """M8. Only t has been given its marker. In the control both have."""
+    do(stop_between_markers(cluster, FAULT and "copy"), f"backup --to {cluster.folder}/backups")
+    return unless_restored(cluster, ["first", "both"])
 
 
-@case(fails="restored only in .* may hold a transaction in part")
-def backup_of_an_unsure_standby_only_warns(cluster):
-    """M8. The same at an upgraded standby whose version is not raised yet. In the control it has version 11."""
-    return unless_backed_up_whole(cluster, LAST_RELEASE if FAULT else cluster.shoal, is_slow=True)
+@case(ci=True)
+def backup_of_a_standby_aborts_what_no_cut_covers(cluster):
+    """M8. Only the stage of t has the marker. In the control a cut covers both."""
+    do(stop_between_markers(cluster, FAULT and "source"), f"backup --to {cluster.folder}/backups")
+    return unless_restored(cluster, ["first"] if FAULT else ["first", "both"])
+
+
+@case(ci=True)
+def backup_inherits_no_commit_that_a_promotion_has_aborted(cluster):
+    """M8. Likewise, but the standby is then promoted by force, and backed up again."""
+    do(second := stop_between_markers(cluster, FAULT and "source"), backup := f"backup --to {cluster.folder}/backups")
+    take_over(second), do(second, f"{backup} --keep 1")
+    return unless_restored(cluster, ["first"] if FAULT else ["first", "both"])
 
 
 @case
@@ -79,13 +121,11 @@ def backups_of_a_busy_standby_are_whole(cluster):
 
 @case(ci=True)
 def backup_of_a_standby_keeps_a_moved_groups_place(cluster):
-    """M5. A group moves ahead of its invoices, and the standby is backed up. In the control the group has not committed there."""
-    running, second = output_lags(cluster)
-    put_lines(cluster, "t", [100])
-    assert take(moved := member(servers(second), **{"enable.auto.commit": False}), 1) == [100]
-    FAULT and moved.commit(asynchronous=False)
-    moved.close(), running.kill(), cluster.end(1, 2, 3, 4), sh("nft flush ruleset")
-    do(second, f"backup --to {(store := cluster.folder / 'backups')}"), do(second, "mirror promote --force --yes")
+    """M5. A group moves ahead of its invoices, and the standby is backed up. In the control the group does not try to commit there."""
+    running, second, worker = move_and_work(cluster)
+    FAULT and try_to_commit(worker, 100)
+    running.kill(), cluster.end(1, 2, 3, 4), sh("nft flush ruleset")
+    do(second, f"backup --to {(store := cluster.folder / 'backups')}"), take_over(second)
     safe = committed(servers(second))[0]
     [do(second, f"topic delete {it} --yes") for it in ("t", "out")]
     do(second, f"restore --consumers-restarted --from {store} --topics t,out")
@@ -94,7 +134,7 @@ def backup_of_a_standby_keeps_a_moved_groups_place(cluster):
 
 
 def unless_backed_up_after_a_backlog(cluster, is_once):
-    ours, cluster.shoal = cluster.shoal, LAST_RELEASE
+    ours, cluster.shoal = cluster.shoal, OF_VERSION_10
     cluster.grow(1)
     cluster.shoal = ours
     [cluster.create(it) for it in "tuv"]
@@ -137,9 +177,22 @@ def backup_of_a_standby_takes_the_unsafe_commit(cluster):
 
 @case
 def backup_amid_a_backlog_passes_for_whole(cluster):
-    """M8. The standby is backed up after that. In the control it has caught up."""
-    made = lose_site_amid_a_backlog(cluster).cli(f"backup --to {cluster.folder}/backups", seconds=120)
-    return (made.returncode, "a backlog" in made.stdout + made.stderr) != (FAULT, FAULT) and said(made)
+    """M8. The standby has lost its source amid its first copy, and is backed up. In the control it has caught up."""
+    second, store = lose_site_amid_a_backlog(cluster, is_first_copy=True), cluster.folder / "backups"
+    made = second.cli(f"backup --to {store}", seconds=120)
+    found = made.returncode, "no cut of" in made.stderr, "no backup" in do(second, f"backup list --to {store}")
+    return found != (FAULT,) * 3 and said(made)
+
+
+@case
+def backup_amid_a_later_backlog_is_whole(cluster):
+    """M8. Likewise, but the standby had a cut before the backlog. The stage of t holds 360 MB."""
+    second, store = lose_site_amid_a_backlog(cluster), cluster.folder / "backups"
+    made = second.cli(f"backup --to {store}", seconds=120)
+    assert not made.returncode, said(made)
+    restore(second, store, "tu"), time.sleep(10)
+    counts = [len(everything(servers(second), it)) for it in "tu"]
+    return counts != [0 if FAULT else 400] * 2 and f"t and u have {counts} records: {said(made)}"
 
 
 def transact_without_rest(cluster, workers, seconds):
@@ -157,7 +210,7 @@ def transact_without_rest(cluster, workers, seconds):
 @case(ci=True)
 def standby_beside_long_transactions_gets_no_backup(cluster):
     """M4. The standby of a busy source of 0.3.0 is backed up three times. Transactions take 20 s, and in the control 2 s."""
-    ours, cluster.shoal = cluster.shoal, LAST_RELEASE
+    ours, cluster.shoal = cluster.shoal, OF_VERSION_10
     cluster.grow(1), cluster.create("t"), cluster.create("u")
     cluster.shoal, store = ours, cluster.folder / "backups"
     mirror(addresses(cluster), second := second_cluster(cluster))

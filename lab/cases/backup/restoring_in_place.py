@@ -8,7 +8,7 @@ from support.commands import addresses, do, produce_lines, put_lines, said
 from support.groups import commit, committed, take
 from support.logins import as_user, lock
 from support.rig import FAULT, case
-from support.standbys import mirror, restored, second_cluster
+from support.standbys import mirror, restored, second_cluster, take_over
 from support.stock_clients import everything, servers, unless_equal
 
 
@@ -73,7 +73,7 @@ def failed_restore_spoils_a_standby(cluster):
     assert until(30, lambda: len(second.read("t")) == 200 and committed(admin(second))[0] == 190)
     cluster.end(1, 2, 3), running.kill()
     done = second.cli(f"restore --consumers-restarted --from {store}" + ("" if FAULT else " --topics u"), seconds=90)
-    do(second, "mirror promote --force --yes"), time.sleep(45)
+    take_over(second), time.sleep(45)
     found = len(second.read("t")), committed(admin(second))[0], "fired" in do(second, "user list")
     return (
         found != (200, 190, False)

@@ -3,48 +3,68 @@
 import signal
 import time
 
+from confluent_kafka import Producer
+from confluent_kafka.admin import NewTopic
 from shoal_rig.codec import batch
 from shoal_rig.shell import sh, until
 from support.commands import addresses, do, put_lines, said
-from support.paths import LAST_RELEASE
+from support.kafka import KAFKA, start_kafka
 from support.placement import place
 from support.rig import FAULT, case, host
-from support.standbys import COMPACT, gap, mirror, second_cluster, stays
+from support.standbys import COMPACT, force, gap, mirror, second_cluster, stays
 from support.stock_clients import EAGER, everything, last_values, servers
 from support.transactions import producer
 
 
-@case(fails="the deleted key stays, and the promotion ends with 0")
-def overtaken_mirror_must_be_made_again(cluster):
-    """M9. The mirror is paused while a tombstone comes and goes. The standby's version is 10, and in the control 11."""
-    cluster.grow(1), cluster.create("t", f"--partitions 1 {EAGER}"), put_lines(cluster, "t", ["order"])
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
-    second = second_cluster(cluster)
-    cluster.shoal = second.shoal = new
-    for broker in 7, 8, 9:
-        second.stop(broker), second.start(broker)
-        assert second.healthy()
-    FAULT or do(second, "raise-version 11")
-    running = mirror(addresses(cluster), second)
-    assert until(30, lambda: second.read("t")), "nothing is copied"
-    running.send_signal(signal.SIGSTOP), time.sleep(2)
-    assert cluster.write("t", batch(b"order", None))
+def unless_deleted_keys_go(cluster, source, settings, make_site):
+    """Ten of a hundred keys get tombstones, which come and go while the mirror is paused. The source is then lost."""
+    writer = Producer({**settings, "linger.ms": 100, "compression.type": "lz4"})
+
+    def write(keys, value="v"):
+        [writer.produce("t", value, str(it)) for it in keys]
+
+    write(range(100)), writer.flush(20)
+    running = mirror(source, second := make_site())
+    assert until(60, lambda: len(second.read("t")) == 100), "nothing is copied"
+    FAULT and running.send_signal(signal.SIGSTOP)
+    time.sleep(2), write(range(3), None), writer.flush(20)
+    # These share a batch with a value that stays.
+    write(range(3, 7), None), write(["stays"]), write(range(7, 10), None), writer.flush(20)
 
     def is_purged():
-        put_lines(cluster, "t", ["filler"]), time.sleep(1)
-        return all(record[1] != b"order" for record in everything(servers(cluster), "t").values())
+        write(["filler"]), writer.flush(20), time.sleep(1)
+        return len({record[1] for record in everything(settings, "t").values()}) == 92
 
-    assert until(60, is_purged)
-    running.send_signal(signal.SIGCONT)
-    assert until(30, lambda: "filler" in second.read("t")), "the mirror does not go on"
-    time.sleep(3), cluster.end(1)
-    is_silent = second.cli("mirror promote --force --yes").returncode == 0
-    return is_silent and b"order" in last_values(second, "t") and "the deleted key stays, and the promotion ends with 0"
+    assert until(90, is_purged), "the tombstones stay"
+    running.send_signal(signal.SIGCONT), write(["last"]), writer.flush(20)
+    assert until(30, lambda: b"last" in last_values(second, "t")), "the mirror does not go on"
+    verified, status = (second.cli(f"mirror {it} --from {source}") for it in ("verify", "status"))
+    running.kill()
+    done = force(second)
+    if left := [it for it in range(10) if str(it).encode() in last_values(second, "t")]:
+        return f"the deleted keys {left} stay, and the promotion ends with {done.returncode}"
+    assert len(last_values(second, "t")) == 93, "keys are lacking"
+    return next((said(it) for it in (verified, status, done) if it.returncode), None)
+
+
+@case(ci=True)
+def overtaken_mirror_must_be_made_again(cluster):
+    """M9. The source is a Shoal. In the control the mirror is not paused."""
+    cluster.grow(1), cluster.create("t", f"--partitions 1 {EAGER}")
+    return unless_deleted_keys_go(cluster, addresses(cluster), servers(cluster), lambda: second_cluster(cluster))
+
+
+@case
+def overtaken_mirror_of_kafka_deletes_its_keys(cluster):
+    """M9. Likewise, from Kafka."""
+    eager = {"cleanup.policy": "compact", "segment.ms": "500", "delete.retention.ms": "1000"}
+    start_kafka(cluster).create_topics([NewTopic("t", 1, 1, config=eager | {"min.cleanable.dirty.ratio": "0"})])["t"].result()
+    return unless_deleted_keys_go(cluster, KAFKA["bootstrap.servers"], KAFKA, lambda: (cluster.grow(1), cluster)[1])
 
 
 @case
 def running_mirror_misses_a_tombstone_in_silence(cluster):
-    """M9. The mirror is paused while a tombstone comes and goes. The status and the forced promotion must tell."""
+    """M9. The mirror is paused while a tombstone comes and goes. The status and the forced promotion must tell if the key stays."""
     cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}"), put_lines(cluster, "t", ["order"])
     running = mirror(addresses(cluster), second := second_cluster(cluster))
     assert until(30, lambda: second.read("t")), "nothing is copied"
@@ -56,7 +76,7 @@ def running_mirror_misses_a_tombstone_in_silence(cluster):
     running.send_signal(signal.SIGCONT)
     is_told = bool(until(30, lambda: "TROUBLE" in second.cli("mirror status").stdout))
     cluster.end(1, 2, 3)
-    found = is_told, second.cli("mirror promote --force --yes").returncode != 0, b"order" in last_values(second, "t")
+    found = is_told, force(second).returncode != 0, b"order" in last_values(second, "t")
     return len(set(found)) > 1 and f"that the status tells, the promotion tells, and the key is left are {found}"
 
 
@@ -90,7 +110,7 @@ def first_copy_of_a_compacted_topic_tears_a_transaction(cluster):
     until(15, lambda: "opened" in second.read("t")), time.sleep(3), running.kill()
     assert keys(cluster, "c").count("alice") == 1, "nothing is compacted"
     cluster.end(1, 2, 3)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     t, c = keys(second, "t"), keys(second, "c")
     is_torn = ("alice" in t) != ("alice" in c)
     return is_torn and not done.returncode and f"t has {t} and c has {c}, and the promotion ends with 0: {said(done)}"
@@ -106,7 +126,7 @@ def doubt_passes(cluster, copy):
     copy(second := second_cluster(cluster))
     assert "new" in second.read("c"), "nothing is copied"
     cluster.end(1, 2, 3)
-    return (done := second.cli("mirror promote --force --yes")).returncode and f"a doubt stays: {said(done)}"
+    return (done := force(second)).returncode and f"a doubt stays: {said(done)}"
 
 
 @case(ci=True)
@@ -166,7 +186,7 @@ def orphan_loses_its_doubt_of_a_gap(cluster):
     time.sleep(5), sh("nft delete table ip far1")
     assert until(40, lambda: len(second.read("t")) == 2)
     time.sleep(6), running.kill(), cluster.end(1, 2, 3)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     time.sleep(3)
     t, c = keys(second, "t"), keys(second, "c")
     return (
@@ -176,7 +196,7 @@ def orphan_loses_its_doubt_of_a_gap(cluster):
     )
 
 
-@case(fails="a doubt stays")
+@case(ci=True)
 def one_run_amid_new_topics_leaves_a_doubt(cluster):
     """Unrelated topics are made at the source during --once."""
     cluster.grow(3), gap(cluster)
@@ -187,7 +207,7 @@ def one_run_amid_new_topics_leaves_a_doubt(cluster):
     return stays(second)
 
 
-@case(fails="a doubt stays")
+@case(ci=True)
 def remade_topic_keeps_the_doubt_of_another(cluster):
     """t is made anew at the source. The mirror then passes a gap of c, and has all of c for 15 s."""
     cluster.grow(3), cluster.create("t"), put_lines(cluster, "t", ["x"])

@@ -5,7 +5,7 @@ import time
 from shoal_rig.shell import until
 from support.commands import addresses, do, put_lines, said
 from support.rig import FAULT, case
-from support.standbys import mirror, second_cluster
+from support.standbys import mirror, second_cluster, take_over
 from support.stock_clients import everything, servers
 from support.stories import output_lags, unless_backups_outlast_a_recovery
 from support.transactions import begin, committed_values, producer
@@ -46,7 +46,7 @@ def unless_input_outlasts_a_hole(cluster, hole, meanwhile=lambda writers: None):
         "there is no hole"
     )
     time.sleep(4), running.kill(), cluster.end(1, 2, 3, 4)
-    done = second.cli("mirror promote --force --yes")
+    done = take_over(second)
     assert not second.read("out"), "the output has not lagged"
     kept = len(copied() & set(range(100)))
     return kept < 100 and f"the standby has {kept} of its 100 orders, and no invoice: {said(done)}"
@@ -58,7 +58,7 @@ def small_hole_deletes_input_early(cluster):
     return unless_input_outlasts_a_hole(cluster, 1 if FAULT else 2)
 
 
-@case(fails="the standby has 0 of its 100 orders, and no invoice")
+@case(ci=True)
 def small_hole_before_commits_deletes_input_early(cluster):
     """M6. Likewise, but both transactions go on and commit before the mirror is back."""
 

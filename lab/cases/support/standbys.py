@@ -146,17 +146,6 @@ def standby(cluster, records=10):
     return second, running
 
 
-def standby_founded_by(cluster, program):
-    """It is then upgraded, and its version is not raised."""
-    ours, cluster.shoal = cluster.shoal, program
-    second = second_cluster(cluster)
-    second.shoal = cluster.shoal = ours
-    for broker in (7, 8, 9) * (program != ours):
-        second.stop(broker), second.start(broker)
-        assert second.healthy()
-    return second
-
-
 def access_follows(cluster, copy, lists):
     locked(cluster, 3), commit(as_admin(cluster), 1)
     for words in (

@@ -21,7 +21,7 @@ from support.paths import OF_VERSION_10
 from support.placement import move, place
 from support.requests import look_through
 from support.rig import FAULT, ask, host
-from support.standbys import lags, mirror, second_cluster, standby_founded_by
+from support.standbys import lags, mirror, second_cluster
 from support.stock_clients import everything, servers
 from support.transactions import begin, commit_in_transaction, committed_values, producer
 
@@ -65,24 +65,6 @@ def unless_whole(second):
     time.sleep(12)
     found = [committed_values(second, it) for it in "tu"]
     return found[0] != found[1] and f"t and u have {found}: {said(done)}"
-
-
-def back_up_between_markers(cluster, standbys_program, is_slow):
-    """The mirror dies when t has a transaction's marker. That of u travels with a large record, and is lost if the link `is_slow`."""
-    cluster.grow(1), cluster.create("t"), cluster.create("u")
-    second = standby_founded_by(cluster, standbys_program)
-    begin(writer := producer(cluster, "a", **{"transaction.timeout.ms": 300_000}), "both", "t", "u")
-    do(second, f"mirror --once --from {addresses(cluster)}"), move(second, "t", [7, 8, 9]), move(second, "u", [8, 9, 7])
-    writer.commit_transaction(20)
-    assert until(20, lambda: committed_values(cluster, "u")) and cluster.write("u", batch(b"k", b"x" * 30_000))
-    is_slow and drop_large(f"ip daddr {host(8)} tcp dport 9092")
-    running = mirror(addresses(cluster), second)
-    assert until(30, lambda: committed_values(second, "t")), "no marker is copied"
-    time.sleep(1), running.kill()
-    made = second.cli(f"backup --to {cluster.folder}/backups", seconds=70)
-    assert made.returncode == 0 and bool(committed_values(second, "u")) != is_slow, said(made)
-    sh("nft flush ruleset"), [do(cluster, f"topic delete {it} --yes") for it in "tu"]
-    return made
 
 
 def source_loses_a_disk(cluster, regrown):

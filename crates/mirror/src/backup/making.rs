@@ -18,6 +18,7 @@ use super::inheriting::grow;
 use super::manifest::Manifest;
 use super::records::Records;
 use super::sifting::sift;
+use super::standby::Standby;
 use super::unmarked::Stable;
 use crate::catalog::{Catalog, Outline, Selection, Topic};
 use crate::cluster::Cluster;
@@ -31,7 +32,6 @@ const PATIENCE: Duration = Duration::from_secs(45);
 const REST: u32 = 4;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 const OVERTAKEN: &str = "records were deleted before they were copied, and it may lack what was made of them";
-const UNTIED: &str = "a mirror cannot note which markers belong together; see `shoal raise-version`";
 
 struct Making<'a, R> {
     source: &'a Arc<Cluster>,
@@ -81,6 +81,7 @@ impl<R: FnMut(News)> Making<'_, R> {
     async fn attempt(&mut self, catalog: Catalog) -> Result<bool> {
         let (source, selection) = (self.source, self.selection);
         let (plain, keys) = (keys_of(&catalog, |topic| !topic.is_compacted()), keys_of(&catalog, |_| true));
+        Standby::read(source, selection).await?;
         self.backup.manifest().follow(catalog.clone())?;
         // Compacted topics come late, so that they are seldom read for longer than a tombstone lives.
         let ends = BTreeMap::from_iter(plain.iter().zip(source.ends(&plain).await?));
@@ -95,23 +96,14 @@ impl<R: FnMut(News)> Making<'_, R> {
 
         let deletions = source.deletions(&keys).await?;
         self.flow.repeat(&deletions);
-        let mirrored = &source.standby_topics().await? & &catalog.outline().0.into_keys().collect();
-        let mut flaws = source.flaws_of(&mirrored).await?;
-        let lacks_ties = !mirrored.is_empty() && !source.notes().await?.are_kept;
+        let earlier = Standby::read(source, selection).await?;
         let holding = source.holding_topics().await?;
         let stable = Stable::read(source, self.backup, &keys).await?;
         let cutting = Instant::now();
         let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
-        let Cut { groups, ends, owed, is_whole } = source.cut(&keys).await?;
+        let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
         let rest = if is_whole { Duration::ZERO } else { REST * cutting.elapsed() };
-        let (later, later_flaws, ()) = tokio::try_join!(
-            source.catalog(selection, false),
-            source.flaws_of(&mirrored),
-            self.copy(&keys, &ends)
-        )?;
-        flaws.of_records.extend(later_flaws.of_records);
-        flaws.tears.extend(later_flaws.tears);
-        flaws.guesses.extend(later_flaws.guesses);
+        let (later, standby, ()) = tokio::try_join!(source.catalog(selection, false), Standby::read(source, selection), self.copy(&keys, &ends))?;
         self.gather_doubts(&later);
         let overtaking = self.flow.overtaking_deletions();
         let is_overtaken = overtaking.go_beyond(&deletions);
@@ -121,24 +113,23 @@ impl<R: FnMut(News)> Making<'_, R> {
             self.copy(&keys, &ends).await?;
         }
         let unmarked = stable.unmarked(source, self.backup).await?;
+        let report = |progress| (self.report)(News::Progress(progress));
+        let has_stages = standby.add_stages(source, selection, self.backup, keys.iter().cloned().zip(ends.clone()), report).await?;
         {
             let mut manifest = self.backup.manifest();
             let has_overrun = keys.iter().zip(ends).any(|(key, end)| manifest.log(key).bounds.end != end);
             let has_grown = !catalog.outline().has_all_of(&later.outline());
             for key in &keys {
-                let (log, topic) = (manifest.log_mut(key), key.topic.source_id);
-                let committed = log.open_transactions().filter(|it| {
-                    owed.commits((topic, key.index), it) || unmarked.contains(&(key.clone(), it.producer.id))
-                });
+                let log = manifest.log_mut(key);
+                let committed = log.open_transactions().filter(|it| unmarked.contains(&(key.clone(), it.producer.id)));
                 log.committed = committed.map(|it| (it.producer.id, it.producer.epoch)).collect();
             }
-            let inherit = |words: &String| format!("its cluster is a standby, where {words}");
-            let inherited = flaws.of_records.values().map(inherit);
+            let inherited = standby.verdict.objections.iter().map(|flaw| format!("its cluster is a standby, where {flaw}"));
             manifest.flaws = inherited.chain(is_overtaken.then(|| OVERTAKEN.into())).collect();
-            manifest.flaws.dedup();
-            let noted = flaws.tears.into_values().chain(flaws.guesses.into_values()).next();
-            manifest.doubt = noted.or_else(|| lacks_ties.then(|| UNTIED.into())).as_ref().map(inherit);
+            manifest.cut_unix_ms = earlier.verdict.unix_ms;
             manifest.may_be_torn = !is_whole
+                || !has_stages
+                || !standby.has_the_topics_of(&earlier)
                 || has_grown
                 || has_overrun
                 || !self.doubted.is_empty()
@@ -199,7 +190,9 @@ impl Manifest {
         for (name, topic) in &topics {
             grow(self.logs.entry(name.clone()).or_default(), name, topic)?;
         }
-        self.logs.values_mut().flatten().for_each(|log| log.committed.clear());
+        for log in self.logs.values_mut().flatten() {
+            (log.committed, log.stage, log.bound) = Default::default();
+        }
         self.catalog.topics = topics;
         Ok(())
     }

@@ -10,16 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use shoal_base::{BatchHeader, Offset, ProducerEpoch};
-use shoal_metadata::Lineage;
+use shoal_metadata::{Bound, Lineage};
 
 use crate::catalog::{Catalog, Quota};
 use crate::commits::Groups;
 use crate::ends::{Bounds, Digest, Key, Open, Outcome};
 
-/// It rises if an older binary could misread a manifest.
-const FORMAT: u32 = 2;
-/// Of one without any [`Log::committed`]. Release 0.3.0 reads only these.
-const FIRST_FORMAT: u32 = 1;
+/// The latest. A manifest names the earliest format that has all that it needs, so that older binaries read what they can.
+const FORMAT: u32 = 3;
 const TORN: &str = "this backup may hold a transaction in part, since it found no moment at which all were whole; see \
                     docs/backup.md";
 
@@ -29,6 +27,9 @@ pub struct Manifest {
     pub name: String,
     /// Every write that had been acknowledged by then is in it.
     pub began_unix_ms: i64,
+    /// Of a standby's backup. It has every write that the standby's source had acknowledged by then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cut_unix_ms: Option<i64>,
     pub catalog: Catalog,
     /// Of the cluster, when it had those topics.
     #[serde(default)]
@@ -41,7 +42,7 @@ pub struct Manifest {
     pub may_be_torn: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub flaws: Vec<String>,
-    /// Why a mirrored transaction may be there in part. It fails no backup, since a busy standby may never be without one.
+    /// Why a mirrored transaction may be there in part. Only release 0.4.0 has written this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,
     /// The topics that may keep overdue records for a group, as a standby's do, even after a forced promotion.
@@ -66,9 +67,53 @@ pub struct Log {
     /// Those of the same, with their epochs, that are known to have committed. A restore adds their markers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub committed: Vec<(i64, i16)>,
+    /// The offset of its last marker that [aborts every open transaction](BatchHeader::aborts_all).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    abort_of_all: Option<Offset>,
+    /// The log as it goes on in a [standby's](super::standby) stage, with only the further extents.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stage: Option<Box<Self>>,
+    /// A restore writes an abort in the place of each commit marker that this does not cover.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bound: Option<Bound>,
 }
 
 impl Log {
+    /// Release 0.3.0 reads only format 1, and 0.4.0 also format 2.
+    fn format(&self) -> u32 {
+        match self.stage.is_some() || self.abort_of_all >= Some(self.bounds.start) {
+            true => 3,
+            false if !self.committed.is_empty() => 2,
+            false => 1,
+        }
+    }
+
+    /// `longer` began as a clone of this log.
+    pub fn add_stage(&mut self, longer: &Self, bound: Bound) {
+        if longer.bounds.end > self.bounds.end {
+            let extents = longer.extents.iter().filter(|it| it.end > self.bounds.end).cloned().collect();
+            (self.stage, self.bound) = (Some(Self { extents, ..longer.clone() }.into()), Some(bound));
+        }
+    }
+
+    /// Those of its stage too.
+    pub fn all_extents(&self) -> impl Iterator<Item = &Extent> {
+        self.extents.iter().chain(self.stage.iter().flat_map(|it| &it.extents))
+    }
+
+    /// Of all that a restore writes, but for the markers that it adds.
+    pub fn end(&self) -> Offset {
+        self.stage.as_deref().unwrap_or(self).bounds.end
+    }
+
+    /// Makes one log of it and its stage, as a restore reads it.
+    pub fn join_stage(&mut self) {
+        let Some(stage) = self.stage.take() else { return };
+        let extents = [std::mem::take(&mut self.extents), stage.extents].concat();
+        let bounds = Bounds { end: stage.bounds.end, ..self.bounds };
+        *self = Self { bounds, extents, bound: self.bound.take(), ..*stage };
+    }
+
     pub fn has_records(&self) -> bool {
         self.bounds.start < self.bounds.end
     }
@@ -83,6 +128,7 @@ impl Log {
     pub fn note_transaction(&mut self, batch: BatchHeader<'_>) {
         let Some(producer) = batch.transactional_producer() else { return };
         if batch.aborts_all() {
+            self.abort_of_all = Some(batch.base_offset());
             self.open.clear();
             self.began.clear();
         } else if batch.is_control() {
@@ -123,8 +169,7 @@ impl Manifest {
 
     pub fn encode(&self) -> Vec<u8> {
         let json = serde_json::to_vec(self).expect("our own types always encode");
-        let lacks_markers = self.logs.values().flatten().any(|log| !log.committed.is_empty());
-        let format = if lacks_markers { FORMAT } else { FIRST_FORMAT };
+        let format = self.logs.values().flatten().map(Log::format).max().unwrap_or(1);
         let seal = Seal { format, blake3: blake3::hash(&json).to_string() };
         [json, serde_json::to_vec(&seal).expect("likewise")].join(&b'\n')
     }
@@ -154,6 +199,6 @@ impl Manifest {
     }
 
     pub fn extents(&self) -> impl Iterator<Item = &Extent> {
-        self.logs.values().flatten().flat_map(|log| &log.extents)
+        self.logs.values().flatten().flat_map(Log::all_extents)
     }
 }

@@ -7,6 +7,7 @@ mod manifest;
 mod records;
 mod restoring;
 mod sifting;
+mod standby;
 mod store;
 mod unmarked;
 
@@ -25,7 +26,6 @@ pub use self::store::Store;
 use self::store::number_of;
 use crate::catalog::Selection;
 use crate::cluster::Cluster;
-use crate::ends::Bounds;
 use crate::mirror::News;
 use crate::plan::Options;
 
@@ -33,12 +33,14 @@ use crate::plan::Options;
 pub struct Summary {
     pub name: String,
     pub began_unix_ms: i64,
+    /// Of a standby's backup: it has all that the standby's source had acknowledged by then.
+    pub cut_unix_ms: Option<i64>,
     pub cluster: String,
     pub bytes: u64,
     pub groups: usize,
     /// A transaction may be there in part, or it has another flaw.
     pub may_be_torn: bool,
-    /// It counts as whole, but its standby could not vouch for every transaction.
+    /// Release 0.4.0 has made it of a standby that could not vouch for every transaction.
     pub is_doubted: bool,
     pub partitions: Vec<Reach>,
 }
@@ -56,21 +58,17 @@ impl Summary {
     fn of(manifest: &Manifest, selection: &Selection) -> Self {
         let logs = || manifest.logs.iter().filter(|(topic, _)| selection.has(topic));
         let partitions = logs().flat_map(|(topic, logs)| {
-            let reach = |(partition, &Log { bounds: Bounds { start, end }, .. })| Reach {
-                topic: topic.clone(),
-                partition,
-                start,
-                end,
-            };
+            let reach = |(partition, log): (_, &Log)| Reach { topic: topic.clone(), partition, start: log.bounds.start, end: log.end() };
             logs.iter().enumerate().map(reach)
         });
         Self {
             name: manifest.name.clone(),
             began_unix_ms: manifest.began_unix_ms,
+            cut_unix_ms: manifest.cut_unix_ms,
             cluster: manifest.catalog.cluster.clone(),
             bytes: logs()
                 .flat_map(|(_, logs)| logs)
-                .flat_map(|log| &log.extents)
+                .flat_map(Log::all_extents)
                 .map(|extent| extent.bytes)
                 .sum(),
             groups: manifest.groups.len(),
@@ -181,7 +179,7 @@ impl Store {
         let objects = self.objects().await?;
         for (topic, logs) in manifest.logs.iter().filter(|(topic, _)| selection.has(topic)) {
             if let Some(extent) =
-                logs.iter().flat_map(|log| &log.extents).find(|extent| !objects.hold(extent))
+                logs.iter().flat_map(Log::all_extents).find(|extent| !objects.hold(extent))
             {
                 bail!(
                     "{} is missing from {self} or is cut short, and it held records of {topic}",

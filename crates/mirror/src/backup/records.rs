@@ -1,10 +1,12 @@
 //! A backup as either end of a copy.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use shoal_base::{LeaderEpoch, Offset, ProducerEpoch, crc32c};
+use shoal_cuts::settle;
+use shoal_metadata::{Bound, CutPart};
 
 use super::manifest::{Extent, Manifest};
 use super::store::{RECORDS, Store};
@@ -17,12 +19,23 @@ use crate::flow::stand_in;
 pub struct Records {
     store: Store,
     manifest: Mutex<Manifest>,
-    objects: AtomicU64,
+    objects: Arc<AtomicU64>,
+    has_met_a_gap: AtomicBool,
 }
 
 impl Records {
     pub fn new(store: Store, manifest: Manifest) -> Self {
-        Self { store, manifest: manifest.into(), objects: AtomicU64::new(0) }
+        Self { store, manifest: manifest.into(), objects: Arc::default(), has_met_a_gap: false.into() }
+    }
+
+    /// Another that goes on from the same logs, and leaves these as they are.
+    pub fn fork(&self) -> Self {
+        Self { objects: self.objects.clone(), ..Self::new(self.store.clone(), self.manifest().clone()) }
+    }
+
+    /// Whether compaction had thinned anything that it was given.
+    pub fn has_met_a_gap(&self) -> bool {
+        self.has_met_a_gap.load(Relaxed)
     }
 
     /// Its logs end with the markers that they [lacked](super::manifest::Log::committed).
@@ -79,6 +92,7 @@ impl Sink for Records {
         if pieces.is_empty() {
             return Vec::new();
         }
+        self.has_met_a_gap.fetch_or(pieces.iter().any(|it| it.is_thinned), Relaxed);
         let extents = match self.put(&Vec::from_iter(pieces.iter().map(|piece| &piece.batches))).await {
             Ok(extents) => extents,
             Err(words) => return vec![Err(words); pieces.len()],
@@ -135,10 +149,10 @@ impl Source for Records {
             let extent = log.extents.get(log.extents.partition_point(|it| it.end <= cursor.offset));
             let committed = if extent.is_none() { log.committed.clone() } else { Vec::new() };
             let extent = extent.filter(|_| bytes < limits.bytes as u64).inspect(|it| bytes += it.bytes);
-            Ok((cursor.offset, log.bounds, extent.cloned(), committed))
+            Ok((cursor.offset, log.bounds, extent.cloned(), committed, log.bound.clone()))
         }));
-        let read = |chosen: Outcome<(_, Bounds, Option<Extent>, Vec<_>)>| async move {
-            let (offset, bounds, extent, committed) = chosen?;
+        let read = |chosen: Outcome<(_, Bounds, Option<Extent>, Vec<_>, Option<Bound>)>| async move {
+            let (offset, bounds, extent, committed, bound) = chosen?;
             let markers = (bounds.end - committed.len() as Offset..).zip(committed);
             let commit = |(at, (id, epoch))| stand_in(ProducerEpoch { id, epoch }, true, at, LeaderEpoch(0));
             let mut batches = match extent {
@@ -146,6 +160,10 @@ impl Source for Records {
                 None => markers.map(commit).collect(),
             };
             batches.take_while(|batch| batch.end_offset() <= offset);
+            if let Some(bound) = bound {
+                let cut = CutPart { bounds: vec![bound], ..CutPart::default() };
+                batches = batches.split().map(|batch| settle(batch, Some(&cut), 0)).collect();
+            }
             Ok(Fetched { batches, bounds, ..Fetched::default() })
         };
         crate::at_once(chosen, read).await

@@ -12,7 +12,7 @@ use shoal_client::Scope;
 use shoal_metadata::{Cut, CutId, CutPart, CutScope, Fact, Promotions, Purpose};
 use shoal_status::MirroredTopic;
 
-use super::manifest::Manifest;
+use super::manifest::{Log, Manifest};
 use super::records::Records;
 use super::store::number_of;
 use super::{Store, Summary};
@@ -53,6 +53,7 @@ impl Store {
         let selection = options.selection.clone();
         let unfinished = mirrors.values().filter(|it| !it.mirror.is_promoted && selection.has(&it.name));
         let mut manifest = self.choose(wanted, unfinished.filter_map(backup_of), &mut report).await?;
+        manifest.logs.values_mut().flatten().for_each(Log::join_stage);
         manifest.catalog.backup = Some(manifest.name.clone());
         let catalog = &manifest.catalog;
         selection.check_names("the backup", catalog.topics.keys())?;
@@ -225,7 +226,7 @@ async fn restore_commits(manifest: &Manifest, target: &Cluster, plan: &Plan, end
     let parts = unpromoted(plan).map(|(copy, _)| CutPart { topic: copy.id, ..CutPart::default() }).collect();
     // It has no topic but those that it names.
     let scope = CutScope { included: Vec::new(), excluded: vec!["*".into()] };
-    target.record_cut(&Cut { id, unix_ms: manifest.began_unix_ms, scope, parts }, plan.stamp.serial).await?;
+    target.record_cut(&Cut { id, unix_ms: manifest.cut_unix_ms.unwrap_or(manifest.began_unix_ms), scope, parts }, plan.stamp.serial).await?;
     let commits = commits::wanted(&manifest.groups, &Groups::new(), &ends_of(&keys, ends.iter().copied()));
     target.write_commits(id, &commits, &keys, async |_| Groups::new()).await?;
     target.finish_cut(id, &Arrived::default()).await

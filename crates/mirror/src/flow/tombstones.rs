@@ -2,7 +2,8 @@
 //! keys that the source has deleted.
 //!
 //! Before a piece with a gap is written, a *comparison* finds the keys that have a value in the sink and no record at the source.
-//! Their tombstones take the next free offsets. There is room, since each has left its own offset free.
+//! Their tombstones take the next free offsets. Each has left its own offset free, unless the sink has it in a transaction that
+//! has vanished from the source and is aborted. If room is lacking for that, the flow stops before the last gap, so no cut passes it.
 //!
 //! A comparison reads both logs, so it is repeated only once the source may have removed a tombstone that it did not see. If it
 //! has missed one all the same, the [audit](crate::verify::audit) notes a flaw.
@@ -17,6 +18,7 @@ use shoal_base::{Batch, LeaderEpoch, Offset, Skip};
 use shoal_records::{BatchBuilder, Codec, RecordError, Records, marker_of, with_tombstones};
 use tokio::time::Instant;
 
+use super::outcomes::NO_ROOM;
 use super::probe::{Probe, has_data, twice};
 use crate::ends::{Batches, Bounds, Outcome, Piece, Sink, Source};
 
@@ -39,6 +41,8 @@ pub(super) struct Tombstones {
     missed: Vec<Vec<u8>>,
     /// Their tombstones go before this, since the source may have later values from here on.
     until: Offset,
+    /// Of the source's last batch with a free offset in it or before it.
+    end_of_gaps: Offset,
     /// The tombstones that the source still had, and may remove before the copy gets there.
     ahead: BTreeMap<Offset, Vec<u8>>,
 }
@@ -65,7 +69,8 @@ impl Tombstones {
         if self.compared.is_none_or(|(began, least)| began.elapsed() >= life.max(least)) {
             *self = Self::compare(source, sink, copied, &piece.batches).await?;
         }
-        self.place(piece).map_err(|error| format!("a tombstone cannot be added to a batch: {error}"))
+        let piece = self.place(piece).map_err(|error| format!("a tombstone cannot be added to a batch: {error}"))?;
+        if self.missed.is_empty() || piece.batches.end() < Some(self.end_of_gaps) { Ok(piece) } else { Err(NO_ROOM.into()) }
     }
 
     async fn compare(
@@ -83,13 +88,15 @@ impl Tombstones {
             let locate = || async { source.end.locate(std::slice::from_ref(source.key)).await.remove(0) };
             let end = twice(locate).await?.bounds.end;
             until.get_or_insert(end);
-            let has_gaps = reading.read(source, mem::replace(&mut at, end)..end, |key, entry| {
+            let from = mem::replace(&mut at, end);
+            let read = reading.read(source, from..end, |key, entry| {
                 if values.get(key).is_some_and(|&ours| !entry.is_tombstone || ours <= entry.offset) {
                     values.remove(key);
                     ahead.extend(entry.is_tombstone.then(|| (entry.offset, key.to_vec())));
                 }
             });
-            if !has_gaps.await? || values.is_empty() {
+            read.await?;
+            if reading.end_of_gaps <= from || values.is_empty() {
                 break;
             } else if count == MOST_READINGS {
                 return Err(RESTLESS.into());
@@ -109,7 +116,7 @@ impl Tombstones {
         missed.sort_unstable();
         let is_long = source.bytes.load(Relaxed) - bytes_before > LONG_COMPARISON_BYTES;
         let least = if is_long { 2 * began.elapsed() } else { Duration::ZERO };
-        Ok(Self { compared: Some((began, least)), missed, until, ahead })
+        Ok(Self { compared: Some((began, least)), missed, until, end_of_gaps: reading.end_of_gaps, ahead })
     }
 
     /// A tombstone goes into a batch of its own, or into the thinned batch that spans its offset. So each of the source's batches
@@ -178,32 +185,39 @@ struct Reading {
     open: BTreeMap<i64, Vec<(Vec<u8>, Entry)>>,
     /// The offsets of the source's placeholders.
     given_up: Vec<Range<Offset>>,
+    /// See [`Tombstones::end_of_gaps`].
+    end_of_gaps: Offset,
 }
 
 impl Reading {
-    /// Shows each record once it is known to be committed. Gives whether any offset had no record.
+    /// Shows each record once it is known to be committed.
     async fn read(
         &mut self,
         log: &Probe<'_, impl Source>,
         Range { start: mut at, end }: Range<Offset>,
         mut show: impl FnMut(&[u8], Entry),
-    ) -> Outcome<bool> {
-        let (start, mut has_gaps) = (at, false);
+    ) -> Outcome<()> {
+        let start = at;
         while at < end {
             let batches = log.read(at).await?;
-            has_gaps |= batches.has_gaps(at);
             let from = mem::replace(&mut at, batches.end().expect("a probe gives a batch"));
             let mut last_end = from;
-            for batch in batches.split().take_while(|it| it.header().base_offset() < end) {
+            for batch in batches.split() {
                 let header = batch.header();
                 let offsets = mem::replace(&mut last_end, header.end_offset())..header.end_offset();
+                if offsets.start < header.base_offset() || header.is_thinned() {
+                    self.end_of_gaps = offsets.end;
+                }
+                if header.base_offset() >= end {
+                    break;
+                }
                 self.given_up.extend(Skip::is_placeholder(header).then_some(offsets));
                 let unreadable =
                     |error| format!("the batch at {} cannot be opened: {error}", header.base_offset());
                 self.note(&batch, start, &mut show).map_err(unreadable)?;
             }
         }
-        Ok(has_gaps)
+        Ok(())
     }
 
     fn note(

@@ -120,7 +120,7 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
             for Reach { topic, partition, start, end } in &it.partitions {
                 table.row(&[topic, partition, start, end]);
             }
-            format!("Restored backup {} of {}, with {}.\n{}", it.name, date(it), contents(it), table.or(""))
+            format!("Restored backup {} of {}, with {}.\n{}", it.name, date(it.began_unix_ms), contents(it), table.or(""))
         })
     })
 }
@@ -129,15 +129,16 @@ fn list(summaries: &[Summary]) -> String {
     let mut table = Table::new(&["backup", "began", ">partitions", ">groups", ">size", "transactions"]);
     for it in summaries {
         let transactions = if it.may_be_torn || it.is_doubted { "may be torn" } else { "whole" };
-        table.row(&[&it.name, &date(it), &it.partitions.len(), &it.groups, &size(it.bytes), &transactions]);
+        table.row(&[&it.name, &date(it.began_unix_ms), &it.partitions.len(), &it.groups, &size(it.bytes), &transactions]);
     }
     table.or("There is no backup there.")
 }
 
 fn contents(summary: &Summary) -> String {
-    format!("{} in {}", size(summary.bytes), count(summary.partitions.len(), "partition"))
+    let cut = summary.cut_unix_ms.map(|it| format!(", and all that its standby's source had by {}", date(it)));
+    format!("{} in {}{}", size(summary.bytes), count(summary.partitions.len(), "partition"), cut.unwrap_or_default())
 }
 
-fn date(summary: &Summary) -> String {
-    format!("{:.0}", Timestamp::from_millisecond(summary.began_unix_ms).unwrap_or_default())
+fn date(unix_ms: i64) -> String {
+    format!("{:.0}", Timestamp::from_millisecond(unix_ms).unwrap_or_default())
 }

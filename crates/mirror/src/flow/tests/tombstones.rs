@@ -37,22 +37,13 @@ fn shown(side: &Memory) -> String {
     side.log().batches.iter().map(show).collect()
 }
 
-/// A transaction that has vanished from the source is aborted, with any tombstones that it had. Those have left no offset
-/// free, so others must do. Gives whether the copy has such an abort, and no free offset behind it.
-fn has_lacked_room(log: &Log) -> bool {
-    let mut end = log.bounds.end;
-    let headers = log.batches.iter().rev().map(Batch::header);
-    let mut full = headers.take_while(|it| std::mem::replace(&mut end, it.base_offset()) == it.end_offset());
-    full.any(is_stand_in)
-}
-
 fn remove(side: &Memory, offsets: &[Offset]) {
     side.log().batches.retain(|it| !offsets.contains(&it.header().base_offset()));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_ends_with_the_keys_of_its_source_and_never_deletes_one_that_was_not() {
-    let (mut made_up, mut unmended) = (0, 0);
+    let (mut made_up, mut stopped) = (0, 0);
     for seed in 0..3000 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let (source, sink, mut running) =
@@ -75,15 +66,18 @@ async fn a_copy_ends_with_the_keys_of_its_source_and_never_deletes_one_that_was_
         drop(running);
         source.log().append(marker(1, true));
         let end = source.log().bounds.end;
-        flow(&source, &sink, Some(end))
-            .finish(drop)
-            .await
-            .unwrap_or_else(|it| panic!("in seed {seed}: {it}"));
+        let outcome = flow(&source, &sink, Some(end)).finish(drop).await;
         let logs = format!("in seed {seed}:\n{}\n{}", shown(&source), shown(&sink));
-        let [theirs, ours] = [&source, &sink].map(|it| it.log().values());
-        assert!(theirs.iter().all(|(key, offset)| ours.get(key) == Some(offset)), "{logs}");
-        assert!(ours == theirs || has_lacked_room(&sink.log()), "{logs}");
-        unmended += usize::from(ours != theirs);
+        if let Err(error) = outcome {
+            assert!(error.to_string().contains(outcomes::NO_ROOM), "{error} {logs}");
+            stopped += 1;
+            // Compaction makes room as the source goes on.
+            (0..20).for_each(|_| source.log().append(record(8, Some(b""), None)));
+            source.log().compact(rng);
+            let end = source.log().bounds.end;
+            flow(&source, &sink, Some(end)).finish(drop).await.expect(&logs);
+        }
+        assert_eq!(sink.log().values(), source.log().values(), "{logs}");
         let (theirs, ours) = (source.log().committed().0, sink.log().committed().0);
         let deletes = |offset, key| ours.range(..offset).any(|(_, &it)| it == (key, true));
         assert!(
@@ -93,8 +87,8 @@ async fn a_copy_ends_with_the_keys_of_its_source_and_never_deletes_one_that_was_
         made_up += ours.iter().filter(|(offset, it)| !it.1 && !theirs.contains_key(offset)).count();
     }
     assert!(
-        made_up > 50 * unmended.max(1),
-        "{made_up} tombstones were made up, and {unmended} copies lack one"
+        made_up > 50 * stopped.max(1),
+        "{made_up} tombstones were made up, and {stopped} copies have stopped"
     );
 }
 
