@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use mimalloc::MiMalloc;
-use shoal_sim::{has_transactions, run_calm_seed, run_disaster_seed, run_seed_with, run_seeds, traced};
+use shoal_sim::{has_transactions, run_calm_seed, run_disaster_seed, run_seed_with, run_seeds, run_standby_seed, traced};
 use tracing::Level;
 
 #[global_allocator]
@@ -43,6 +43,9 @@ struct Args {
     /// Instead of a storm, have an object store and a disaster.
     #[arg(long, conflicts_with = "calm")]
     disasters: bool,
+    /// Of each seed, only the mirrors between models of their clusters.
+    #[arg(long, conflicts_with_all = ["calm", "disasters"])]
+    standbys: bool,
     /// Only those of the seeds that have transactions.
     #[arg(long)]
     transactions: bool,
@@ -68,6 +71,8 @@ fn main() -> ExitCode {
         run_calm_seed
     } else if args.disasters {
         run_disaster_seed
+    } else if args.standbys {
+        run_standby_seed
     } else {
         run_seed_with
     };

@@ -8,7 +8,7 @@ use std::sync::{Mutex, Once};
 use std::thread;
 
 use crate::trace::Stamp;
-use crate::{Report, Tally, chaos};
+use crate::{Report, Tally, chaos, standby};
 
 #[derive(Debug)]
 pub struct Failure {
@@ -41,7 +41,15 @@ pub fn run_seed(seed: u64) -> Result<Report, Failure> {
 
 /// With this many brokers, if not with the few that the seed draws.
 pub fn run_seed_with(seed: u64, brokers: Option<usize>) -> Result<Report, Failure> {
-    run_caught(seed, brokers, chaos::run, "")
+    let mirrors = run_standby_seed(seed, None)?.tally;
+    let mut report = run_caught(seed, brokers, chaos::run, "")?;
+    mirrors.counts().for_each(|(what, count)| report.tally.add(what, count));
+    Ok(report)
+}
+
+/// Only the part of a seed in which mirrors run between models of their clusters.
+pub fn run_standby_seed(seed: u64, _brokers: Option<usize>) -> Result<Report, Failure> {
+    run_caught(seed, None, |seed, _| Report { tally: standby::run(seed), fingerprint: 0 }, " --standbys")
 }
 
 /// A run of ordinary weather, which fails on any reaction.

@@ -28,6 +28,10 @@ impl Tally {
         features::pairs_in(run).into_iter().for_each(|pair| *self.meetings.entry(pair).or_default() += 1);
     }
 
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.counts.iter().map(|(&what, &count)| (what, count))
+    }
+
     pub fn get(&self, what: &str) -> u64 {
         self.counts.get(what).copied().unwrap_or(0)
     }

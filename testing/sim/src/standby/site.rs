@@ -1,0 +1,227 @@
+//! A cluster in the model, and the rules by which a standby's brokers take a mirror's requests.
+
+use std::collections::BTreeMap;
+
+use shoal_base::{Offset, mark};
+use shoal_cuts::{Candidate, Verdict, judge};
+use shoal_metadata::{CopyView, Cut, CutHead, CutId, Purpose, Tenure, Term};
+use uuid::Uuid;
+
+use super::log::{Log, Record};
+use super::{Shared, World, pause};
+use crate::promise::broken;
+
+pub const INPUT: u8 = 0;
+pub const PLAIN: u8 = 1;
+pub const COMPACTED: u8 = 2;
+/// These are never deleted at the source.
+pub const FIRST_TOPICS: u8 = 5;
+
+/// A topic's name, and an index.
+pub type Partition = (u8, usize);
+
+#[derive(Clone, Default)]
+pub struct Topic {
+    pub id: Uuid,
+    pub logs: Vec<Log>,
+    /// Of a copy: the id of its topic at the site before.
+    pub source: Uuid,
+    /// Empty until it has a stage.
+    pub stages: Vec<Log>,
+    pub view: CopyView,
+}
+
+#[derive(Clone, Default)]
+pub struct Site {
+    pub topics: BTreeMap<u8, Topic>,
+    /// When each group's commit was made at the source.
+    pub commits: BTreeMap<i64, i64>,
+    pub compacts: bool,
+
+    pub term: Term,
+    pub tenure: Option<Tenure>,
+    pub is_sealed: bool,
+    pub is_promoted: bool,
+    /// When a group that has moved here made its commit, while that waits for a cut and once it is confirmed.
+    pub waiting_commit: Option<i64>,
+    pub own_commit: Option<i64>,
+
+    /// Only for the checks: the source's starts at the last cut,
+    pub source_starts: BTreeMap<Partition, Offset>,
+    /// and the time at the source of the latest deletion or replacement that has been repeated here.
+    pub repeated: i64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    Beat,
+    /// Makes or grows a copy.
+    Follow { name: u8, source: Uuid, partitions: usize },
+    Configure { serial: u64, compacts: bool },
+    MakeStage(Uuid),
+    Write { copy: Uuid, index: usize, is_staged: bool, log_end: Offset, records: Vec<Record> },
+    TrimStage { copy: Uuid, index: usize, start: Offset },
+    RecordCut(Cut, BTreeMap<Partition, Offset>),
+    Commit { cut: CutId, group: i64, made: i64 },
+    /// With the commit that was waiting before the cut began.
+    FinishCut(CutId, Option<i64>),
+    RaiseStart { cut: CutId, copy: Uuid, index: usize, start: Offset },
+}
+
+impl Topic {
+    pub fn at_source(name: u8) -> Self {
+        Self { id: Uuid::from_u128(name.into()), logs: vec![Log::default()], ..Self::default() }
+    }
+
+    /// The copy's records, and then those that only its stage has.
+    pub fn whole(&self, index: usize) -> impl Iterator<Item = &Record> {
+        let staged = self.stages.get(index).map_or(&[][..], |stage| stage.from(self.logs[index].end));
+        self.logs[index].records.iter().chain(staged)
+    }
+}
+
+impl Site {
+    pub fn source() -> Self {
+        let topics = (0..FIRST_TOPICS).map(|name| (name, Topic::at_source(name))).collect();
+        Self { topics, compacts: true, ..Self::default() }
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = Partition> {
+        self.topics.iter().flat_map(|(&name, topic)| (0..topic.logs.len()).map(move |index| (name, index)))
+    }
+
+    pub fn log(&self, (name, index): Partition) -> Option<&Log> {
+        self.topics.get(&name)?.logs.get(index)
+    }
+
+    pub fn log_mut(&mut self, (name, index): Partition) -> Option<&mut Log> {
+        self.topics.get_mut(&name)?.logs.get_mut(index)
+    }
+
+    pub fn with_id(&self, id: Uuid) -> Option<(u8, &Topic)> {
+        self.topics.iter().find(|(_, topic)| topic.id == id).map(|(&name, topic)| (name, topic))
+    }
+
+    /// Every mirror in the model copies all topics.
+    pub fn elder(&self) -> Option<&CopyView> {
+        self.topics.values().map(|it| &it.view).find(|it| it.done.is_some())
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        judge(self.topics.values().map(|it| Candidate { name: "a topic", view: &it.view, elder: self.elder() }))
+    }
+
+    pub fn take_term(&mut self, purpose: Purpose) -> Option<Term> {
+        (!self.is_sealed && !self.is_promoted).then_some(())?;
+        self.term = self.term.next();
+        self.tenure = Some(Tenure { purpose, serial: 0, noted: 0, cut: None, done: None });
+        Some(self.term)
+    }
+
+    pub fn delete_copy(&mut self, name: u8) {
+        let cut = self.topics.remove(&name).and_then(|it| it.view.cut);
+        for topic in self.topics.values_mut().filter(|it| cut.is_some() && it.view.cut == cut) {
+            topic.view.state.lost = Some(name.to_string());
+        }
+    }
+}
+
+impl World {
+    /// `None` if it has failed, or its answer is lost. It may also arrive much later, for the first time or again.
+    pub fn send(&mut self, site: usize, term: Term, request: Request) -> Option<()> {
+        let fate = if self.is_healed { 99 } else { self.dice.between(0, 99) };
+        self.late.extend((fate < 8).then(|| (site, term, request.clone())));
+        (fate >= 2).then(|| self.receive(site, term, request))?.filter(|()| fate >= 3)
+    }
+
+    fn receive(&mut self, site: usize, term: Term, request: Request) -> Option<()> {
+        let (site, id) = (&mut self.sites[site], Uuid::from_u128(u128::from(self.dice.seed()) << 8));
+        let tenure = site.tenure.as_mut().filter(|_| term == site.term)?;
+        let (topics, last) = (&mut site.topics, tenure.cut.map(|it| it.id));
+        fn find(topics: &mut BTreeMap<u8, Topic>, id: Uuid) -> Option<(&u8, &mut Topic)> {
+            topics.iter_mut().find(|(_, topic)| topic.id == id)
+        }
+        match request {
+            Request::Beat => tenure.noted += 1,
+            Request::Follow { name, source, partitions } => {
+                let topic = topics.entry(name).or_insert(Topic { id, source, ..Topic::default() });
+                (topic.source == source).then_some(())?;
+                topic.logs.resize_with(partitions.max(topic.logs.len()), Log::default);
+                topic.stages.resize_with(topic.logs.len() * topic.stages.len().min(1), Log::default);
+            }
+            Request::Configure { serial, compacts } => {
+                (tenure.serial <= serial).then_some(())?;
+                (tenure.serial, site.compacts) = (serial, compacts);
+            }
+            Request::MakeStage(copy) => {
+                let topic = find(topics, copy)?.1;
+                topic.stages.resize_with(topic.logs.len(), Log::default);
+            }
+            Request::Write { copy, index, is_staged, log_end, records } => {
+                let topic = find(topics, copy)?.1;
+                let logs = if is_staged { &mut topic.stages } else { &mut topic.logs };
+                logs.get_mut(index).filter(|log| log.end == log_end)?.append(&records);
+            }
+            Request::TrimStage { copy, index, start } => find(topics, copy)?.1.stages[index].trim(start),
+            Request::RecordCut(cut, starts) => {
+                let all_exist = cut.parts.iter().all(|it| find(topics, it.topic).is_some());
+                (all_exist && last < Some(cut.id)).then_some(())?;
+                (tenure.cut, site.source_starts) = (Some(CutHead { id: cut.id, unix_ms: cut.unix_ms }), starts);
+                for part in cut.parts {
+                    let view = &mut find(topics, part.topic)?.1.view;
+                    (view.cut, view.part, view.state.lost) = (tenure.cut, part, None);
+                }
+            }
+            Request::Commit { cut, group, made } => _ = site.commits.insert(group, (last? == cut).then_some(made)?),
+            Request::FinishCut(cut, waiting) => {
+                tenure.done = Some(tenure.cut.filter(|it| it.id == cut)?);
+                let named = topics.values_mut().filter(|it| it.view.cut == tenure.cut);
+                named.for_each(|topic| topic.view.done = tenure.cut);
+                site.own_commit = site.waiting_commit.take_if(|it| Some(*it) == waiting).or(site.own_commit);
+            }
+            Request::RaiseStart { cut, copy, index, start } => {
+                let (&name, topic) = find(topics, copy).filter(|_| last == Some(cut))?;
+                let gone = topic.logs[index].records.iter().take_while(|it| it.offset < start);
+                let deleted = gone.map(|it| self.history.deleted[&((name, index), it.offset)]);
+                site.repeated = deleted.fold(site.repeated, i64::max);
+                topic.logs[index].trim(start);
+            }
+        }
+        Some(())
+    }
+
+    fn compact_copy(&mut self, site: usize) -> Option<()> {
+        let (source_compacts, site) = (self.sites[0].compacts, &mut self.sites[site]);
+        let topic = site.topics.get_mut(&COMPACTED).filter(|_| site.compacts && !site.is_promoted)?;
+        let before = *topic.view.part.allowance.as_ref()?.ends.first()?;
+        for successor in topic.logs[0].compact(before, false) {
+            mark!("standby: a copy is compacted");
+            site.repeated = site.repeated.max(successor.written);
+            if !source_compacts && successor.written > self.history.compacted_until {
+                broken!(Deletion, "a standby compacts what its source keeps");
+            }
+        }
+        Some(())
+    }
+}
+
+/// What a standby does by itself, and what its operator does.
+pub async fn run(world: Shared, site: usize) {
+    loop {
+        pause().await;
+        let world = &mut *world.get();
+        match world.dice.between(0, 299) {
+            0..150 => _ = world.compact_copy(site),
+            150..299 if !world.late.is_empty() => {
+                let at = world.dice.between(0, world.late.len() as u64 - 1) as usize;
+                let (site, term, request) = world.late.swap_remove(at);
+                world.receive(site, term, request);
+            }
+            299 if !world.is_healed => {
+                let name = world.dice.pick_any(world.sites[site].topics.keys().copied());
+                name.into_iter().for_each(|name| world.sites[site].delete_copy(name));
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The source's clients, and the history that the checks go by.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shoal_base::{Offset, ProducerEpoch};
+
+use super::log::{Kind, Outcomes, Record};
+use super::site::{COMPACTED, FIRST_TOPICS, INPUT, PLAIN, Partition, Topic};
+use super::{Actor, Shared, World, pause};
+
+const WEIGHTS: &[u64] = &[0, 1, 5, 1];
+/// The first of them numbers nothing, like librdkafka at Kafka, and nor does this one, which its coordinator hides.
+const HIDDEN: i64 = 1;
+/// It is Shoal's. It also begins a transaction before the last has all its markers.
+const NUMBERED: i64 = 2;
+/// It begins an epoch with each transaction, like Java's at Kafka 4.
+const BUMPING: i64 = 3;
+const PLAIN_GROUP: i64 = 4;
+const MOST_TOPICS: u8 = 8;
+
+/// A transaction, or a plain write.
+#[derive(Default)]
+pub struct Work {
+    pub committed: Option<i64>,
+    pub records: Vec<(Partition, Record)>,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub works: Vec<Work>,
+    /// When each group has committed. A commit vouches for all that was committed before it.
+    pub commits: BTreeMap<i64, Vec<i64>>,
+    pub deleted: BTreeMap<(Partition, Offset), i64>,
+    /// When the source last stopped compacting.
+    pub compacted_until: i64,
+    /// By producer, the markers that are under way. `None` stands for its group's partition.
+    markers: BTreeMap<i64, Vec<(Option<Partition>, Kind)>>,
+    /// The clients write and commit nothing more from then on.
+    pub quiet_from: Option<i64>,
+    pub is_closed: bool,
+}
+
+pub fn actors(world: &Shared) -> Vec<Actor> {
+    let producers = (0..=BUMPING).map(|id| Actor::new(WEIGHTS, transact(world.clone(), id)));
+    producers.chain([(); 2].map(|()| Actor::new(WEIGHTS, do_chores(world.clone())))).collect()
+}
+
+async fn transact(world: Shared, id: i64) {
+    for number in 1.. {
+        while id != NUMBERED && world.get().deliver_marker(id, None) {
+            pause().await;
+        }
+        let producer = ProducerEpoch { id, epoch: if id == BUMPING { number as i16 } else { 0 } };
+        let (work, mut partitions) = world.get().begin_transaction();
+        for &partition in partitions.iter().chain(&partitions[..1]) {
+            while world.get().deliver_marker(id, Some(partition)) {}
+            let takes_it = world.get().takes_writes();
+            takes_it.then(|| world.get().write(partition, Some(work), Kind::Transactional(producer)));
+            pause().await;
+            if world.get().dice.chance(0.5) {
+                world.get().deliver_marker(id, None);
+            }
+        }
+        let world = &mut *world.get();
+        partitions.retain(|it| world.history.works[work].records.iter().any(|(written, _)| written == it));
+        let commits = world.takes_writes() && world.dice.chance(0.75);
+        let marked = ProducerEpoch { epoch: producer.epoch + i16::from(id == BUMPING), ..producer };
+        let number = if id == NUMBERED { number } else { 0 };
+        let kind = if commits { Kind::Commit(marked, number) } else { Kind::Abort(marked) };
+        world.history.works[work].committed = commits.then_some(world.now);
+        let places = Vec::from_iter(partitions.into_iter().map(Some).chain(commits.then_some(None)));
+        let places = world.dice.several(places.len(), places);
+        world.history.markers.entry(id).or_default().extend(places.into_iter().map(|place| (place, kind)));
+    }
+}
+
+async fn do_chores(world: Shared) {
+    loop {
+        pause().await;
+        world.get().do_chore();
+    }
+}
+
+impl World {
+    fn takes_writes(&self) -> bool {
+        !self.history.is_closed && self.history.quiet_from.is_none_or(|it| self.now < it)
+    }
+
+    fn begin_transaction(&mut self) -> (usize, Vec<Partition>) {
+        let partitions = self.sites[0].partitions().filter(|it| ![INPUT, PLAIN].contains(&it.0)).collect();
+        let count = self.dice.between(1, 3) as usize;
+        self.history.works.push(Work::default());
+        (self.history.works.len() - 1, self.dice.several(count, partitions))
+    }
+
+    /// The producer's next, or its next for this partition. Gives whether there was one.
+    fn deliver_marker(&mut self, producer: i64, only: Option<Partition>) -> bool {
+        let markers = self.history.markers.entry(producer).or_default();
+        let Some(at) = markers.iter().position(|it| only.is_none() || it.0 == only) else { return false };
+        match markers.remove(at) {
+            (Some(partition), kind) => self.write(partition, None, kind),
+            (None, _) => self.commit(producer),
+        }
+        true
+    }
+
+    /// What the coordinators tell.
+    pub fn committing(&self) -> BTreeSet<i64> {
+        let is_commit = |(_, kind): &(_, Kind)| matches!(kind, Kind::Commit(..));
+        let committing = self.history.markers.iter().filter(|(_, markers)| markers.iter().any(is_commit));
+        committing.map(|(&id, _)| id).filter(|&id| id != HIDDEN).collect()
+    }
+
+    /// The producer that no coordinator tells of, if it has anything open in this partition.
+    pub fn hidden_in(&self, partition: Partition) -> Option<i64> {
+        // The source still knows of a transaction whose records it has deleted.
+        let is_marked = |it: &(Option<Partition>, Kind)| it.0 == Some(partition);
+        let is_ending = self.history.markers.get(&HIDDEN).is_some_and(|it| it.iter().any(is_marked));
+        let is_open = Outcomes::of(&self.sites[0].log(partition)?.records).open.contains_key(&HIDDEN);
+        (is_ending || is_open).then_some(HIDDEN)
+    }
+
+    pub fn has_markers_under_way(&self) -> bool {
+        self.history.markers.values().any(|it| !it.is_empty())
+    }
+
+    fn write(&mut self, partition: Partition, work: Option<usize>, kind: Kind) {
+        let Some(log) = self.sites[0].log_mut(partition) else { return };
+        let (key, is_tombstone) = (self.dice.between(0, 3) as u8, self.dice.chance(0.3));
+        let record = Record { offset: log.end, kind, work, key, is_tombstone, written: self.now };
+        log.append(&[record]);
+        work.into_iter().for_each(|work| self.history.works[work].records.push((partition, record)));
+    }
+
+    fn write_plainly(&mut self, topic: u8) {
+        self.history.works.push(Work { committed: Some(self.now), records: Vec::new() });
+        self.write((topic, 0), Some(self.history.works.len() - 1), Kind::Plain);
+    }
+
+    fn commit(&mut self, group: i64) {
+        self.sites[0].commits.insert(group, self.now);
+        self.history.commits.entry(group).or_default().push(self.now);
+    }
+
+    /// Though the clients had fallen quiet.
+    pub fn commit_late(&mut self) {
+        self.commit(PLAIN_GROUP);
+        if self.dice.chance(0.3) {
+            self.write_plainly(PLAIN);
+        }
+    }
+
+    fn do_chore(&mut self) {
+        if !self.takes_writes() {
+            return;
+        }
+        let (dice, history, now) = (&mut self.dice, &mut self.history, self.now);
+        let [source, standby, _] = &mut self.sites;
+        match dice.between(0, 39) {
+            0..16 => {
+                let topic = dice.pick(&[INPUT, PLAIN, COMPACTED, COMPACTED]);
+                self.write_plainly(topic);
+            }
+            16..20 => self.commit(PLAIN_GROUP),
+            20..26 => {
+                let partition = dice.pick_any(source.partitions().filter(|it| it.0 != COMPACTED));
+                let partition = partition.expect("the first topics stay");
+                let log = source.log_mut(partition).expect("it was just listed");
+                let start = dice.between(log.start as u64, log.end as u64) as Offset;
+                history.deleted.extend((log.start..start).map(|offset| ((partition, offset), now)));
+                log.trim(start);
+            }
+            26..33 if source.compacts => {
+                let log = source.log_mut((COMPACTED, 0)).expect("the first topics stay");
+                log.compact(Offset::MAX, dice.chance(0.5));
+            }
+            33..35 => {
+                history.compacted_until = if source.compacts { now } else { history.compacted_until };
+                source.compacts = !source.compacts;
+            }
+            35..37 => match source.topics.last_key_value().expect("the first topics stay").0 + 1 {
+                MOST_TOPICS if dice.chance(0.3) => _ = source.topics.remove(&FIRST_TOPICS),
+                MOST_TOPICS => {}
+                name => _ = source.topics.insert(name, Topic::at_source(name)),
+            },
+            37 => {
+                let topic = source.topics.get_mut(&(FIRST_TOPICS - 1)).expect("the first topics stay");
+                topic.logs.resize_with(3.min(topic.logs.len() + 1), Default::default);
+            }
+            // A group that has moved writes its output to the source, and commits at the standby.
+            38..40 => {
+                standby.waiting_commit.get_or_insert(now);
+                self.write_plainly(PLAIN);
+            }
+            _ => {}
+        }
+    }
+}
