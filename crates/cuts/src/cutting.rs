@@ -43,7 +43,9 @@ pub enum Step {
     WriteCommits(CutId, Vec<Place>),
     FinishCut(CutId),
     /// The cut is done.
-    Done { unix_ms: i64 },
+    Done {
+        unix_ms: i64,
+    },
     /// The cut is void.
     BeginAgain,
 }
@@ -212,7 +214,8 @@ impl Writer {
     /// Gives up any cut that is under way.
     pub fn begin_cut(&mut self, unix_ms: i64) {
         self.last_number += 1;
-        let ends_of = |topic: &Topic| topic.logs.iter().map(|it| it.tails.unwrap_or_default().copy_end).collect();
+        let ends_of =
+            |topic: &Topic| topic.logs.iter().map(|it| it.tails.unwrap_or_default().copy_end).collect();
         self.attempt = Some(Attempt {
             phase: Phase::Configs,
             id: CutId { term: self.term, number: self.last_number },
@@ -246,7 +249,9 @@ impl Writer {
             Phase::Listing => Step::ListPartitions,
             Phase::NewEnds => Step::ReadEnds(attempt.unread()),
             Phase::Waiting => Step::LookAtCopies,
-            Phase::Recording => Step::RecordCut(Cut { id, unix_ms, parts: attempt.parts.clone() }),
+            Phase::Recording => {
+                Step::RecordCut(Cut { id, unix_ms, scope: self.scope.clone(), parts: attempt.parts.clone() })
+            }
             Phase::Committing => Step::WriteCommits(id, attempt.surveyed.clone()),
             Phase::Finishing => Step::FinishCut(id),
             Phase::Done => Step::Done { unix_ms },
@@ -333,9 +338,13 @@ impl Writer {
             let stored = self.log(*place).and_then(|log| log.tails).map(|tails| tails.end());
             stored >= Some(end.offset) && joined.get(place) >= Some(&end.epoch)
         };
-        let behind = attempt.ends.iter().find(|(place, end)| !has_reached(place, end)).map(|(&place, _)| place);
+        let behind =
+            attempt.ends.iter().find(|(place, end)| !has_reached(place, end)).map(|(&place, _)| place);
         let orphan = || self.unattached().find(|&place| attempt.had_copy(place));
-        let has_gap = attempt.gaps.iter().any(|(place, &gap)| attempt.ends.get(place).is_some_and(|it| gap < it.offset));
+        let has_gap = attempt
+            .gaps
+            .iter()
+            .any(|(place, &gap)| attempt.ends.get(place).is_some_and(|it| gap < it.offset));
         let behind = behind.or_else(orphan);
         attempt.awaited = behind.map(Awaited::Copy);
         // What was made of the missing records, or what has replaced them, may lie beyond the ends.
@@ -354,7 +363,8 @@ impl Writer {
         let is_named = |&(source, _): &(&Uuid, &Topic)| {
             attempt.outline.contains_key(source) || attempt.allowance.contains_key(source)
         };
-        attempt.parts = self.topics.iter().filter(is_named).map(|(&id, it)| attempt.part_of(id, it)).collect();
+        attempt.parts =
+            self.topics.iter().filter(is_named).map(|(&id, it)| attempt.part_of(id, it)).collect();
         // The target refuses the last cut's deletions once it has this one.
         self.starts = None;
         Phase::Recording

@@ -9,7 +9,11 @@ use shoal_records::{marker_batch, marker_of};
 pub enum Entry {
     Records(ProducerEpoch),
     /// Kafka's markers all have the number 0.
-    Commit { producer: ProducerEpoch, number: u64, offset: Offset },
+    Commit {
+        producer: ProducerEpoch,
+        number: u64,
+        offset: Offset,
+    },
     Abort(ProducerEpoch),
 }
 

@@ -24,7 +24,9 @@ pub struct Verdict {
 pub enum Objection {
     #[error("no cut of {0} is done, so its first copy may be incomplete")]
     NoCut(String),
-    #[error("the copy of {0} was deleted after the last cut, and the groups' commits may rest on its records")]
+    #[error(
+        "the copy of {0} was deleted after the last cut, and the groups' commits may rest on its records"
+    )]
     LostCopy(String),
     #[error("{0}")]
     Flaw(String),

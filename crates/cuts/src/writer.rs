@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{Offset, mark};
-use shoal_metadata::{CutId, CutPart, Term};
+use shoal_metadata::{CutId, CutPart, CutScope, Term};
 use uuid::Uuid;
 
 use crate::cutting::Attempt;
@@ -52,11 +52,14 @@ pub struct Piece {
 pub enum Route {
     Copy,
     /// The stage must be made first if the topic has none. Its log is known to end here.
-    Stage { log_end: Offset },
+    Stage {
+        log_end: Offset,
+    },
 }
 
 pub struct Writer {
     pub(crate) term: Term,
+    pub(crate) scope: CutScope,
     /// By the ids of their topics at the source.
     pub(crate) topics: BTreeMap<Uuid, Topic>,
     /// The source's topics whose copies have been promoted. No cut waits for them.
@@ -98,11 +101,18 @@ impl Writer {
     ///
     /// A forced promotion refuses a copy until its first cut is done, and that cut covers all before those ends. So a first
     /// copy goes straight in, and needs its room only once.
-    pub fn new(term: Term, copies: Vec<Copy>, promoted: BTreeSet<Uuid>, source_ends: Offsets) -> Self {
+    pub fn new(
+        term: Term,
+        scope: CutScope,
+        copies: Vec<Copy>,
+        promoted: BTreeSet<Uuid>,
+        source_ends: Offsets,
+    ) -> Self {
         let uncut = copies.iter().filter(|copy| copy.cut.is_none() && !copy.has_elder);
         let uncut = BTreeSet::from_iter(uncut.map(|copy| copy.source));
         let (topics, attempt, starts) = Default::default();
-        let mut writer = Self { term, topics, promoted: BTreeSet::new(), last_number: 0, attempt, starts };
+        let mut writer =
+            Self { term, scope, topics, promoted: BTreeSet::new(), last_number: 0, attempt, starts };
         writer.handle_plan(copies, promoted);
         for (place, end) in source_ends.into_iter().filter(|(place, _)| uncut.contains(&place.topic)) {
             writer.log_mut(place).into_iter().for_each(|log| log.first_copy_end = end);

@@ -46,7 +46,9 @@ pub use clients::{
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};
 pub use script::{script, script_from_nothing};
-pub use seeds::{Failure, run_calm_seed, run_disaster_seed, run_seed, run_seed_with, run_seeds, run_standby_seed};
+pub use seeds::{
+    Failure, run_calm_seed, run_disaster_seed, run_seed, run_seed_with, run_seeds, run_standby_seed,
+};
 pub use tally::Tally;
 pub use tasks::{Sim, Task};
 pub use trace::traced;

@@ -9,7 +9,9 @@ use std::time::Instant;
 
 use clap::Parser;
 use mimalloc::MiMalloc;
-use shoal_sim::{has_transactions, run_calm_seed, run_disaster_seed, run_seed_with, run_seeds, run_standby_seed, traced};
+use shoal_sim::{
+    has_transactions, run_calm_seed, run_disaster_seed, run_seed_with, run_seeds, run_standby_seed, traced,
+};
 use tracing::Level;
 
 #[global_allocator]

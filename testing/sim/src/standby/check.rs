@@ -59,15 +59,18 @@ fn check(World { sites, history, .. }: &World, site: &Site, time: i64) {
     let is_there = |written: &(Partition, Record)| {
         let (partition, Record { offset, key, .. }) = written;
         if partition.0 != COMPACTED {
-            let is_deleted = Some(offset) < site.source_starts.get(partition) || sites[0].log(*partition).is_none();
+            let is_deleted =
+                Some(offset) < site.source_starts.get(partition) || sites[0].log(*partition).is_none();
             return is_served(written) || is_deleted;
         }
-        let is_deleted = last.get(key).is_none_or(|it| it.is_tombstone) && tombstones.get(key) >= Some(offset);
+        let is_deleted =
+            last.get(key).is_none_or(|it| it.is_tombstone) && tombstones.get(key) >= Some(offset);
         // A tombstone that the mirror has made up stands for a later record, which may lie beyond the cut.
         is_deleted || last.get(key).is_some_and(|it| it.offset >= *offset || it.work.is_none())
     };
 
-    let vouched = site.commits.values().copied().chain(site.own_commit).fold(time.max(site.repeated), i64::max);
+    let vouched =
+        site.commits.values().copied().chain(site.own_commit).fold(time.max(site.repeated), i64::max);
     for work in &history.works {
         let is_begun = work.records.iter().any(|it| is_served(it) && sites[0].log(it.0).is_some());
         if work.committed.is_none() && work.records.iter().any(is_served) {
@@ -75,7 +78,11 @@ fn check(World { sites, history, .. }: &World, site: &Site, time: i64) {
         } else if is_begun && !work.records.iter().all(is_there) {
             broken!(Atomicity, "a promotion serves a part of the transaction {:?}", work.records);
         } else if work.committed.is_some_and(|it| it <= vouched) && !work.records.iter().all(is_there) {
-            broken!(Durability, "a promotion lacks {:?}, from before a commit, a deletion or its cut", work.records);
+            broken!(
+                Durability,
+                "a promotion lacks {:?}, from before a commit, a deletion or its cut",
+                work.records
+            );
         }
     }
 }

@@ -6,7 +6,8 @@ use std::rc::Rc;
 
 use shoal_base::{Offset, mark};
 use shoal_cuts::{
-    Answer, Compaction, Copy, End, Outline, Piece, Place, Rivals, Route, Step, Survey, Tails, Upstream, Writer,
+    Answer, Compaction, Copy, End, Outline, Piece, Place, Rivals, Route, Step, Survey, Tails, Upstream,
+    Writer,
 };
 use shoal_metadata::{Purpose, Term};
 use uuid::Uuid;
@@ -75,13 +76,14 @@ impl Mirror {
     pub async fn take_term(&self, purpose: Purpose) -> Option<Rc<Session>> {
         let (world, site) = (self.world.clone(), self.site);
         let term = world.get().sites[site].take_term(purpose)?;
-        let writer = Writer::new(term, Vec::new(), BTreeSet::new(), BTreeMap::new()).into();
+        let writer =
+            Writer::new(term, Default::default(), Vec::new(), BTreeSet::new(), BTreeMap::new()).into();
         let (copies, attached, is_planning) = Default::default();
         let session = Rc::new(Session { world, site, term, writer, copies, attached, is_planning });
         let outline = session.plan().await.map(|it| it.outline).unwrap_or_default();
         let (copies, places) = (session.copies_now(), places_of(&outline));
         let ends = session.read_each(places, |log| log.end).await.unwrap_or_default();
-        session.writer.replace(Writer::new(term, copies, BTreeSet::new(), ends));
+        session.writer.replace(Writer::new(term, Default::default(), copies, BTreeSet::new(), ends));
         self.session.replace(Some(session.clone()));
         Some(session)
     }
@@ -136,7 +138,11 @@ impl Session {
     }
 
     fn outline(&self) -> Outline {
-        self.world.get().sites[self.site - 1].topics.values().map(|it| (it.id, it.logs.len() as i32)).collect()
+        self.world.get().sites[self.site - 1]
+            .topics
+            .values()
+            .map(|it| (it.id, it.logs.len() as i32))
+            .collect()
     }
 
     fn copies_now(&self) -> Vec<Copy> {
@@ -175,12 +181,13 @@ impl Session {
     }
 
     async fn copy_configs(&self) -> Option<Survey> {
-        let (serial, outline) = (self.world.get().now as u64, self.outline());
+        let (outline, serial) = (self.outline(), self.world.get().now as u64);
         let compacts = self.world.get().sites[self.site - 1].compacts;
         let mut compacted = BTreeMap::new();
         for (&source, &partitions) in &outline {
             let (name, _) = self.at_source(Place { topic: source, index: 0 })?;
-            let present = self.world.get().sites[self.site].topics.get(&name).map(|it| (it.source, it.logs.len()));
+            let present =
+                self.world.get().sites[self.site].topics.get(&name).map(|it| (it.source, it.logs.len()));
             if present.is_some_and(|it| it.0 != source) {
                 // As the mirror's warning advises.
                 self.world.get().sites[self.site].delete_copy(name);
@@ -208,21 +215,27 @@ impl Session {
 
     pub async fn take_cut(&self) -> Option<()> {
         pause().await;
-        let (now, waiting) = (self.world.get().now, self.world.get().sites[self.site].waiting_commit);
+        let now = self.world.get().now;
+        let waiting = self.world.get().sites[self.site].waiting_commit;
         let (mut commits, mut starts) = (BTreeMap::new(), BTreeMap::new());
         self.writer.borrow_mut().begin_cut(now);
         while !self.is_displaced() {
             pause().await;
             let step = self.writer.borrow().step();
             let answer = match step {
-                Step::CopyConfigs => Answer::Survey(Survey { upstream: self.upstream()?, ..self.plan().await? }),
+                Step::CopyConfigs => {
+                    Answer::Survey(Survey { upstream: self.upstream()?, ..self.plan().await? })
+                }
                 Step::ReadCommits => {
                     commits = self.world.get().sites[self.site - 1].commits.clone();
                     Answer::Done
                 }
                 Step::ReadStarts(places) => {
                     let read = self.read_each(places, |log| log.start).await?;
-                    starts = read.iter().filter_map(|(&place, &start)| Some((self.at_source(place)?, start))).collect();
+                    starts = read
+                        .iter()
+                        .filter_map(|(&place, &start)| Some((self.at_source(place)?, start)))
+                        .collect();
                     Answer::Starts(read)
                 }
                 Step::ReadEnds(places) => {
@@ -250,7 +263,9 @@ impl Session {
                     }
                     Answer::Done
                 }
-                Step::FinishCut(cut) => self.send(Request::FinishCut(cut, waiting)).await.map(|()| Answer::Done)?,
+                Step::FinishCut(cut) => {
+                    self.send(Request::FinishCut(cut, waiting)).await.map(|()| Answer::Done)?
+                }
                 Step::Done { .. } => {
                     mark!("standby: a cut is done");
                     mark!("standby: a standby's standby has a cut", if self.site == 2);
@@ -299,7 +314,8 @@ impl Session {
 
     async fn attach(&self, place: Place, copy: Uuid) -> Option<()> {
         let index = place.index as usize;
-        let stage = self.look_at(copy, |it| it.stages.get(index).map_or((0, 0), |log| (log.start, log.end)))?;
+        let stage =
+            self.look_at(copy, |it| it.stages.get(index).map_or((0, 0), |log| (log.start, log.end)))?;
         pause().await;
         let (copy_start, copy_end) = self.look_at(copy, |it| (it.logs[index].start, it.logs[index].end))?;
         pause().await;
@@ -317,12 +333,13 @@ impl Session {
             Some(&(_, end)) => self.at_source(*place).is_some_and(|partition| {
                 self.world.get().sites[self.site - 1].log(partition).is_some_and(|log| end < log.end)
             }),
-            None => self.copy_of(*place).is_some_and(|(copy, index)| {
-                self.look_at(copy, |it| index < it.logs.len()) == Some(true)
-            }),
+            None => self
+                .copy_of(*place)
+                .is_some_and(|(copy, index)| self.look_at(copy, |it| index < it.logs.len()) == Some(true)),
         };
         let all = places_of(&self.outline()).into_iter().chain(unattached);
-        let ours = all.filter(|it| (it.topic.as_u128() >> 8).wrapping_add(it.topic.as_u128()) % 2 == u128::from(lane));
+        let ours = all
+            .filter(|it| (it.topic.as_u128() >> 8).wrapping_add(it.topic.as_u128()) % 2 == u128::from(lane));
         let behind = Vec::from_iter(ours.filter(is_behind));
         let place = self.world.get().dice.pick_any(behind)?;
         let (copy, index) = self.copy_of(place)?;
@@ -330,15 +347,18 @@ impl Session {
             return self.attach(place, copy).await;
         };
         let (records, has_gap) = self.read_piece(self.at_source(place)?, copy, from)?;
-        let (end, entries) = (records[records.len() - 1].offset + 1, records.iter().filter_map(Record::entry).collect());
+        let (end, entries) =
+            (records[records.len() - 1].offset + 1, records.iter().filter_map(Record::entry).collect());
         pause().await;
         let writing = async {
-            let route = self.if_still(place, copy, |it| it.route(Piece { place, from, has_gap, entries }))??;
+            let route =
+                self.if_still(place, copy, |it| it.route(Piece { place, from, has_gap, entries }))??;
             let log_end = if let Route::Stage { log_end } = route { log_end } else { from };
             if route == (Route::Stage { log_end: 0 }) {
                 self.send(Request::MakeStage(copy)).await?;
             }
-            self.send(Request::Write { copy, index, is_staged: route != Route::Copy, log_end, records }).await?;
+            self.send(Request::Write { copy, index, is_staged: route != Route::Copy, log_end, records })
+                .await?;
             self.if_still(place, copy, |writer| writer.handle_stored(place, route, end))
         };
         match writing.await {
@@ -366,7 +386,8 @@ impl Session {
         } else if partition.0 == COMPACTED {
             let theirs = BTreeSet::from_iter(Outcomes::of(&source.records).committed.iter().map(|it| it.key));
             // A value whose marker lies beyond the gap counts too.
-            let is_committed = |it: &&Record| it.work.is_some_and(|work| history.works[work].committed.is_some());
+            let is_committed =
+                |it: &&Record| it.work.is_some_and(|work| history.works[work].committed.is_some());
             let values = ours().filter(is_committed).filter(|it| !it.is_tombstone);
             let mut live = BTreeMap::from_iter(values.map(|it| (it.key, it.offset)));
             for tombstone in Outcomes::of(ours()).committed.iter().filter(|it| it.is_tombstone) {
@@ -389,7 +410,9 @@ impl Session {
             let mut records: Vec<Record> = self.look_at(copy, read)?;
             (!records.is_empty()).then_some(())?;
             pause().await;
-            records.truncate(self.if_still(place, copy, |it| it.admit(place, records.iter().map(Record::entry)))?);
+            records.truncate(
+                self.if_still(place, copy, |it| it.admit(place, records.iter().map(Record::entry)))?,
+            );
             let Some(end) = records.last().map(|it| it.offset + 1) else { return Some(log_end) };
             self.send(Request::Write { copy, index, is_staged: false, log_end, records }).await.map(|()| end)
         };

@@ -48,6 +48,7 @@ struct Shared(Rc<RefCell<World>>);
 
 impl Shared {
     /// Never held across an `await`.
+    #[track_caller]
     fn get(&self) -> RefMut<'_, World> {
         self.0.borrow_mut()
     }

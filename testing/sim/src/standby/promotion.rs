@@ -44,10 +44,13 @@ fn drain(site: &mut Site) {
     for topic in site.topics.values_mut() {
         for ((log, stage), index) in topic.logs.iter_mut().zip(&topic.stages).zip(0..) {
             for &record in stage.from(log.end) {
-                let is_uncovered = record.entry().is_some_and(|it| it.is_uncovered(Some(&topic.view.part), index));
+                let is_uncovered =
+                    record.entry().is_some_and(|it| it.is_uncovered(Some(&topic.view.part), index));
                 mark!("standby: a forced promotion aborts a committed transaction", if is_uncovered);
                 log.append(&[match record.kind {
-                    Kind::Commit(producer, _) if is_uncovered => Record { kind: Kind::Abort(producer), ..record },
+                    Kind::Commit(producer, _) if is_uncovered => {
+                        Record { kind: Kind::Abort(producer), ..record }
+                    }
                     _ => record,
                 }]);
             }
@@ -135,7 +138,8 @@ impl World {
         } else if !source.partitions().all(is_copied) {
             Some("the source is being written to")
         } else {
-            (self.has_markers_under_way() || source.partitions().any(is_open)).then_some("a transaction is open")
+            (self.has_markers_under_way() || source.partitions().any(is_open))
+                .then_some("a transaction is open")
         }
     }
 }

@@ -56,16 +56,42 @@ pub struct Site {
 pub enum Request {
     Beat,
     /// Makes or grows a copy.
-    Follow { name: u8, source: Uuid, partitions: usize },
-    Configure { serial: u64, compacts: bool },
+    Follow {
+        name: u8,
+        source: Uuid,
+        partitions: usize,
+    },
+    Configure {
+        serial: u64,
+        compacts: bool,
+    },
     MakeStage(Uuid),
-    Write { copy: Uuid, index: usize, is_staged: bool, log_end: Offset, records: Vec<Record> },
-    TrimStage { copy: Uuid, index: usize, start: Offset },
+    Write {
+        copy: Uuid,
+        index: usize,
+        is_staged: bool,
+        log_end: Offset,
+        records: Vec<Record>,
+    },
+    TrimStage {
+        copy: Uuid,
+        index: usize,
+        start: Offset,
+    },
     RecordCut(Cut, BTreeMap<Partition, Offset>),
-    Commit { cut: CutId, group: i64, made: i64 },
+    Commit {
+        cut: CutId,
+        group: i64,
+        made: i64,
+    },
     /// With the commit that was waiting before the cut began.
     FinishCut(CutId, Option<i64>),
-    RaiseStart { cut: CutId, copy: Uuid, index: usize, start: Offset },
+    RaiseStart {
+        cut: CutId,
+        copy: Uuid,
+        index: usize,
+        start: Offset,
+    },
 }
 
 impl Topic {
@@ -108,7 +134,11 @@ impl Site {
     }
 
     pub fn verdict(&self) -> Verdict {
-        judge(self.topics.values().map(|it| Candidate { name: "a topic", view: &it.view, elder: self.elder() }))
+        judge(self.topics.values().map(|it| Candidate {
+            name: "a topic",
+            view: &it.view,
+            elder: self.elder(),
+        }))
     }
 
     pub fn take_term(&mut self, purpose: Purpose) -> Option<Term> {
@@ -166,13 +196,16 @@ impl World {
             Request::RecordCut(cut, starts) => {
                 let all_exist = cut.parts.iter().all(|it| find(topics, it.topic).is_some());
                 (all_exist && last < Some(cut.id)).then_some(())?;
-                (tenure.cut, site.source_starts) = (Some(CutHead { id: cut.id, unix_ms: cut.unix_ms }), starts);
+                (tenure.cut, site.source_starts) =
+                    (Some(CutHead { id: cut.id, unix_ms: cut.unix_ms }), starts);
                 for part in cut.parts {
                     let view = &mut find(topics, part.topic)?.1.view;
                     (view.cut, view.part, view.state.lost) = (tenure.cut, part, None);
                 }
             }
-            Request::Commit { cut, group, made } => _ = site.commits.insert(group, (last? == cut).then_some(made)?),
+            Request::Commit { cut, group, made } => {
+                _ = site.commits.insert(group, (last? == cut).then_some(made)?)
+            }
             Request::FinishCut(cut, waiting) => {
                 tenure.done = Some(tenure.cut.filter(|it| it.id == cut)?);
                 let named = topics.values_mut().filter(|it| it.view.cut == tenure.cut);
