@@ -93,7 +93,7 @@ pub struct Upstream {
     /// Of its last cut that is done.
     pub unix_ms: Option<i64>,
     /// Of its last cut, for each of those topics.
-    pub bounds: BTreeMap<Uuid, Vec<Bound>>,
+    pub parts: BTreeMap<Uuid, CutPart>,
 }
 
 /// Why a cut takes long.
@@ -151,7 +151,7 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     pub fn handle_commit(&mut self, commit: Commit) {
-        if !self.survey.upstream.bounds.contains_key(&commit.place.topic) {
+        if !self.survey.upstream.parts.contains_key(&commit.place.topic) {
             self.rounds.handle_commit(commit);
         }
     }
@@ -170,11 +170,11 @@ impl Attempt {
     }
 
     fn upstream_bound(&self, place: Place) -> Option<&Bound> {
-        self.upstream.as_ref()?.bounds.get(&place.topic)?.get(place.index as usize)
+        self.upstream.as_ref()?.parts.get(&place.topic)?.bounds.get(place.index as usize)
     }
 
     fn handle_second_ends(&mut self, mut ends: BTreeMap<Place, End>) {
-        let is_judged = |place: &Place| !self.survey.upstream.bounds.contains_key(&place.topic);
+        let is_judged = |place: &Place| !self.survey.upstream.parts.contains_key(&place.topic);
         self.rounds.handle_second_ends(offsets_of(&ends).filter(|(place, _)| is_judged(place)).collect());
         // The source's stage may still hold markers that its cut covers.
         for (&place, end) in &mut ends {
@@ -193,20 +193,28 @@ impl Attempt {
         Bound { before: theirs.before.max(ours.before), producers: producers.collect() }
     }
 
+    fn allowance_of(&self, source: Uuid) -> Option<Allowance> {
+        let &Compaction { lag_ms, tombstone_life_ms } = self.survey.compacted.get(&source)?;
+        let mut ends = self.allowance.get(&source)?.clone();
+        // A standby serves plain records that its own cut has not reached.
+        if let Some(theirs) = self.upstream.as_ref().and_then(|it| it.parts.get(&source)) {
+            ends = ends
+                .into_iter()
+                .zip(&theirs.allowance.as_ref()?.ends)
+                .map(|(ours, &it)| ours.min(it))
+                .collect();
+        }
+        Some(Allowance { ends, lag_ms, tombstone_life_ms })
+    }
+
     fn part_of(&self, source: Uuid, topic: &Topic) -> CutPart {
-        let allowance = self.survey.compacted.get(&source).zip(self.allowance.get(&source));
-        let allowance = allowance.map(|(&Compaction { lag_ms, tombstone_life_ms }, ends)| Allowance {
-            ends: ends.clone(),
-            lag_ms,
-            tombstone_life_ms,
-        });
         let bound = |(log, index): (&Log, _)| match self.outline.contains_key(&source) {
             true => self.bound_in(Place { topic: source, index }),
             // The source had deleted the topic before the first round, so its transactions are covered in all other topics.
             false => Bound { before: log.tails.unwrap_or_default().end(), producers: Vec::new() },
         };
         let bounds = topic.logs.iter().zip(0..).filter(|_| topic.has_stage).map(bound);
-        CutPart { topic: topic.copy, allowance, bounds: bounds.collect() }
+        CutPart { topic: topic.copy, allowance: self.allowance_of(source), bounds: bounds.collect() }
     }
 }
 
@@ -292,7 +300,7 @@ impl Writer {
             }
             (Phase::Coordinators, Answer::Committing(producers, upstream)) => {
                 // A topic that has been promoted there may share transactions with the source's own.
-                attempt.is_void |= !upstream.bounds.keys().eq(attempt.survey.upstream.bounds.keys());
+                attempt.is_void |= !upstream.parts.keys().eq(attempt.survey.upstream.parts.keys());
                 attempt.upstream.get_or_insert(upstream);
                 attempt.committing = producers;
                 Phase::SecondEnds

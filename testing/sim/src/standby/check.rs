@@ -22,7 +22,10 @@ pub fn forced(world: &World, site: &Site, verdict: &Verdict) {
         return;
     };
     mark!("standby: a forced promotion is checked");
-    check(world, site, time);
+    // A standby of a cluster that was promoted by force has no more than that one.
+    if let Some(upstream) = world.sites[1].forced.unwrap_or(Some(time)) {
+        check(world, site, time.min(upstream));
+    }
 }
 
 /// Nothing is left behind.

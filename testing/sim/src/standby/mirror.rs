@@ -17,9 +17,9 @@ use super::site::{COMPACTED, Partition, Request, Topic};
 use super::{Actor, Shared, World, pause};
 use crate::ms;
 
-const WEIGHTS: &[u64] = &[0, 10, 30, 30, 30];
+const WEIGHTS: &[u64] = &[0, 10, 60, 60, 60, 60, 60, 60];
 /// What a step counts as for [`Rivals`].
-const STEP_MS: u64 = 25;
+const STEP_MS: u64 = 5;
 
 /// One process.
 #[derive(Clone)]
@@ -166,8 +166,8 @@ impl Session {
         if self.site == 1 || source.is_promoted {
             return Some(Upstream::default());
         }
-        let bounds = source.topics.values().map(|it| (it.id, it.view.part.bounds.clone())).collect();
-        Some(Upstream { unix_ms: Some(source.verdict().unix_ms?), bounds })
+        let parts = source.topics.values().map(|it| (it.id, it.view.part.clone())).collect();
+        Some(Upstream { unix_ms: Some(source.verdict().unix_ms?), parts })
     }
 
     async fn plan(&self) -> Option<Survey> {

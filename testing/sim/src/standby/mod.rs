@@ -26,10 +26,10 @@ use crate::promise::broken;
 use crate::{Dice, Tally};
 
 /// The steps of a history before its promotion. They are its clock too.
-const STEPS: i64 = 5000;
+const STEPS: i64 = 20_000;
 const STEPS_TO_PROMOTE: i64 = 100_000;
-const BETWEEN_CHECKS: i64 = 50;
-const HISTORIES_A_SEED: u64 = 4;
+const BETWEEN_CHECKS: i64 = 200;
+const HISTORIES_A_SEED: u64 = 2;
 
 struct World {
     dice: Dice,
@@ -39,8 +39,8 @@ struct World {
     history: History,
     /// Each with its site and term.
     late: Vec<(usize, shoal_metadata::Term, Request)>,
-    /// No request is lost, and no copy is deleted.
-    is_healed: bool,
+    /// Of each thousand requests, so many fail or lose their answers. Without any, no copy is deleted either.
+    losses: u64,
 }
 
 #[derive(Clone)]
@@ -97,16 +97,16 @@ pub fn run(seed: u64) -> Tally {
 }
 
 fn run_history(mut dice: Dice) {
-    let last_site = dice.pick(&[1, 1, 2]);
+    let (last_site, losses) = (dice.pick(&[1, 1, 2]), dice.pick(&[1, 3, 20]));
     let (sites, history) = ([Site::source(), Site::default(), Site::default()], History::default());
-    let world = World { dice, now: 0, sites, history, late: Vec::new(), is_healed: false };
+    let world = World { dice, now: 0, sites, history, late: Vec::new(), losses };
     let world = Shared(Rc::new(RefCell::new(world)));
     let mut others = source::actors(&world);
-    others.extend((1..=last_site).map(|site| Actor::new(&[3], site::run(world.clone(), site))));
+    others.extend((1..=last_site).map(|site| Actor::new(&[6], site::run(world.clone(), site))));
     // The newest of each site's is the first. One that it has displaced may live on.
     let mut mirrors = Vec::from_iter((1..=last_site).map(|site| vec![Mirror::start(&world, site)]));
     while world.get().now < STEPS {
-        if world.get().dice.chance(0.01) {
+        if world.get().dice.chance(0.003) {
             for (mirrors, site) in mirrors.iter_mut().zip(1..) {
                 if world.get().dice.chance(0.1) {
                     mirrors.truncate(world.get().dice.pick(&[0, 1, 1]));
@@ -122,7 +122,7 @@ fn run_history(mut dice: Dice) {
         }
     }
 
-    world.get().is_healed = true;
+    world.get().losses = 0;
     others.extend(mirrors.into_iter().flatten().flatten());
     let (mut promotion, helpers) = promotion::start(&world);
     others.extend(helpers);
@@ -130,7 +130,7 @@ fn run_history(mut dice: Dice) {
     while !promotion.step() {
         (0..4).for_each(|_| step_any(&world, others.iter_mut()));
         if world.get().now > STEPS + STEPS_TO_PROMOTE {
-            broken!(Progress, "a promotion does not end");
+            broken!(Progress, "a promotion does not end, in term {}", world.get().sites[1].term);
         }
     }
     if last_site == 2 {

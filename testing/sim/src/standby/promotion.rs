@@ -32,7 +32,7 @@ fn take_step(forced: &mut Forced, site: &mut Site) -> Option<Option<Verdict>> {
         ForcedStep::Drain => drain(site),
         ForcedStep::RewindGroups => (site.commits, site.own_commit) = Default::default(),
         ForcedStep::AwaitNewConsumers => {}
-        ForcedStep::Promote => site.is_promoted = true,
+        ForcedStep::Promote => (site.is_promoted, site.forced) = (true, Some(site.verdict().unix_ms)),
         ForcedStep::Done(verdict) => return Some(Some(verdict)),
         ForcedStep::Refuse(_) => return Some(None),
     }
@@ -88,13 +88,13 @@ async fn promote_by_force(world: Shared) {
 }
 
 async fn promote(world: Shared, mirror: Mirror) {
-    let quiet_from = world.get().now + 3000;
-    let quiet_from = quiet_from + world.get().dice.between(0, 3000) as i64;
+    let quiet_from = world.get().now + 5000;
+    let quiet_from = quiet_from + world.get().dice.between(0, 5000) as i64;
     world.get().history.quiet_from = Some(quiet_from);
     let (mut planned, mut session) = (Planned::default(), None::<std::rc::Rc<Session>>);
     loop {
         pause().await;
-        if session.as_ref().is_none_or(|it| it.is_displaced()) {
+        if planned.step() != PlannedStep::Done && session.as_ref().is_none_or(|it| it.is_displaced()) {
             world.get().history.is_closed = false;
             (planned, session) = (Planned::default(), mirror.take_term(Purpose::Promotion).await);
         }

@@ -50,6 +50,8 @@ pub struct Site {
     pub source_starts: BTreeMap<Partition, Offset>,
     /// and the time at the source of the latest deletion or replacement that has been repeated here.
     pub repeated: i64,
+    /// After a forced promotion, the time that it has named.
+    pub forced: Option<Option<i64>>,
 }
 
 #[derive(Clone, Debug)]
@@ -159,9 +161,9 @@ impl Site {
 impl World {
     /// `None` if it has failed, or its answer is lost. It may also arrive much later, for the first time or again.
     pub fn send(&mut self, site: usize, term: Term, request: Request) -> Option<()> {
-        let fate = if self.is_healed { 99 } else { self.dice.between(0, 99) };
-        self.late.extend((fate < 8).then(|| (site, term, request.clone())));
-        (fate >= 2).then(|| self.receive(site, term, request))?.filter(|()| fate >= 3)
+        let [is_lost, is_unanswered] = [(); 2].map(|()| self.dice.between(1, 2000) <= self.losses);
+        self.late.extend((is_lost || self.dice.chance(0.05)).then(|| (site, term, request.clone())));
+        (!is_lost).then(|| self.receive(site, term, request))?.filter(|()| !is_unanswered)
     }
 
     fn receive(&mut self, site: usize, term: Term, request: Request) -> Option<()> {
@@ -250,7 +252,7 @@ pub async fn run(world: Shared, site: usize) {
                 let (site, term, request) = world.late.swap_remove(at);
                 world.receive(site, term, request);
             }
-            299 if !world.is_healed => {
+            299 if world.losses > 0 && world.dice.chance(0.3) => {
                 let name = world.dice.pick_any(world.sites[site].topics.keys().copied());
                 name.into_iter().for_each(|name| world.sites[site].delete_copy(name));
             }

@@ -8,7 +8,7 @@ use super::log::{Kind, Outcomes, Record};
 use super::site::{COMPACTED, FIRST_TOPICS, INPUT, PLAIN, Partition, Topic};
 use super::{Actor, Shared, World, pause};
 
-const WEIGHTS: &[u64] = &[0, 1, 5, 1];
+const WEIGHTS: &[u64] = &[0, 0, 1, 1, 4, 12, 1];
 /// The first of them numbers nothing, like librdkafka at Kafka, and nor does this one, which its coordinator hides.
 const HIDDEN: i64 = 1;
 /// It is Shoal's. It also begins a transaction before the last has all its markers.
@@ -42,7 +42,7 @@ pub struct History {
 
 pub fn actors(world: &Shared) -> Vec<Actor> {
     let producers = (0..=BUMPING).map(|id| Actor::new(WEIGHTS, transact(world.clone(), id)));
-    producers.chain([(); 2].map(|()| Actor::new(WEIGHTS, do_chores(world.clone())))).collect()
+    producers.chain([Actor::new(WEIGHTS, do_chores(world.clone()))]).collect()
 }
 
 async fn transact(world: Shared, id: i64) {
