@@ -114,6 +114,7 @@ enum Phase {
     Coordinators,
     SecondEnds,
     Listing,
+    NewProducers,
     NewEnds,
     Waiting,
     Recording,
@@ -255,6 +256,7 @@ impl Writer {
             Phase::FirstEnds | Phase::SecondEnds => Step::ReadEnds(all()),
             Phase::Coordinators => Step::AskCoordinators(all()),
             Phase::Listing => Step::ListPartitions,
+            Phase::NewProducers => Step::AskCoordinators(attempt.unread()),
             Phase::NewEnds => Step::ReadEnds(attempt.unread()),
             Phase::Waiting => Step::LookAtCopies,
             Phase::Recording => {
@@ -320,7 +322,12 @@ impl Writer {
                 let new = attempt.unread();
                 // The survey's list was out of date, and markers of this partition have passed unseen.
                 attempt.is_void |= new.iter().any(|&place| attempt.had_copy(place));
-                if new.is_empty() { Phase::Waiting } else { Phase::NewEnds }
+                if new.is_empty() { Phase::Waiting } else { Phase::NewProducers }
+            }
+            // A hidden producer may have had nothing open but in a new partition.
+            (Phase::NewProducers, Answer::Committing(producers, _)) => {
+                attempt.committing.extend(producers);
+                Phase::NewEnds
             }
             (Phase::NewEnds, Answer::Ends(ends)) => {
                 mark!("cuts: a partition is added amid a cut");

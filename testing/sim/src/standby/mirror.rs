@@ -329,6 +329,7 @@ impl Session {
     async fn copy_piece(&self, lane: u8) -> Option<()> {
         self.attached.borrow_mut().retain(|&place, it| self.copy_of(place).is_some_and(|now| now.0 == it.0));
         let unattached = BTreeSet::from_iter(self.writer.borrow().unattached());
+        self.attached.borrow_mut().retain(|place, _| !unattached.contains(place));
         let is_behind = |place: &Place| match self.attached.borrow().get(place) {
             Some(&(_, end)) => self.at_source(*place).is_some_and(|partition| {
                 self.world.get().sites[self.site - 1].log(partition).is_some_and(|log| end < log.end)

@@ -226,8 +226,10 @@ impl World {
     }
 
     fn compact_copy(&mut self, site: usize) -> Option<()> {
+        // The checks go by the source's history, and a promoted standby has begun its own.
+        (!self.sites[1].is_promoted).then_some(())?;
         let (source_compacts, site) = (self.sites[0].compacts, &mut self.sites[site]);
-        let topic = site.topics.get_mut(&COMPACTED).filter(|_| site.compacts && !site.is_promoted)?;
+        let topic = site.topics.get_mut(&COMPACTED).filter(|_| site.compacts)?;
         let before = *topic.view.part.allowance.as_ref()?.ends.first()?;
         for successor in topic.logs[0].compact(before, false) {
             mark!("standby: a copy is compacted");
