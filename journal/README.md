@@ -11,6 +11,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [kafka-protocol](kafka-protocol.md): why Shoal speaks Kafka's, and how an idle partition is made to cost nothing.
 - [codec-library](codec-library.md): a generated codec, held to a memory budget.
 - [cluster-version](cluster-version.md): upgrades of one broker at a time, which can go back until a raise.
+- [oldest-cluster-version](oldest-cluster-version.md): nothing is served below version 11, and an older cluster raises itself after a full stop.
 
 ## The path of a write
 
@@ -98,7 +99,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [mirror](mirror.md): a client that keeps no state copies batches to their offsets, under leader epochs above the source's.
 - [backup](backup.md): a backup is a mirror into a store, and a restore is one out of it.
 - [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and a mirror holds markers back.
-- [two-commits](two-commits.md): a standby keeps each group's newest commit and its last safe one, and a consumer that moves waits for the mirror.
+- [mirror-terms](mirror-terms.md): a copy has one writer with a term, and a group one commit, for which it waits.
+- [two-commits](two-commits.md): until 0.4.0 a standby kept each group's newest commit and its last safe one.
 - [overtaken-copies](overtaken-copies.md): what a mirror and a backup do where compaction has purged a marker or a tombstone.
 - [copies-and-deletions](copies-and-deletions.md): a copy repeats a deletion only once it has all that its source held by then.
 - [copy-storm](copy-storm.md): the real mirror, backup and restore are killed and paused at requests that a seed chooses.
@@ -107,6 +109,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
 - [hearing-every-broker](hearing-every-broker.md): what waits after a blackout for brokers that may know of lost decisions.
+- [deletions-kept-twice](deletions-kept-twice.md): floors, tiers' starts, promises and skips in both the metadata and the logs, and when history may be trimmed.
 - [waiting-for-a-later-isr](waiting-for-a-later-isr.md): which elections wait for absent brokers after a blackout, so that one dead machine stops no cluster.
 - [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
 - [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.

@@ -153,6 +153,13 @@ impl Image {
         self.broker(id).is_some_and(Broker::is_live)
     }
 
+    /// The brokers without which a cluster that is below version `to` does not raise itself to that.
+    pub fn awaited_by_raise(&self, to: Version) -> Vec<BrokerId> {
+        let is_awaited =
+            |it: &&Broker| self.version < to && it.versions.oldest < to && !self.is_gone(it.id());
+        self.brokers().filter(is_awaited).map(Broker::id).collect()
+    }
+
     pub fn is_gone(&self, id: BrokerId) -> bool {
         self.gone.contains(&id)
     }
@@ -331,7 +338,7 @@ impl Image {
     pub fn leap_past_lost_decisions(&mut self, unix_ms: i64) {
         self.registrations += LEAP;
         self.unheard.clear();
-        // Groups and transactions know topics by id. An older broker would take the skipped ones for deleted.
+        // Groups and transactions know topics by id. Entries from before version 11 must replay as they did then.
         if self.version >= Version::V11 {
             let by_date = LeaderEpoch::at_date(unix_ms).0.cast_unsigned();
             self.next_topic = TopicId(self.next_topic.0.max(by_date).saturating_add(LEAP));
@@ -345,6 +352,10 @@ impl Image {
             let version = partition.version.wrapping_add(LEAP);
             let mut election_history = self.election_history(id).cloned().unwrap_or_default();
             election_history.add_take_over(epoch);
+            // Brokers of 0.4.0 apply the same entry, and must build the same image.
+            if self.version < Version::V12 {
+                election_history.sum_up_old_recoveries();
+            }
             let changed = Record::PartitionChanged(id, Partition { epoch, version, ..partition.clone() });
             [changed, Record::ElectionHistoryChanged(id, Box::new(election_history))]
         };

@@ -81,11 +81,17 @@ def kafka_that_cannot_be_closed_is_left_open_only_on_request(cluster):
     rights = "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer\n"
     admin = start_kafka(cluster, f"{PROPERTIES}{rights}allow.everyone.if.no.acl.found=true\n")
     [it.result() for it in admin.create_topics([NewTopic(it, 1, 1) for it in "tu"]).values()]
-    rules = [AclBinding("topic", "u", "literal", "User:*", "*", *it) for it in (("all", "allow"), ("alter_configs", "deny"))]
+    rules = [
+        AclBinding("topic", "u", "literal", "User:*", "*", *it) for it in (("all", "allow"), ("alter_configs", "deny"))
+    ]
     [it.result() for it in admin.create_acls(rules).values()]
     cluster.grow(1), do(cluster, f"mirror --once {(flags := '--without-access --from ' + KAFKA['bootstrap.servers'])}")
     refused = cluster.cli(f"mirror promote {flags}")
-    if not refused.returncode or "--leave-source-open" not in refused.stderr or "promoted" in do(cluster, "mirror status"):
+    if (
+        not refused.returncode
+        or "--leave-source-open" not in refused.stderr
+        or "promoted" in do(cluster, "mirror status")
+    ):
         return f"the promotion says: {said(refused)}"
     if own_configs(admin, "t") or not kafka_takes("t", "v"):
         return "the refused promotion has left t closed"

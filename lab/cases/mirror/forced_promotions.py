@@ -8,6 +8,12 @@ from contextlib import contextmanager, suppress
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from shoal_rig.codec import batch
 from shoal_rig.shell import sh, until
+from support.standbys import force
+from support.standbys import take_over
+from support.standbys import force_without_a_cut
+from support.standbys import stored_commit
+from support.stories import await_a_cut
+from support.stories import unless_whole
 from support.commands import addresses, do, put_lines, said, start_command
 from support.groups import commit, committed, member, take
 from support.placement import place
@@ -15,26 +21,60 @@ from support.requests import put
 from support.rig import FAULT, HERE, case, host
 from support.standbys import lags, mirror, second_cluster, standby
 from support.stock_clients import EAGER, everything, last_values, pad, servers
-from support.stories import lose_site_amid_a_backlog, marker_is_late, output_lags, unless_whole_or_told
+from support.stories import lose_site_amid_a_backlog, marker_is_late, output_lags
 from support.transactions import backlog, begin, committed_values, producer
 
 
-@case(fails="the group misses 50 of 100 new records")
-def old_place_passes_once_the_log_has_regrown(cluster):
-    """M7. A consumer has read past a backup's end. After the restore it commits that place, without a leader epoch, once new
-    records have passed it. In the control it commits before they are written."""
+def restore_beside_a_consumer(cluster):
+    """It has read 50 records past the backup's end. Gives it, and the leader epoch of the last."""
     cluster.grow(1), cluster.create("t"), put_lines(cluster, "t", range(100)), commit(servers(cluster), 100)
+    do(cluster, "topic delete t --yes"), cluster.create("t")  # So its epochs are not zero.
+    put_lines(cluster, "t", range(100)), commit(servers(cluster), 100)
     do(cluster, f"backup --to {cluster.folder}/backups"), put_lines(cluster, "t", range(100, 150))
     assert len(take(reader := member(servers(cluster), **{"enable.auto.commit": False}), 50)) == 50
+    epoch = reader.position([TopicPartition("t", 0)])[0].leader_epoch
     do(cluster, "topic delete t --yes"), take(reader, 1, 10)
-    do(cluster, f"restore --from {cluster.folder}/backups --topics t"), take(reader, 1, 3)
-    FAULT and put_lines(cluster, "t", range(1000, 1100))
+    unconfirmed = cluster.cli(restore := f"restore --from {cluster.folder}/backups --topics t", feed="")
+    assert unconfirmed.returncode and "--consumers-restarted" in unconfirmed.stderr, said(unconfirmed)
+    assert not cluster.write("t", batch(b"k", b"early")), "it takes a write before the operator has confirmed"
+    do(cluster, f"{restore} --consumers-restarted"), take(reader, 1, 8)
+    return reader, epoch
+
+
+def missed_after_an_old_commit(cluster, reader, epoch, has_regrown):
+    has_regrown and put_lines(cluster, "t", range(1000, 1100))
     with suppress(KafkaException):
-        reader.commit(offsets=[TopicPartition("t", 0, 150)], asynchronous=False)
+        reader.commit(offsets=[TopicPartition("t", 0, 150, leader_epoch=epoch)], asynchronous=False)
     reader.close()
-    FAULT or put_lines(cluster, "t", range(1000, 1100))
-    missed = set(range(100, 200)) - set(take(member(servers(cluster)), 100))
-    return missed and f"the group misses {len(missed)} of 100 new records"
+    has_regrown or put_lines(cluster, "t", range(1000, 1100))
+    return len(set(range(100, 200)) - set(take(member(servers(cluster)), 100)))
+
+
+@case(ci=True)
+def old_place_passes_once_the_log_has_regrown(cluster):
+    """M7. A consumer has read past a backup's end, and is not started anew, though the operator says so. It commits that place
+    once new records have passed it. In the control it commits before they are written."""
+    missed = missed_after_an_old_commit(cluster, *restore_beside_a_consumer(cluster), has_regrown=FAULT)
+    return missed and f"the group misses {missed} of 100 new records"
+
+
+@case(ci=True)
+def position_without_an_epoch_skips_new_records(cluster):
+    """M7. The same, but the place comes without its leader epoch. That is a limit: the group misses the 50 records before it."""
+    missed = missed_after_an_old_commit(cluster, restore_beside_a_consumer(cluster)[0], -1, has_regrown=FAULT)
+    return missed != 50 * FAULT and f"the group misses {missed} of 100 new records"
+
+
+@case(ci=True)
+def forced_promotion_waits_for_the_operators_word(cluster):
+    """M6. The command is run without a terminal and without its flag, beside a mirror. Neither opens the topic."""
+    second, _ = standby(cluster)
+    await_a_cut(second)
+    done = second.cli("mirror promote --force --yes", feed="")
+    if not done.returncode or "--consumers-restarted" not in done.stderr or second.write("t", batch(b"k", b"early")):
+        return f"the topic takes writes, or the command does not say why not: {said(done)}"
+    take_over(second)
+    return not second.write("t", batch(b"k", b"new")) and "the topic takes no write after the promotion"
 
 
 @case(ci=True)
@@ -43,7 +83,7 @@ def old_place_passes_in_a_transaction(cluster):
     cluster.grow(1), cluster.create("t"), cluster.create("out"), put_lines(cluster, "t", range(100))
     commit(servers(cluster), 100), do(cluster, f"backup --to {cluster.folder}/backups")
     put_lines(cluster, "t", range(100, 150)), do(cluster, "topic delete t --yes")
-    do(cluster, f"restore --from {cluster.folder}/backups --topics t")
+    do(cluster, f"restore --from {cluster.folder}/backups --topics t --consumers-restarted")
     worker, group = producer(cluster, "a"), Consumer({**servers(cluster), "group.id": "g"}).consumer_group_metadata()
 
     def work(place):
@@ -60,34 +100,38 @@ def old_place_passes_in_a_transaction(cluster):
 @case
 def repeated_forced_promotion_forgets_its_doubts(cluster):
     """M6. The command is interrupted just after it has promoted, and is run again. In the control it runs once."""
-    second = marker_is_late(cluster, cluster.shoal)
+    second = marker_is_late(cluster)
     for broker in second.running:
         second.sync_ms[broker] = 30
         second.harm(broker)
     if FAULT:
-        first, logs = start_command(second, "mirror promote --force --yes"), list(second.folder.glob("?.log"))
+        first, logs = (
+            start_command(second, "mirror promote --force --yes --consumers-restarted"),
+            list(second.folder.glob("?.log")),
+        )
         while first.poll() is None and all(it.read_text().count("is promoted") < 3 for it in logs):
             time.sleep(0.002)
+        assert first.poll() is None, "the command has ended too soon"
         first.kill()
-        assert "in part" not in first.communicate()[0], "the command has ended too soon"
-    return unless_whole_or_told(second)
+    return unless_whole(second)
 
 
 @case(ci=True)
 def forced_promotion_tells_its_doubts_each_time(cluster):
     """M6. As above without a race: the first run ends, but nobody sees what it says. In the control it runs once."""
-    second = marker_is_late(cluster, cluster.shoal)
-    FAULT and second.cli("mirror promote --force --yes")
-    return unless_whole_or_told(second)
+    second = marker_is_late(cluster)
+    FAULT and force(second)
+    return unless_whole(second)
 
 
 @case
 def forced_promotion_leaves_a_moved_group_past_the_end(cluster):
     """M6. The site is lost while a stopped group is ahead of the copy. Its Java consumer runs at the standby before the promotion. In the control it does not."""
     second, _ = standby(cluster)
+    commit(servers(cluster), 10)
+    assert until(30, lambda: stored_commit(second) == 10), "the commit is not copied"
     do(cluster, "quota set --for-client * --consume 100000"), pad(cluster, "t", 1000), commit(servers(cluster), 1010)
-    assert until(30, lambda: committed(servers(second))[0] == 1010), "the commit is not copied"
-    cluster.end(1, 2, 3)
+    time.sleep(3), cluster.end(1, 2, 3)
 
     def consume():
         java = [
@@ -102,7 +146,7 @@ def forced_promotion_leaves_a_moved_group_past_the_end(cluster):
         )
 
     FAULT and consume()
-    do(second, "mirror promote --force --yes")
+    take_over(second)
     offset, end = committed(servers(second))[0], len(everything(servers(second), "t"))
     assert end < 1010 and second.write("t", batch(b"k", b"after the promotion", 2000))
     return (
@@ -134,20 +178,20 @@ def forced_promotion_leaves_a_group_past_the_end(cluster):
     cluster.grow(3), place(cluster, "t", [1, 2, 3]), cluster.create("other")
     second = second_cluster(cluster)
     assert put(cluster, "t", batch(b"k", b"old", 10))
+    commit(servers(cluster), 10)
     line = [cluster.shoal, "mirror", "--from", addresses(cluster), "--bootstrap", addresses(second)]
     running = subprocess.Popen(line, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    assert until(30, lambda: len(second.read("t")) == 10)
-    if FAULT:  # Only large packets are lost, so the commit is copied and the records are not.
+    assert until(30, lambda: stored_commit(second) == 10)
+    if FAULT:  # Only large packets are lost, so the mirror reads the commit and not the records.
         chain = "add table ip far; add chain ip far in { type filter hook input priority 0; }"
         sh(f"nft '{chain}; add rule ip far in ip saddr {host(1)} tcp sport 9092 meta length > 20000 drop'")
     assert put(cluster, "t", batch(b"k", b"o" * 1000, 90))
     commit(servers(cluster), 100)
-    until(20, lambda: committed(servers(second))[0] == 100)
+    until(10, lambda: stored_commit(second) == 100)
     FAULT or until(20, lambda: len(second.read("t")) == 100)
     with joined_member(second):
         running.kill(), cluster.end(1, 2, 3)
-        done = second.cli("mirror promote --force --yes")
-    done.returncode and do(second, "mirror promote --force --yes")
+        take_over(second)
     assert put(second, "t", batch(b"k", b"new", 200))
     with joined_member(second) as read:
         time.sleep(8)
@@ -160,7 +204,7 @@ def forced_promotion_leaves_a_group_past_the_end(cluster):
 def later_promotion_undoes_a_forced_ones_take_back(cluster):
     """M6. The link is lost, and t and out are promoted by force. It returns, and the rest is promoted. The control names that rest."""
     running, second = output_lags(cluster)
-    running.kill(), do(second, "mirror promote --force --yes --topics t,out")
+    running.kill(), take_over(second, "--topics t,out")
     assert committed(servers(second))[0] == 0
     sh("nft flush ruleset")
     done = second.cli(f"mirror promote --from {addresses(cluster)}" + ("" if FAULT else " --topics u"))
@@ -170,7 +214,7 @@ def later_promotion_undoes_a_forced_ones_take_back(cluster):
 
 @case(ci=True)
 def promote_forgets_a_flaw_once_compaction_ends(cluster):
-    """M1. The copy misses a tombstone, and the mirror says so. The topic then ceases to be compacted. In the control it stays so."""
+    """M1. A tombstone comes and goes while no mirror runs. The topic then ceases to be compacted. In the control it stays so."""
     cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}")
     (writer := Producer(servers(cluster))).produce("t", "v", "gone"), writer.flush(20)
     do(second := second_cluster(cluster), copy := f"mirror --once --from {addresses(cluster)}")
@@ -180,7 +224,7 @@ def promote_forgets_a_flaw_once_compaction_ends(cluster):
         return b"gone" in (it[1] for it in everything(servers(side), "t").values())
 
     assert until(60, lambda: writer.produce("t", "v", "other") or writer.flush(20) == 0 and not has_the_key(cluster))
-    assert "delete the copy" in second.cli(copy).stderr
+    second.cli(copy)
     FAULT and do(cluster, "topic set t cleanup.policy=delete")
     done = second.cli(f"mirror promote --from {addresses(cluster)}")
     return done.returncode == 0 and has_the_key(second) and f"the deleted key is back: {said(done)}"
@@ -197,16 +241,24 @@ def standby_is_whole_again_after_a_backlog(cluster):
     begin(writer, "open", "t"), mirror(addresses(cluster), second)
     assert until(60, lambda: lags(cluster, second) == {"t": 0, "u": 0}), "the mirror does not catch up"
     do(second, f"mirror verify --from {addresses(cluster)}"), time.sleep(5)
-    return (done := second.cli("mirror promote --force --yes")).returncode and said(done)
+    return (done := force(second)).returncode and said(done)
 
 
-@case(fails="of u, and the promotion ends with 1")
+@case
 def promotion_amid_a_backlog_tears_transactions(cluster):
-    """X1. It is promoted instead."""
+    """X1. A mirror returns to a backlog, cannot read one of its topics, and the site is lost."""
     second = lose_site_amid_a_backlog(cluster)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     t, u = (len(everything(servers(second), topic)) for topic in "tu")
-    return t != u and f"a reader gets {t} records of t and {u} of u, and the promotion ends with {done.returncode}"
+    if t != u or done.returncode:
+        return f"a reader gets {t} records of t and {u} of u, and the promotion ends with {done.returncode}"
+
+
+@case
+def promotion_amid_a_first_copy_is_refused(cluster):
+    """X1. The same, but the standby has never been whole. In the control the first copy ends."""
+    second = lose_site_amid_a_backlog(cluster, is_first_copy=True)
+    force_without_a_cut(second) if FAULT else take_over(second)
 
 
 @case(ci=True)
@@ -223,7 +275,7 @@ def source_is_lost_before_a_gap_is_compared(cluster):
     put_lines(cluster, "t", ["last"])
     assert until(30, lambda: "last" in second.read("t"))
     running.kill(), cluster.end(1, 2, 3)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     return b"erased" in last_values(second, "t") and not done.returncode and f"a deleted key is there: {said(done)}"
 
 
@@ -234,11 +286,12 @@ def forced_promotion_serves_half_a_transaction(cluster):
     running, writer = mirror(addresses(cluster), second := second_cluster(cluster)), producer(cluster, "a")
     begin(writer, "first", "t", "u"), writer.commit_transaction(20)
     assert until(30, lambda: second.read("t") and second.read("u"))
+    await_a_cut(second)
     if FAULT:
         chain = "add table ip far; add chain ip far in { type filter hook input priority 0; }"
         sh(f"nft '{chain}; add rule ip far in ip saddr {host(2)} tcp sport 9092 meta length > 20000 drop'")
     begin(writer, "x" * 30_000, "t", "u"), writer.commit_transaction(20), time.sleep(2)
-    running.kill(), cluster.end(1, 2, 3), do(second, "mirror promote --force --yes"), time.sleep(6)
+    running.kill(), cluster.end(1, 2, 3), take_over(second), time.sleep(6)
     t, u = (len(committed_values(second, topic)) for topic in "tu")
     return (
         t != u and f"each transaction wrote to both topics, and a committed reader gets {t} records of t and {u} of u"

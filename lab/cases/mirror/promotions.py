@@ -9,10 +9,13 @@ from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
+from support.standbys import force
+from support.standbys import take_over
+from support.standbys import upgrade
+from support.paths import OF_VERSION_10
 from support.commands import addresses, do, put_lines, said, start_command
 from support.groups import commit, committed, member, take
 from support.kafka import KAFKA, add_kafka_broker, start_kafka
-from support.paths import LAST_RELEASE
 from support.rig import FAULT, case
 from support.standbys import mirror, second_cluster, site, standby
 from support.stock_clients import everything, servers
@@ -97,7 +100,7 @@ def planned_promotion_trims_held_input(cluster):
     """M2, M6. After a forced promotion the topics move on, by a planned one. In the control the group starts before that move."""
     running, second = trimmed_by_size(cluster)
     running.kill(), cluster.end(1, 2, 3, 4)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     assert not done.returncode, said(done)
     third = site(cluster, 10)
     mirror(addresses(second), third)
@@ -118,7 +121,7 @@ def promotion_trims_a_held_tiered_input(cluster):
     os.environ["SHOAL_OBJECT_STORE"] = str(store)
     do(second := second_cluster(cluster), f"mirror --once --from {addresses(cluster)}"), cluster.end(1)
     do(second, f"topic set t retention.bytes=10000 {TIERED if FAULT else 'segment.bytes=4000'}")
-    do(second, "mirror promote --force --yes")
+    take_over(second)
     for end in 110, 120:
         fill_tiered(second, end - 10, 10), FAULT and await_cold(second, end)
     time.sleep(4)
@@ -132,23 +135,18 @@ def promotion_trims_a_held_tiered_input(cluster):
 
 @case(ci=True)
 def early_promotion_has_no_noted_end(cluster):
-    """T6, P14. An upgraded standby is forced at offset 10, and its version is raised. The tiered partition then loses every
-    disk. In the control the version is raised before the promotion."""
+    """T6, P14. A standby of 0.3.0 is forced at offset 10, and is upgraded. The tiered partition then loses every disk.
+    In the control it is of this release from the start."""
+    ours = cluster.shoal
 
-    def upgraded_standby(_):
-        ours, cluster.shoal = cluster.shoal, LAST_RELEASE
-        second = second_cluster(cluster)
-        second.shoal = cluster.shoal = ours
-        for broker in 7, 8, 9:
-            second.stop(broker), second.start(broker)
-            assert second.healthy()
-        FAULT or do(second, "raise-version 11")
-        return second
+    def old_standby(_):
+        cluster.shoal = OF_VERSION_10 if FAULT else ours
+        return second_cluster(cluster)
 
     def raise_and_lose_disks(second):
-        do(second, "raise-version 11"), lose_disks(second, are_lost=True)
+        upgrade(second, ours), do(second, "raise-version 12"), lose_disks(second, are_lost=True)
 
-    return unless_sources_epoch_ends_at_10(cluster, True, raise_and_lose_disks, upgraded_standby)
+    return unless_sources_epoch_ends_at_10(cluster, True, raise_and_lose_disks, old_standby)
 
 
 @case(ci=True)

@@ -131,6 +131,7 @@ class Storm:
 
     def trim(self):
         found = bounds(client(SOURCE))
+        self.load.deletions.append((time.monotonic(), dict(self.load.floors)))
         for place in (("trimmed", index) for index in PARTITIONS):
             self.load.floors[place] = max(self.load.floors[place], found[place][1] - self.dice.choice([0, 10, 20]))
         asked = [TopicPartition("trimmed", index, self.load.floors["trimmed", index]) for index in PARTITIONS]
@@ -231,6 +232,7 @@ class Storm:
 
     def catch_up(self):
         """Copies once, and does as the command advises until it succeeds."""
+        self.caught_up = time.monotonic()
         for _ in range(6):
             is_whole = (tool := Tool(self.source, f"{MIRROR} --once")).finish()
             self.tell(f"{tool.log.name}: {tool.last_words()}")
@@ -259,7 +261,7 @@ class Storm:
             has_succeeded = (tool := Tool(self.source, words, **trap)).finish(while_paused)
             self.tell(f"{tool.log.name} ends with {tool.process.returncode}: {tool.last_words()[:150]}")
             if has_succeeded:
-                return
+                return tool
         raise Broken(f"`{words}` fails again and again: {tool.last_words()}")
 
     def wake(self, trapped):
@@ -284,7 +286,11 @@ class Storm:
         self.give_a_store(self.source.environment, "new-store"), found_anew(self.source)
         assert self.backups, "no backup has succeeded"
         for store, claim, began in self.backups:
-            self.see_through(f"restore --from {store} --bootstrap {SOURCE}", 100, lambda: self.crash(self.source))
+            self.see_through(
+                f"restore --from {store} --consumers-restarted --bootstrap {SOURCE}",
+                100,
+                lambda: self.crash(self.source),
+            )
             self.source.healthy()
             refuse(when := f"in backup {claim['name']}", self.load.check_promoted(client(SOURCE), began, bool(began)))
             found = bounds(client(SOURCE))
@@ -295,11 +301,19 @@ class Storm:
             [do(self.source, f"topic delete {it} --yes") for it in TOPICS]
 
     def lose_the_site(self):
-        """The last mirror still copies commits, but no records."""
+        """The last mirror still reads commits, but copies no records."""
         lagging = Tool(self.source, MIRROR, failing=DELETE_RECORDS)
         time.sleep(3), lagging.set_trap(failing=DELETE_RECORDS | PRODUCE), time.sleep(4), lagging.kill()
-        self.back_up(STANDBY), self.see_through(f"{MIRROR} promote --force --yes", 80), self.load.stop()
-        refuse("after the forced promotion", self.load.check_promoted(client(STANDBY)))
+        self.back_up(STANDBY)
+        tool = self.see_through(f"{MIRROR} promote --force --yes --consumers-restarted --json", 80)
+        self.load.stop()
+        cut_time = (
+            int(re.search(r'"as_of_unix_ms": ?(\d+)', tool.log.read_text())[1]) / 1000 - time.time() + time.monotonic()
+        )
+        refuse(
+            "after the forced promotion", ["its cut is older than the last whole copy"] * (cut_time < self.caught_up)
+        )
+        refuse("after the forced promotion", self.load.check_cut(client(STANDBY), cut_time))
 
     def move(self):
         self.load.stop(), self.see_through(f"{MIRROR} promote", 400)

@@ -13,11 +13,14 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from shoal_rig.codec import CONTROL, about, pack
 from shoal_rig.shell import until
+from support.standbys import force
+from support.standbys import take_over
+from support.stories import await_a_cut
+from support.groups import committed
 from support.commands import addresses, do, put_lines, said, status
 from support.disks import push_out_of_memory
 from support.kafka import KAFKA, add_kafka_broker, start_kafka
 from support.network import drop_large
-from support.paths import LAST_RELEASE
 from support.placement import move
 from support.requests import read_until
 from support.rig import FAULT, ask, case, host
@@ -25,8 +28,6 @@ from support.standbys import lags, mirror, second_cluster
 from support.stock_clients import EAGER, everything, last_values, servers
 from support.tiering import lose_a_marker
 from support.transactions import begin, committed_values, producer, transact
-
-GUESSED = "had found that only Kafka's clocks told a producer's last transactions apart, so one may be here in part"
 
 
 @case
@@ -96,12 +97,9 @@ def mirror_stops_at_replaced_transactions(cluster):
 
 @case(ci=True)
 def standby_aborts_a_committed_tombstone(cluster):
-    """M1. The standby, at cluster version 10, has a tombstone, and the mirror is away until its commit marker is purged. The control copies that."""
+    """M1. The standby has a tombstone, and the mirror is away until its commit marker is purged. The control copies that."""
     cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}"), put_lines(cluster, "t", ["erased"])
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
     second = second_cluster(cluster)
-    cluster.shoal = second.shoal = new
-    assert all((second.stop(it), second.start(it), second.healthy())[2] for it in (7, 8, 9))
     (writer := producer(cluster, "a")).begin_transaction(), writer.produce("t", None, "erased"), writer.flush(20)
     do(second, copy := f"mirror --once --from {addresses(cluster)}"), writer.commit_transaction(20), time.sleep(1)
     FAULT or do(second, copy)
@@ -111,7 +109,7 @@ def standby_aborts_a_committed_tombstone(cluster):
     time.sleep(8)
     status = second.cli(f"mirror status --from {addresses(cluster)}")
     running.kill(), cluster.end(1, 2, 3)
-    promoted = second.cli("mirror promote --force --yes")
+    promoted = force(second)
     if b"erased" in last_values(second, "t"):
         return f"the deleted key has its value; status ended with {status.returncode}, and the promotion with {promoted.returncode}"
 
@@ -150,7 +148,7 @@ def standby_commits_an_aborted_record(cluster):
     return "aborted" in values and "a committed reader of the standby gets the aborted record"
 
 
-@case(fails="a transaction is torn: .* ends with 1")
+@case
 def kafkas_older_markers_are_tied_by_clocks(cluster):
     """X1, M6. The clocks of Kafka's leaders of t and u are 5 s apart. While the mirror restarts, two transactions write to
     both, a second apart. Its last write to u is slow, and the site is lost. In the control the clocks agree."""
@@ -161,19 +159,21 @@ def kafkas_older_markers_are_tied_by_clocks(cluster):
     begin(writer, "first", "t", "u"), writer.commit_transaction(20)
     running = mirror(source := KAFKA["bootstrap.servers"], cluster)
     assert until(60, lambda: all(cluster.read(it) and committed_values(cluster, it) for it in "tu"))
-    running.kill(), move(cluster, "t", [1, 2, 3]), move(cluster, "u", [2, 3, 1])
+    await_a_cut(cluster), running.kill(), move(cluster, "t", [1, 2, 3]), move(cluster, "u", [2, 3, 1])
     for size in 1, 30_000:
         begin(writer, "small", "t"), writer.produce("u", "x" * size), writer.commit_transaction(20), time.sleep(1)
     drop_large(f"ip daddr {host(2)} tcp dport 9092")
     running = mirror(source, cluster)
     time.sleep(8), running.kill()
-    done = cluster.cli("mirror promote --force --yes")
+    done = force(cluster)
     time.sleep(6)
     t, u = (len(committed_values(cluster, it)) for it in "tu")
-    return t != u and f"a transaction is torn: t has {t} and u has {u}, and the promotion ends with {done.returncode}"
+    return (
+        t != u or done.returncode
+    ) and f"a transaction is torn: t has {t} and u has {u}, and the promotion ends with {done.returncode}"
 
 
-def unless_promoted_whole(source, second, turn, may_doubt=True):
+def unless_promoted_whole(source, second, turn):
     """In every other turn, one broker of the standby stands still while the mirror's last writes come."""
     admin, topic, stop = AdminClient(source), f"t{turn}", threading.Event()
     admin.create_topics([NewTopic(topic, 6)])[topic].result(), time.sleep(1)
@@ -182,6 +182,7 @@ def unless_promoted_whole(source, second, turn, may_doubt=True):
     [it.start() for it in writers]
     try:
         assert until(90, lambda: len(second.cli(f"consume {topic}").stdout.splitlines()) > 100), "nothing is copied"
+        committed(servers(second), topic)  # It waits for a cut.
         time.sleep(random.random())
         if turn % 2:
             second.end(victim := min(second.running)), time.sleep(0.15)
@@ -192,10 +193,7 @@ def unless_promoted_whole(source, second, turn, may_doubt=True):
     if turn % 2:
         second.start(victim), second.healthy()
     FAULT or time.sleep(5)
-    done = second.cli(f"mirror promote --force --yes --topics {topic}")
-    assert done.returncode == 0 or (FAULT and source is KAFKA and done.stderr.strip().endswith(GUESSED)), said(done)
-    if done.returncode and not may_doubt:
-        return "the promotion doubts Kafka's clocks"
+    take_over(second, f"--topics {topic}")
     running.kill(), time.sleep(6)
     read = Counter(it[2].decode() for it in everything(servers(second), topic).values())
     if torn := {name: count for name, count in read.items() if count != int(name.split()[2])}:
@@ -217,16 +215,9 @@ def busy_standby_of_kafka_has_whole_transactions(cluster):
     return next(filter(None, (unless_promoted_whole(KAFKA, cluster, turn) for turn in range(4))), None)
 
 
-@case(fails="the promotion doubts Kafka's clocks", flaky=True)
-def busy_standby_of_kafka_is_promoted_without_doubt(cluster):
-    """M6. Likewise, and each promotion must end with 0."""
-    start_kafka(cluster), cluster.grow(3)
-    return next(filter(None, (unless_promoted_whole(KAFKA, cluster, turn, False) for turn in range(4))), None)
-
-
 @case
 def move_from_a_busy_kafka_has_whole_transactions(cluster):
-    """M1. Doubts about Kafka's clocks fail neither a single copy nor an ordinary promotion. The control makes no single copy."""
+    """M1. A single copy and an ordinary promotion of a Kafka whose producers never rest. The control makes no single copy."""
     admin, source, stop = start_kafka(cluster), KAFKA["bootstrap.servers"], threading.Event()
     admin.create_topics([NewTopic("t", 6)])["t"].result(), cluster.grow(3)
     writers = [threading.Thread(target=transact, args=(KAFKA, it, "t", stop)) for it in "abcd"]

@@ -8,6 +8,8 @@ import time
 from confluent_kafka import Producer
 from shoal_rig.codec import batch
 from shoal_rig.shell import sh, until
+from support.standbys import force
+from support.standbys import take_over
 from support.commands import PASSWORD, addresses, do, put_lines, said
 from support.logins import enter, log_in
 from support.rig import FAULT, case, host
@@ -41,7 +43,7 @@ def old_mirror_deletes_the_promoted_standbys_records(cluster):
         sh(f"nft '{chain}; add rule ip cases out meta skgid 4242 ip daddr {{ {sites} }} drop'"), time.sleep(1)
         for _ in range(50):
             assert until(10, lambda: cluster.write(topic, batch(b"k", b"v" * 1000, 10)))
-        do(second, "mirror promote --force --yes"), put_lines(second, topic, range(10, 110))
+        take_over(second), put_lines(second, topic, range(10, 110))
         FAULT or running.kill()
         time.sleep(20)
         assert len(cluster.read(topic)) < 300 and len(second.read(topic)) == 110, (
@@ -80,7 +82,7 @@ def locked_standby(cluster):
     second = second_cluster(cluster)
     running = mirror(addresses(cluster), second)
     assert until(30, lambda: len(second.read("t")) == 10 and "billing" in do(second, "acl list")), "nothing is copied"
-    cluster.end(1, 2, 3), do(second, "mirror promote --force --yes")
+    cluster.end(1, 2, 3), take_over(second)
     # "The mirror ends by itself once all its topics are promoted."
     FAULT or running.kill()
     until(40, lambda: running.poll() is not None)
@@ -169,10 +171,10 @@ def second_mirror_compacts_a_copy(cluster):
     return unless_all_are_kept(cluster, second, second.cli(f"mirror promote --from {addresses(cluster)}"))
 
 
-@case(fails=r"the standby has \d+ of 101 records")
+@case(ci=True)
 def late_request_compacts_a_promoted_copy(cluster):
     """M1. The paused mirror never goes on, and the topic is promoted by force."""
     _, second = late_request_compacts(cluster)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     time.sleep(10)
     return unless_all_are_kept(cluster, second, done)

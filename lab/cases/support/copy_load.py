@@ -5,6 +5,7 @@ In a keyed topic it also deletes the key of job N - LIFE, so that a missed tombs
 """
 
 import itertools
+import math
 import threading
 import time
 from collections import Counter, defaultdict
@@ -83,6 +84,8 @@ class Load:
     def __init__(self, settings):
         self.settings, self.over = settings, threading.Event()
         self.done, self.aborted = defaultdict(dict), defaultdict(set)  # by worker; the former with the time of each job
+        self.committing = defaultdict(dict)  # likewise, when each job's commit was about to be sent
+        self.deletions = []  # when each was about to be sent, with the floors before it
         self.offsets = {}  # by topic and key
         self.floors = defaultdict(int)  # how far each partition's records may have been deleted
         self.may_end, self.held = threading.Event(), None
@@ -126,6 +129,7 @@ class Load:
         writer = Producer({**self.settings, "enable.idempotence": True})
         for job in jobs:
             self.write(writer, worker, job)
+            self.committing[worker][job] = time.monotonic()
             group.commit(offsets=[TopicPartition("input", 0, job)], asynchronous=False)
             self.done[worker][job] = time.monotonic()
 
@@ -140,6 +144,7 @@ class Load:
             if is_held or job % 4 == 0:
                 self.aborted[worker].add(job), writer.abort_transaction(20)
             else:
+                self.committing[worker][job] = time.monotonic()
                 writer.commit_transaction(20)
                 self.done[worker][job] = time.monotonic()
 
@@ -168,16 +173,31 @@ class Load:
     def check_standby(self, settings, may_keep_keys):
         yield from self.check_records(settings, read(settings, TOPICS.keys() - {"input"}), {}, may_keep_keys)
 
-    def check_promoted(self, settings, as_of=None, is_whole=True):
-        """No commit lacks its output. A copy `as_of` some time has all that was done by then, and a whole one no job in part."""
+    def check_cut(self, settings, cut_time):
+        """What a forced promotion promises, which has named this time. Every transaction is whole, and the groups stand as at the
+        cut or later. All work is there that was done before the cut, or before any commit or deletion that is there."""
+        committed, starts = commits(settings), {place: start for place, (start, _) in bounds(settings).items()}
+        times = [self.committing[worker].get(job, math.inf) for worker, job in committed.items() if job]
+        times += [when for when, before in self.deletions if any(starts[it] > before.get(it, 0) for it in starts)]
+        if math.inf in times:
+            yield f"the groups are at {committed}, and one of those jobs was never committed"
+        horizon = max([cut_time, *times])
+        due = {
+            it: max([committed[it], *(job for job, when in self.done[it].items() if when < horizon)]) for it in OUTPUTS
+        }
+        yield from self.check_promoted(settings, cut_time, due=due)
+
+    def check_promoted(self, settings, as_of=None, is_whole=True, due=None):
+        """No commit lacks its output. A copy `as_of` some time has all that was done by then, and a whole one no job in part.
+        Only at a cut may output be `due` beyond the commits."""
         found, committed = read(settings, TOPICS.keys() - {"input"}, ends=bounds(settings)), commits(settings)
-        yield from self.check_records(settings, found, committed)
+        yield from self.check_records(settings, found, due or committed)
         for worker in OUTPUTS if as_of else ():
-            if (due := max([0, *(it for it, when in self.done[worker].items() if when < as_of)])) > committed[worker]:
-                yield f"{worker} had committed {due}, and is at {committed[worker]}"
+            if (last := max([0, *(it for it, when in self.done[worker].items() if when < as_of)])) > committed[worker]:
+                yield f"{worker} had committed {last}, and is at {committed[worker]}"
         for worker in TRANSACTING if is_whole else ():
             whole = set(jobs_in(found["plain", partition_of(worker)], worker))
-            if as_of and max(whole, default=0) != committed[worker]:
+            if as_of and not due and max(whole, default=0) != committed[worker]:
                 yield f"{worker} is at {committed[worker]}, and its output at {max(whole, default=0)}"
             for topic in ("tiered", *KEYED):
                 records = found[topic, partition_of(worker)]

@@ -13,6 +13,7 @@ from contextlib import suppress
 from confluent_kafka import Consumer, TopicPartition
 from shoal_rig.codec import about, batch, pack
 from shoal_rig.shell import sh, until
+from support.standbys import take_over
 from support.commands import addresses, do, put_lines
 from support.machines import start_all
 from support.paths import TARGET
@@ -143,7 +144,7 @@ def unless_sources_epoch_ends_at_10(cluster, is_tiered, meanwhile, standby=secon
     reader = Consumer({**servers(cluster), "group.id": "-"})
     reader.assign([TopicPartition("t", 0, 49)])
     epoch = reader.poll(20).leader_epoch()
-    reader.close(), cluster.end(1, 2, 3), do(second, "mirror promote --force --yes")
+    reader.close(), cluster.end(1, 2, 3), take_over(second)
     is_tiered and do(second, f"topic set t {TIERED}")
     fill_tiered(second, 1000, 100), is_tiered and await_cold(second, 80), meanwhile(second)
     reply = ask(second.leader("t"), 23, 2, about("t", pack("ii", -1, epoch)))

@@ -7,13 +7,12 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{
-    About, BatchHeader, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, Version,
-    prefetch_value,
+    About, BatchHeader, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, prefetch_value,
 };
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
-use shoal_replication::{Notice, Refusal, Replicas, Shown, Waiter, Written};
+use shoal_replication::{Notice, Owner, Refusal, Replicas, Shown, Waiter, Written};
 use shoal_storage::{Log, SequenceCheck};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -47,7 +46,6 @@ const GAP_OF_ABORT: &str =
 const LEFT_CONNECTION: &str = "its producer has gone on over a newer connection";
 /// From this version on a write adds its partition to its transaction, and each transaction has an epoch of its own.
 const IMPLICIT_FLOW: i16 = 12;
-const TOO_OLD: &str = "Transactions need cluster version 10.";
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
 /// Of a batch. The processor streams the rest of a longer one by itself.
@@ -227,7 +225,8 @@ impl Handler for Produce {
         let vacancy = api.produces.waiting.vacant_entry();
         let mut unwritten = 0;
         for (position, entry) in self.entries.iter_mut().enumerate() {
-            let waiter = Waiter((vacancy.key() * MAX_ENTRIES + position) as u64);
+            let waiter =
+                Waiter { owner: Owner::Produce, index: (vacancy.key() * MAX_ENTRIES + position) as u64 };
             let connections = &mut api.connections;
             let taken = if matches!(entry.stage, Stage::Copied(_)) {
                 entry.append_copies(now, replicas, &to, waiter)
@@ -358,7 +357,7 @@ impl Entry {
         self.stage = Stage::Appended { broker_time, records, first_record };
         if let Some(sequence) = self.sequence
             && !to.rights.is_unbound()
-            && !connections.producer_owner(to.connection, Version::V11).may_use(sequence.producer)
+            && !connections.producer_owner(to.connection).may_use(sequence.producer)
         {
             return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
         }
@@ -389,9 +388,6 @@ impl Entry {
         (name, producer): (Option<&str>, ProducerEpoch),
         write: (Waiter, NewBatch),
     ) -> Result<Option<NewBatch>, Failure> {
-        if replicas.image().version < Version::V10 {
-            return Err(Failure::new(ErrorCode::InvalidRecord, TOO_OLD));
-        }
         let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
         to.rights.on_transactional_id(replicas.image(), Operation::Write, name)?;
         let is_implicit = to.header.version >= IMPLICIT_FLOW;
@@ -473,7 +469,7 @@ impl Entry {
 /// The requests whose batches are being replicated.
 #[derive(Default)]
 pub(crate) struct Produces {
-    /// A waiter is a key of this and a position in that request's entries.
+    /// A waiter's index is a key of this and a position in that request's entries.
     waiting: Slab<Waiting>,
     pub refused_after_eviction: u64,
 }
@@ -495,15 +491,17 @@ fn follows_abort(log: &Log, batch: Sequence) -> bool {
             .is_some_and(|it| it.epoch == batch.epoch && !known.may_have_committed(it))
 }
 
-fn place_of(Waiter(waiter): Waiter) -> (usize, usize) {
-    (waiter as usize / MAX_ENTRIES, waiter as usize % MAX_ENTRIES)
+fn place_of(waiter: Waiter) -> (usize, usize) {
+    (waiter.index as usize / MAX_ENTRIES, waiter.index as usize % MAX_ENTRIES)
 }
 
 impl Api {
     /// A hint. A write was last touched two syncs ago, and together their cache misses overlap.
     pub(crate) fn expect_notices<'a>(&self, notices: impl Iterator<Item = &'a Notice>) {
         let waiting = notices.filter_map(|notice| match *notice {
-            Notice::Written(waiter, _) => self.produces.waiting.get(place_of(waiter).0),
+            Notice::Written(waiter, _) if waiter.owner == Owner::Produce => {
+                self.produces.waiting.get(place_of(waiter).0)
+            }
             _ => None,
         });
         for Waiting { to, request, .. } in waiting {

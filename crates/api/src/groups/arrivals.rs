@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use shoal_base::{Moment, Now, TopicId, mark};
 use shoal_kafka_codec::ErrorCode;
+use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{CutId, Image, Operation, ResourceKind, Term, Topic};
 use shoal_replication::Replicas;
 use shoal_status::Turnstile;
@@ -97,6 +98,11 @@ pub(super) fn awaits_cuts(image: &Image, group: &str, topic: &Topic) -> bool {
     topic.is_mirrored() && !image.copies.released.contains(group)
 }
 
+fn is_any_sealed(image: &Image, topics: &[TopicId]) -> bool {
+    let mut states = topics.iter().filter_map(|&id| image.copies.state(image.topic(id)?.uuid));
+    states.any(|it| it.is_sealed)
+}
+
 impl Arrivals {
     pub fn new(seed: u64) -> Self {
         let (done, mirror_is_alive_until, waiting, refused, due) = Default::default();
@@ -129,11 +135,13 @@ impl Arrivals {
         }
     }
 
-    /// Those that wait now, or have lately waited in vain.
-    pub fn groups(&self, now: Moment) -> impl Iterator<Item = &String> {
-        let waiting = self.waiting.values().filter(|it| !it.is_list).flat_map(|it| &it.groups);
-        let refused = self.refused.iter().filter(move |(_, at)| now < **at + REMEMBERED);
-        waiting.chain(refused.map(|(group, _)| group)).take(MOST_GROUPS_TOLD)
+    /// Those that have lately waited in vain.
+    pub fn refused_groups(&self, now: Moment) -> impl Iterator<Item = &String> {
+        self.refused.iter().filter(move |(_, at)| now < **at + REMEMBERED).map(|(group, _)| group)
+    }
+
+    pub fn waiting_groups(&self) -> impl Iterator<Item = &String> {
+        self.waiting.values().filter(|it| !it.is_list).flat_map(|it| &it.groups).take(MOST_GROUPS_TOLD)
     }
 
     /// To be called with each new image too.
@@ -236,6 +244,10 @@ impl Api {
             let until = self.arrivals.patience_of(&waiting);
             waiting.to.cut_wait = if self.arrivals.is_satisfied(replicas.image(), &waiting) {
                 CutWait::Over
+            } else if waiting.to.header.key != ApiKey::OffsetFetch
+                && is_any_sealed(replicas.image(), &waiting.topics)
+            {
+                CutWait::InVain
             } else if until <= now.at {
                 self.arrivals.note_refusal(now.at, &waiting);
                 CutWait::InVain
@@ -245,6 +257,8 @@ impl Api {
                 continue;
             };
             if let Some(fence) = self.connections.fence(connection) {
+                // Otherwise whatever has touched the offset meanwhile would seem to have overtaken the commit.
+                fence.arrive_anew(self.groups.coordinator.tick());
                 self.groups.sender = fence.sender(connection);
                 self.run(waiting.handler, Call { now, replicas, to: waiting.to });
             }

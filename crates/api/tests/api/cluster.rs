@@ -112,12 +112,13 @@ impl Cluster {
             links,
             replies,
         };
+        cluster.image.version = shoal_base::Versions::SUPPORTED.oldest;
         cluster.commit((0..3).map(|id| Record::BrokerRegistered(Box::new(registration(id)))));
         cluster.create(TOPIC, UUID, partitions);
         cluster
     }
 
-    /// To the newest cluster version, in which every API exists.
+    /// From the oldest cluster version to the newest.
     pub fn upgraded(mut self) -> Self {
         self.commit([Record::VersionRaised(shoal_base::Versions::SUPPORTED.newest)]);
         self
@@ -170,6 +171,17 @@ impl Cluster {
     pub fn wait(&mut self, milliseconds: u64) {
         for _ in 0..milliseconds / 10 {
             self.now.at = self.now.at + Duration::from_millis(10);
+            self.settle();
+        }
+    }
+
+    /// And then long enough for the coordinators to look for what has expired.
+    pub fn pass_days(&mut self, days: u64) {
+        self.now.unix_ms += days.cast_signed() * 86_400_000;
+        self.now.at = self.now.at + Duration::from_hours(24 * days);
+        // In steps that no broker takes for silence.
+        for _ in 0..1300 {
+            self.now.at = self.now.at + Duration::from_millis(500);
             self.settle();
         }
     }

@@ -69,6 +69,13 @@ enum Action {
         #[arg(long, conflicts_with = "force")]
         leave_source_open: bool,
     },
+    /// Let a group that runs only here read and commit its offsets without waiting for the mirror
+    ReleaseGroup {
+        group: String,
+        /// Have it wait again, and get the source's commits
+        #[arg(long)]
+        undo: bool,
+    },
     /// Let the topics that a promotion has closed take writes again: those of --from, or else those of this cluster
     Reopen,
 }
@@ -164,6 +171,13 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                 let verdict = mirror().await?.verify().await?;
                 format.show(&verdict, in_words)?;
                 if verdict.differences.is_empty() { Ok(()) } else { Err(Exit(1).into()) }
+            }
+            Some(Action::ReleaseGroup { group, undo }) => {
+                target.release_group(&group, !undo).await?;
+                format.done(match undo {
+                    false => format!("Released {group}. Its commits here no longer follow the source's, and a promotion leaves them alone."),
+                    true => format!("{group} waits for the mirror again."),
+                })
             }
             Some(Action::Reopen) => {
                 let source = if from.from.is_empty() { target.clone() } else { from.open().await? };
