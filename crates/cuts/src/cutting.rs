@@ -281,6 +281,16 @@ impl Writer {
         self.attempt.as_ref()?.awaited
     }
 
+    /// How many offsets the target lacks of the ends that this round waits for. Once the cut is done, the stages do not count.
+    pub fn shortfall(&self) -> u64 {
+        let Some(attempt) = &self.attempt else { return 0 };
+        let lacking = attempt.ends.iter().map(|(&place, end)| {
+            let tails = self.log(place).and_then(|log| log.tails).unwrap_or_default();
+            end.offset - if attempt.phase == Phase::Done { tails.copy_end } else { tails.end() }
+        });
+        lacking.map(|offsets| offsets.max(0) as u64).fold(0, u64::saturating_add)
+    }
+
     fn advance(&mut self, attempt: &mut Attempt, answer: Answer) -> Phase {
         match (attempt.phase, answer) {
             (Phase::Configs, Answer::Survey(survey)) => {

@@ -57,6 +57,8 @@ pub enum Route {
     },
 }
 
+/// The default holds no copy.
+#[derive(Default)]
 pub struct Writer {
     pub(crate) term: Term,
     pub(crate) scope: CutScope,
@@ -110,9 +112,7 @@ impl Writer {
     ) -> Self {
         let uncut = copies.iter().filter(|copy| copy.cut.is_none() && !copy.has_elder);
         let uncut = BTreeSet::from_iter(uncut.map(|copy| copy.source));
-        let (topics, attempt, starts) = Default::default();
-        let mut writer =
-            Self { term, scope, topics, promoted: BTreeSet::new(), last_number: 0, attempt, starts };
+        let mut writer = Self { term, scope, ..Self::default() };
         writer.handle_plan(copies, promoted);
         for (place, end) in source_ends.into_iter().filter(|(place, _)| uncut.contains(&place.topic)) {
             writer.log_mut(place).into_iter().for_each(|log| log.first_copy_end = end);
@@ -200,10 +200,14 @@ impl Writer {
         admitted
     }
 
-    /// Any partition whose stage has batches that its copy lacks.
-    pub fn undrained(&self) -> impl Iterator<Item = Place> {
-        let is_undrained = |log: &Log| log.tails.is_some_and(|it| it.copy_end < it.stage_end);
-        self.logs().filter(move |(_, log)| is_undrained(log)).map(|(place, _)| place)
+    /// The partitions whose stages have batches that their copies lack, each with the stage's end.
+    pub fn undrained(&self) -> impl Iterator<Item = (Place, Offset)> {
+        let tails = self.logs().filter_map(|(place, log)| Some((place, log.tails?)));
+        tails.filter(|(_, it)| it.copy_end < it.stage_end).map(|(place, it)| (place, it.stage_end))
+    }
+
+    pub fn copy_of(&self, place: Place) -> Option<Uuid> {
+        self.topics.get(&place.topic).map(|topic| topic.copy)
     }
 
     /// How many offsets wait in the stages.

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Batch, BatchError, BatchHeader, Offset, ProducerEpoch};
 use uuid::Uuid;
@@ -27,11 +27,6 @@ pub trait Source: Send + Sync + 'static {
     fn tombstone_life(&self, _: &Key) -> impl Future<Output = Outcome<Option<Duration>>> + Send {
         std::future::ready(Ok(None))
     }
-
-    /// Whether the sink would keep what has been read so far as the source does.
-    fn confirm(&self, keys: &[Key]) -> impl Future<Output = Vec<Outcome<()>>> + Send {
-        std::future::ready(vec![Ok(()); keys.len()])
-    }
 }
 
 /// Likewise. It can be read back.
@@ -46,11 +41,6 @@ pub trait Sink: Source {
 
     /// Whether a transaction that has batches before `end` still lacks its marker. The sink has all up to there.
     fn has_open_transaction(&self, key: &Key, end: Offset) -> impl Future<Output = Outcome<bool>> + Send;
-
-    /// The next piece leaves out records that the source has deleted.
-    fn note_hole(&self, _: &Key) -> impl Future<Output = Outcome<()>> + Send {
-        std::future::ready(Ok(()))
-    }
 
     fn raise_starts(&self, starts: &[(Key, Offset)]) -> impl Future<Output = Vec<Outcome<()>>> + Send;
 }
@@ -160,6 +150,7 @@ impl Piece {
 }
 
 /// A transaction without a marker.
+#[derive(Clone)]
 pub struct Open {
     pub producer: ProducerEpoch,
     /// Its first batch begins where these do, and none lies beyond them.
@@ -254,13 +245,14 @@ impl Batches {
         self.0.is_empty()
     }
 
-    pub fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {
+    /// The bytes of each batch.
+    pub fn each(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let header = (!rest.is_empty()).then(|| BatchHeader::of_verified(rest))?;
-            rest.advance(header.size());
-            Some(header)
-        })
+        std::iter::from_fn(move || rest.split_off(..(!rest.is_empty()).then(|| BatchHeader::of_verified(rest).size())?))
+    }
+
+    pub fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {
+        self.each().map(BatchHeader::of_verified)
     }
 
     pub fn end(&self) -> Option<Offset> {

@@ -2,7 +2,7 @@
 //!
 //! - `flow`: moves batches from any [source](ends::Source) to any [sink](ends::Sink). It keeps no state of its own: it asks
 //!   the sink where it ends, and goes on from there.
-//! - `whole`: a flow into a cluster, which keeps each transaction whole there.
+//! - `session`: one term of a mirror. It drives the state machines of `shoal-cuts`, which keep each transaction whole.
 //! - `cluster`, `backup`: the two kinds of end. A cluster that is a source may be Kafka.
 //! - `catalog`, `plan`: all that a cluster has besides records, and the steps that give it to another.
 //! - `mirror`, `status`, `verify`, `promote`: what the commands do with these.
@@ -14,15 +14,13 @@ mod cluster;
 mod commits;
 mod ends;
 mod flow;
-mod horizon;
 mod mirror;
 mod plan;
 mod promote;
+mod session;
 mod status;
-mod trailing;
 mod uncopied;
 mod verify;
-mod whole;
 
 pub use backup::{Reach, Store, Summary, Wanted};
 pub use catalog::Selection;
@@ -30,8 +28,8 @@ pub use cluster::Cluster;
 pub use flow::Progress;
 pub use mirror::{Mirror, News, first_and_count};
 pub use plan::{Options, Preview};
-pub use promote::promote_by_force;
-pub use status::{TopicStatus, status};
+pub use promote::{Force, Promoted, promote_by_force};
+pub use status::{Status, TopicStatus, status};
 pub use verify::Verdict;
 
 /// How many topics, groups or partitions are dealt with at once, where each takes requests of its own.

@@ -2,15 +2,27 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use serde::Serialize;
+use shoal_cuts::{Objection, Writer};
 use uuid::Uuid;
 
 use crate::catalog::Selection;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Staged};
 use crate::ends::Bounds;
 use crate::flow::rehearsal::stops;
+use crate::session::Intake;
+
+/// A group that has moved waits for each cut, and that is no trouble while cuts come.
+const LATE_CUT: Duration = Duration::from_secs(5);
+
+pub struct Status {
+    pub topics: Vec<TopicStatus>,
+    /// The groups that wait for a cut which does not come.
+    pub waiting_groups: Vec<String>,
+}
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct TopicStatus {
@@ -21,21 +33,29 @@ pub struct TopicStatus {
     pub partitions: i32,
     /// In offsets. It is known only if the source was asked, and still has the topic.
     pub lag: Option<i64>,
+    /// A forced promotion would have all that the source had confirmed by then. `None` without a valid cut.
+    pub cut_unix_ms: Option<i64>,
     /// What no mirror will mend by itself.
     pub troubles: Vec<String>,
 }
 
 /// The topics that mirrors have made, and those of the source that they have not.
-pub async fn status(
-    source: Option<&Cluster>,
-    target: &Arc<Cluster>,
-    selection: &Selection,
-) -> Result<Vec<TopicStatus>> {
-    let (ours, mirrors, notes) =
-        (target.catalog(selection, false).await?, target.mirrors().await?, target.notes().await?);
+pub async fn status(source: Option<&Cluster>, target: &Arc<Cluster>, selection: &Selection) -> Result<Status> {
+    let topics = status_of_topics(source, target, selection).await?;
+    let due = (SystemTime::UNIX_EPOCH.elapsed()? - LATE_CUT).as_millis() as i64;
+    let is_late = topics.iter().any(|it| it.has_copy && !it.is_promoted && it.cut_unix_ms < Some(due));
+    let waiting_groups = if is_late { target.waiting_groups().await.into_iter().collect() } else { Vec::new() };
+    Ok(Status { topics, waiting_groups })
+}
+
+async fn status_of_topics(source: Option<&Cluster>, target: &Arc<Cluster>, selection: &Selection) -> Result<Vec<TopicStatus>> {
+    let (ours, mirrored) = (target.catalog(selection, false).await?, target.mirrored().await?);
+    let mirrors = &mirrored.topics;
     let mut topics = BTreeMap::new();
-    for (name, copy) in &mirrors {
+    for (name, copy) in mirrors {
         let Some(topic) = ours.topics.get(name) else { continue };
+        let verdict = mirrored.verdict(Some(copy).filter(|it| !it.mirror.is_promoted));
+        let flaws = verdict.objections.iter().filter(|it| matches!(it, Objection::Flaw(_)));
         let status = TopicStatus {
             name: name.clone(),
             source: copy.mirror.source.clone(),
@@ -43,7 +63,8 @@ pub async fn status(
             is_promoted: copy.mirror.is_promoted,
             partitions: topic.partitions,
             lag: None,
-            troubles: notes.flaws(copy.id).filter(|_| !copy.mirror.is_promoted).map(str::to_owned).collect(),
+            cut_unix_ms: verdict.unix_ms,
+            troubles: flaws.map(ToString::to_string).collect(),
         };
         topics.insert(name.clone(), status);
     }
@@ -71,7 +92,8 @@ pub async fn status(
     }
     // The copy is asked first, since it follows the source.
     let reached = BTreeMap::from_iter(copied.iter().zip(target.ends(&copied).await?));
-    let stops = source.insist(&copied, |keys| async move { stops(source, target, &keys).await }).await?;
+    let sink = &Intake::new(Staged::new(target.clone(), &mirrored), Writer::default());
+    let stops = source.insist(&copied, |keys| async move { stops(source, sink, &keys).await }).await?;
     let mut stops = BTreeMap::from_iter(copied.iter().zip(stops));
     for (key, located) in keys.iter().zip(source.locate_all(&keys).await?) {
         let (Bounds { start, end }, mut reached) = (located.bounds, reached.get(key).copied().unwrap_or(0));

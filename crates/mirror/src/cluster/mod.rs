@@ -1,14 +1,13 @@
 //! A cluster as either end of a copy. This file finds the partitions' leaders, and asks them all at once.
 
 mod access;
-pub(crate) mod compaction;
 mod cuts;
 mod groups;
-mod notes;
+mod mirrored;
 mod promoting;
 mod ranges;
 mod reading;
-mod standby;
+mod staged;
 mod terms;
 pub(crate) mod topics;
 mod transactions;
@@ -30,7 +29,9 @@ use uuid::Uuid;
 use crate::ends::{Key, Outcome};
 
 pub(crate) use self::cuts::Arrived;
-pub(crate) use self::notes::{DOUBTS, ENDS, Notes, TEARS};
+pub(crate) use self::mirrored::{Mirrored, objections};
+pub(crate) use self::staged::Staged;
+pub(crate) use self::transactions::Coordinators;
 
 pub struct Cluster {
     pub(crate) client: Client,
@@ -40,8 +41,8 @@ pub struct Cluster {
     routes: RwLock<HashMap<String, Routes>>,
     /// The least that asking any leaders has taken.
     round_trip_us: AtomicU64,
-    /// Of a mirror's source.
-    pub(crate) copied_rules: Arc<compaction::CopiedRules>,
+    /// As of the last look at any topics.
+    brokers: RwLock<Vec<BrokerId>>,
 }
 
 struct Routes {
@@ -91,8 +92,8 @@ impl Cluster {
     }
 
     fn with(client: Client, role: &'static str, held: Option<terms::Held>) -> Arc<Self> {
-        let (routes, copied_rules) = Default::default();
-        Arc::new(Self { client, role, held, routes, round_trip_us: u64::MAX.into(), copied_rules })
+        let (routes, brokers) = Default::default();
+        Arc::new(Self { client, role, held, routes, round_trip_us: u64::MAX.into(), brokers })
     }
 
     pub(crate) fn role(&self) -> &str {
@@ -114,7 +115,12 @@ impl Cluster {
         outcome.map_err(|error| anyhow::anyhow!("cannot {what}: {}", self.in_words(&error)))
     }
 
+    fn brokers(&self) -> Vec<BrokerId> {
+        self.brokers.read().expect("nobody panics with the lock").clone()
+    }
+
     fn learn(&self, response: &MetadataResponse) {
+        *self.brokers.write().expect("nobody panics with the lock") = response.brokers.iter().map(|it| it.node_id).collect();
         let mut routes = self.routes.write().expect("nobody panics with the lock");
         for topic in response.topics.iter().filter(|topic| topic.error_code == 0) {
             let Some(name) = topic.name.clone() else { continue };
@@ -133,12 +139,6 @@ impl Cluster {
 
     async fn refresh_all(&self) {
         self.client.metadata(None).await.iter().for_each(|it| self.learn(it));
-    }
-
-    /// As of the last look at its topic.
-    pub(crate) fn epoch_of(&self, key: &Key) -> Option<i32> {
-        let routes = self.routes.read().expect("nobody panics with the lock");
-        Some(routes.get(&key.topic.text)?.leaders.get(&key.index)?.1)
     }
 
     fn route<'a, I>(

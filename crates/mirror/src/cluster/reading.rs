@@ -29,22 +29,7 @@ const DEBUGGER: BrokerId = BrokerId(-2);
 
 impl Source for Cluster {
     async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
-        let describe = async |leader, asked: Vec<Asked<'_, Key>>| {
-            let Asked { name, index, .. } = &asked[0];
-            let topic = TopicRequest::default().with_name(name.clone()).with_partition_indexes(vec![*index]);
-            let request = DescribeProducersRequest::default().with_topics(vec![topic]);
-            let response = self.client.call_once(leader, &request).await?;
-            let answers = response.topics.iter().flat_map(|topic| &topic.partitions).map(|it| {
-                let open = it.active_producers.iter().filter(|it| it.current_txn_start_offset >= 0);
-                let open = open.map(|it| Open {
-                    producer: ProducerEpoch { id: it.producer_id.0, epoch: it.producer_epoch as i16 },
-                    offsets: it.current_txn_start_offset..Offset::MAX,
-                });
-                Answer::named(name, it.partition_index, it.error_code, open.collect())
-            });
-            Ok(answers.collect())
-        };
-        self.ask_leaders(std::slice::from_ref(key), |key| key, describe).await.remove(0)
+        self.describe_open(std::slice::from_ref(key)).await.remove(0)
     }
 
     async fn locate(&self, keys: &[Key]) -> Vec<Outcome<Located>> {
@@ -75,13 +60,31 @@ impl Source for Cluster {
         let configs = configs.into_iter().map(|it| (it.name, it.value)).collect();
         Ok(tombstone_life(&configs))
     }
-
-    async fn confirm(&self, keys: &[Key]) -> Vec<Outcome<()>> {
-        self.confirm_rules(keys).await
-    }
 }
 
 impl Cluster {
+    pub(super) async fn describe_open(&self, keys: &[Key]) -> Vec<Outcome<Vec<Open>>> {
+        let describe = async |leader, asked: Vec<Asked<'_, Key>>| {
+            let topics = by_topic(&asked).map(|asked| {
+                let indexes = asked.iter().map(|it| it.index).collect();
+                TopicRequest::default().with_name(asked[0].name.clone()).with_partition_indexes(indexes)
+            });
+            let request = DescribeProducersRequest::default().with_topics(topics.collect());
+            let response = self.client.call_once(leader, &request).await?;
+            let all = response.topics.iter().flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name, it)));
+            let answers = all.map(|(name, it)| {
+                let open = it.active_producers.iter().filter(|it| it.current_txn_start_offset >= 0);
+                let open = open.map(|it| Open {
+                    producer: ProducerEpoch { id: it.producer_id.0, epoch: it.producer_epoch as i16 },
+                    offsets: it.current_txn_start_offset..Offset::MAX,
+                });
+                Answer::named(name, it.partition_index, it.error_code, open.collect())
+            });
+            Ok(answers.collect())
+        };
+        self.ask_leaders(keys, |key| key, describe).await
+    }
+
     pub(super) async fn fetch(&self, cursors: &[Cursor], limits: Limits) -> Vec<Outcome<Fetched>> {
         let fetch = async |leader, asked: Vec<Asked<'_, Cursor>>| {
             let topics = by_topic(&asked).map(|asked| {
@@ -136,7 +139,7 @@ impl Cluster {
     }
 
     /// Each comes with the leader that gave it, and that leader's epoch.
-    pub(super) async fn offsets(
+    pub(crate) async fn offsets(
         &self,
         keys: &[Key],
         edge: Edge,
@@ -215,18 +218,6 @@ impl Cluster {
     pub(crate) async fn ends_now(&self, keys: &[Key], only_committed: bool) -> Vec<Outcome<Offset>> {
         _ = self.refresh(keys).await;
         self.offsets(keys, Edge::End, only_committed).await.into_iter().map(|it| Ok(it?.0)).collect()
-    }
-
-    /// Likewise.
-    pub(crate) async fn starts_now(&self, keys: &[Key]) -> Vec<Outcome<Offset>> {
-        _ = self.refresh(keys).await;
-        self.offsets(keys, Edge::Start, false).await.into_iter().map(|it| Ok(it?.0)).collect()
-    }
-
-    /// Their high watermarks, if one attempt gives all.
-    pub(crate) async fn all_ends_now(&self, keys: &[Key]) -> Option<Vec<(Key, Offset)>> {
-        let ends = keys.iter().zip(self.ends_now(keys, false).await);
-        ends.map(|(key, end)| Some((key.clone(), end.ok()?))).collect()
     }
 
     /// No record of that leader epoch, or of an earlier one, lies at or after each of these. It is -1 for an unknown epoch.

@@ -1,66 +1,97 @@
-//! What a source's coordinators of transactions tell.
+//! Which of a source's producers may have a commit marker under way.
+//!
+//! Such a producer has a transaction open in some partition, and its coordinator does not say that this is undecided. So a
+//! coordinator that is silent, or hides a producer from this user, holds up only the producers that have something open.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use anyhow::{Result, anyhow};
 use futures_util::future::join_all;
 use kafka_protocol::messages::ListTransactionsRequest;
-use shoal_client::Target;
+use shoal_client::{BrokerId, Edge, Target};
 use shoal_metadata::MIRROR_TAG;
 use shoal_status::UNLISTED_TAG;
 use tokio::time::timeout;
 
 use super::Cluster;
+use crate::ends::Key;
 
 /// A silent broker must not hold up the others' producers.
 const ASKING: Duration = Duration::from_secs(2);
 
-/// Of some producers. The others are committing, or their coordinators are silent.
+/// What earlier rounds have learnt. With it a round's question takes one round trip, so more producers are still throughout.
 #[derive(Default)]
-pub(crate) struct Told {
-    /// They have no commit marker under way.
-    pub settled: BTreeSet<i64>,
-    /// The cluster is well, and cannot tell: it is of release 0.3.0, or a standby, or a Kafka that hides their ids from this user.
-    pub unknowable: BTreeSet<i64>,
+pub(crate) struct Coordinators {
+    /// The partitions that have had an open transaction.
+    transactional: BTreeSet<Key>,
 }
 
 impl Cluster {
-    pub(crate) async fn ask_coordinators(&self, producers: &BTreeSet<i64>) -> Told {
-        if producers.is_empty() {
-            return Told::default();
+    /// Of those that write to these partitions.
+    pub(crate) async fn committing(&self, keys: &[Key], known: &mut Coordinators) -> Result<BTreeSet<i64>> {
+        let brokers = self.brokers();
+        let (suspects, others): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(|it| known.transactional.contains(it));
+        let asking = async { if suspects.is_empty() { None } else { Some(self.undecided(&brokers).await) } };
+        let (open, unstable, undecided) = tokio::join!(self.open_producers(&suspects), self.unstable(&others), asking);
+        let (mut open, unstable) = (open?, unstable?);
+        open.extend(self.open_producers(&unstable).await?);
+        known.transactional.extend(unstable);
+        let Undecided { producers, hides_commits } = match undecided {
+            _ if open.is_empty() => return Ok(open),
+            Some(undecided) => undecided,
+            None => self.undecided(&brokers).await,
+        };
+        if hides_commits && self.has_stood_still(&brokers).await? {
+            return Ok(BTreeSet::new());
         }
-        let brokers = self.client.metadata(Some(&[])).await.map(|it| it.brokers).unwrap_or_default();
+        Ok(&open - &producers)
+    }
+
+    /// Those with an open transaction.
+    async fn unstable(&self, keys: &[Key]) -> Result<Vec<Key>> {
+        let (stable, ends) = tokio::join!(self.offsets(keys, Edge::End, true), self.offsets(keys, Edge::End, false));
+        let mut unstable = Vec::new();
+        for (key, (stable, end)) in keys.iter().zip(stable.into_iter().zip(ends)) {
+            let is_open = stable.and_then(|stable| Ok(stable.0 < end?.0));
+            unstable.extend(is_open.map_err(|words| anyhow!("{key}: {words}"))?.then(|| key.clone()));
+        }
+        Ok(unstable)
+    }
+
+    async fn open_producers(&self, keys: &[Key]) -> Result<BTreeSet<i64>> {
+        let mut producers = BTreeSet::new();
+        for (key, open) in keys.iter().zip(self.describe_open(keys).await) {
+            producers.extend(open.map_err(|words| anyhow!("{key}: {words}"))?.iter().map(|it| it.producer.id));
+        }
+        Ok(producers)
+    }
+
+    async fn undecided(&self, brokers: &[BrokerId]) -> Undecided {
         let request = ListTransactionsRequest::default()
-            .with_producer_id_filters(producers.iter().map(|&it| it.into()).collect())
+            .with_state_filters(["Ongoing", "PrepareAbort", "PrepareCommit"].map(Into::into).into())
             .with_unknown_tagged_field(MIRROR_TAG, Default::default())
             .with_unknown_tagged_field(UNLISTED_TAG, Default::default());
-        let calls = brokers
-            .iter()
-            .map(|it| timeout(ASKING, self.client.call_once(Target::Broker(it.node_id), &request)));
-        let [mut listed, mut committing, mut unknowable] = [const { BTreeSet::new() }; 3];
-        let (mut answers, mut unlisted_shards) = (0, u64::MAX);
-        for response in join_all(calls).await.into_iter().flatten().flatten().filter(|it| it.error_code == 0)
-        {
-            // Release 0.3.0 tells only of the latest transaction, which may begin before the last has all its markers.
+        let calls = brokers.iter().map(|&it| timeout(ASKING, self.client.call_once(Target::Broker(it), &request)));
+        let (mut undecided, mut committing) = (Undecided::default(), BTreeSet::new());
+        for response in join_all(calls).await.into_iter().flatten().flatten().filter(|it| it.error_code == 0) {
             let tags = &response.unknown_tagged_fields;
             let hides_commits = tags.contains_key(&UNLISTED_TAG) && !tags.contains_key(&MIRROR_TAG);
-            let unlisted = tags.get(&UNLISTED_TAG).and_then(|it| it.first_chunk().copied());
-            unlisted_shards &= unlisted.map_or(0, u64::from_be_bytes);
-            answers += 1;
-            for it in &response.transaction_states {
-                let state = it.transaction_state.as_str();
-                listed.insert(it.producer_id.0);
-                if state == "PrepareCommit" {
-                    committing.insert(it.producer_id.0);
-                } else if hides_commits && ["Ongoing", "PrepareAbort"].contains(&state) {
-                    unknowable.insert(it.producer_id.0);
-                }
+            undecided.hides_commits |= hides_commits;
+            for it in response.transaction_states.iter().filter(|_| !hides_commits) {
+                let is_committing = it.transaction_state.as_str() == "PrepareCommit";
+                if is_committing { &mut committing } else { &mut undecided.producers }.insert(it.producer_id.0);
             }
         }
-        if answers == brokers.len() && unlisted_shards == 0 {
-            unknowable.extend(producers - &listed);
-        }
-        let others = producers - &committing;
-        Told { settled: &(&listed & &others) - &unknowable, unknowable: &unknowable & &others }
+        // A deposed coordinator may still list a producer.
+        Undecided { producers: &undecided.producers - &committing, ..undecided }
     }
+}
+
+#[derive(Default)]
+struct Undecided {
+    /// They have no commit marker under way.
+    producers: BTreeSet<i64>,
+    /// Release 0.3.0 tells only of a producer's latest transaction, which may begin before the last has all its markers.
+    hides_commits: bool,
 }

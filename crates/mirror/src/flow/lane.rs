@@ -138,7 +138,7 @@ impl Track {
             }
         }
         let Some(end) = batches.end() else {
-            if state.is_joined && state.copied.is_some_and(|copied| copied.end >= state.source.end) {
+            if state.joined_in.is_some() && state.copied.is_some_and(|copied| copied.end >= state.source.end) {
                 state.copying.note(Ok(()));
             }
             return Ok(None);
@@ -152,15 +152,6 @@ impl Track {
             is_thinned,
         }))
     }
-}
-
-async fn write_confirmed(source: &impl Source, sink: &impl Sink, pieces: &[Piece]) -> Vec<Outcome<()>> {
-    let mut outcomes = source.confirm(&Vec::from_iter(pieces.iter().map(|it| it.key.clone()))).await;
-    let confirmed = pieces.iter().cloned().zip(&mut outcomes).filter(|(_, outcome)| outcome.is_ok());
-    let (confirmed, places): (Vec<_>, Vec<_>) = confirmed.unzip();
-    let written = sink.write(&confirmed).await;
-    places.into_iter().zip(written).for_each(|(place, outcome)| *place = outcome);
-    outcomes
 }
 
 pub(super) async fn run(
@@ -184,7 +175,7 @@ pub(super) async fn run(
             bytes.min(BYTES_OF_ALL / board.busy_lanes.load(Relaxed).max(1)).clamp(LEAST_BYTES, MOST_BYTES);
         let (cursors, began) = (Vec::from_iter(cursors), Instant::now());
         let writing = async {
-            let outcomes = write_confirmed(&*source, &*sink, &pieces).await;
+            let outcomes = sink.write(&pieces).await;
             let failed = outcomes.iter().map(Result::is_err).collect::<Vec<_>>();
             for ((track, piece), outcome) in
                 tracks[tracks.len() - pieces.len()..].iter().zip(&pieces).zip(outcomes)

@@ -31,13 +31,14 @@ use tokio::time::{Instant, sleep};
 pub use self::deletions::Deletions;
 use self::lane::Track;
 pub(crate) use self::outcomes::stand_in;
+pub(crate) use self::probe::Probe;
 use crate::ends::{Bounds, Key, Located, Outcome, Piece, Sink, Source, Tail, is_stand_in};
 
 const TICK: Duration = Duration::from_millis(50);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LAST_BACKOFF: Duration = Duration::from_secs(2);
 /// A failover is over by then, and is no news.
-const LASTING: Duration = Duration::from_secs(5);
+pub(crate) const LASTING: Duration = Duration::from_secs(5);
 /// For a copy that is to end, without any progress.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(45);
 /// A broker answers one request of a connection at a time, and a connection over a long link is only as fast as its window.
@@ -58,14 +59,6 @@ pub struct Progress {
     pub missed: u64,
     /// Those that have lasted, each with its partitions.
     pub troubles: BTreeMap<String, Vec<String>>,
-}
-
-/// How the copy of one partition stands.
-pub struct Standing {
-    /// The source's last leader epoch in which it was seen to have the copy's history.
-    pub joined_in: Option<i32>,
-    /// Where the copy starts, or is about to.
-    pub start: Offset,
 }
 
 /// It stops when it is dropped.
@@ -99,9 +92,7 @@ struct State {
     is_attached: bool,
     source: Bounds,
     copied: Option<Bounds>,
-    /// The source has been seen to hold what the sink ends with.
-    is_joined: bool,
-    /// The source's leader epoch in which that was last seen.
+    /// The source's leader epoch in which it was seen to hold what the sink ends with, since it was last attached.
     joined_in: Option<i32>,
     /// The sink's start rises no further.
     allowed_start: Offset,
@@ -147,11 +138,11 @@ impl Partition {
 
 impl State {
     fn has_reached_goal(&self) -> bool {
-        self.is_joined && self.goal.zip(self.copied).is_some_and(|(goal, copied)| copied.end >= goal)
+        self.joined_in.is_some() && self.goal.zip(self.copied).is_some_and(|(goal, copied)| copied.end >= goal)
     }
 
     fn due_start(&self) -> Option<Offset> {
-        let Bounds { start, end } = self.copied.filter(|_| self.is_joined)?;
+        let Bounds { start, end } = self.copied.filter(|_| self.joined_in.is_some())?;
         Some(self.wanted_start()).filter(|&theirs| start < theirs && theirs <= end)
     }
 
@@ -164,7 +155,7 @@ impl State {
     }
 
     fn join(&mut self, epoch: i32) {
-        (self.is_joined, self.joined_in) = (true, Some(epoch));
+        self.joined_in = Some(epoch);
     }
 
     fn trouble(&self) -> Option<&(Instant, String)> {
@@ -193,24 +184,15 @@ impl Flow {
         self.board.new_goals.notify_one();
     }
 
-    /// The sink has lost some of what it was given of these.
-    pub fn attach_again(&self, keys: &[Key]) {
-        let mut partitions = self.board.partitions.lock().expect("nobody panics with the lock");
-        for key in keys {
-            if let Some(partition) = partitions.get_mut(key) {
-                let old = std::mem::replace(partition, Partition::new(key));
-                old.state().is_unwanted = true;
-                partition.state().goal = old.state().goal;
-            }
-        }
+    /// The partitions whose sources have been seen to hold what the sink ends with, each with the source's leader epoch then.
+    pub fn joined(&self) -> impl Iterator<Item = (Key, i32)> {
+        self.board.all().into_iter().filter_map(|it| Some((it.key.clone(), it.state().joined_in?)))
     }
 
-    pub fn standings(&self) -> BTreeMap<Key, Standing> {
-        let standing = |state: &State| Standing {
-            joined_in: state.joined_in,
-            start: state.wanted_start().max(state.copied.unwrap_or_default().start),
-        };
-        self.board.all().iter().map(|it| (it.key.clone(), standing(&it.state()))).collect()
+    /// The bytes that partitions without a trouble have [read again](probe).
+    pub fn probed(&self) -> u64 {
+        let untroubled = self.board.all().into_iter().filter(|it| it.state().trouble().is_none());
+        untroubled.map(|it| it.probed.load(Relaxed)).sum()
     }
 
     pub fn progress(&self) -> Progress {
@@ -219,7 +201,7 @@ impl Flow {
             let state = partition.state();
             let copied = state.copied.unwrap_or_default().end.max(state.source.start);
             progress.partitions += 1;
-            progress.unattached += usize::from(!state.is_joined || state.copying.failure.is_some());
+            progress.unattached += usize::from(state.joined_in.is_none() || state.copying.failure.is_some());
             progress.lag += (state.goal.unwrap_or(state.source.end) - copied).max(0) as u64;
             progress.missed += state.missed;
             if let Some((_, words)) = state.trouble().filter(|(since, _)| since.elapsed() >= LASTING) {
@@ -256,8 +238,7 @@ impl Flow {
             let mut left = self.board.all();
             left.retain(|partition| !is_done(&partition.state()));
             let progress = self.progress();
-            let untroubled = left.iter().filter(|it| it.state().trouble().is_none());
-            let probing: u64 = untroubled.map(|it| it.probed.load(Relaxed)).sum();
+            let probing = self.probed();
             if std::mem::replace(&mut probed, probing) < probing {
                 since = Instant::now();
             }
@@ -371,7 +352,7 @@ async fn attach(tracks: Vec<Track>, source: Arc<impl Source>, sink: Arc<impl Sin
 
 fn join(partition: &Partition, tail: Tail, located: Located) -> Outcome<(Tail, Located)> {
     let mut state = partition.state();
-    (state.source, state.copied, state.is_joined) = (located.bounds, Some(tail.bounds), false);
+    (state.source, state.copied, state.joined_in) = (located.bounds, Some(tail.bounds), None);
     if located.bounds.end < tail.bounds.end {
         return Err(SHORTER.into());
     }

@@ -14,7 +14,7 @@ const LIMITS: Limits = Limits { bytes: 256 << 10, wait: Duration::from_millis(50
 /// A cold read or a quota may leave an answer empty.
 const MOST_EMPTY_ANSWERS: usize = 60;
 
-pub(super) struct Probe<'a, S> {
+pub(crate) struct Probe<'a, S> {
     pub end: &'a S,
     pub key: &'a Key,
     /// As in a [`Cursor`].

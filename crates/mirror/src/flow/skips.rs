@@ -43,7 +43,6 @@ pub(super) async fn prepare(sink: &impl Sink, mut piece: Piece, start: Offset) -
     if hole.is_empty() {
         return check(sink, &piece).await.map(|()| piece);
     }
-    sink.note_hole(&piece.key).await?;
     if sink.open_transactions(&piece.key).await?.is_empty() {
         return Ok(piece);
     }

@@ -8,7 +8,6 @@ use shoal_metadata::{Settings, TopicConfig};
 use super::Plan;
 use crate::catalog::Topic;
 use crate::cluster::Cluster;
-use crate::cluster::compaction::Rules;
 
 type Given = BTreeMap<String, String>;
 
@@ -77,12 +76,4 @@ pub fn changes(source: &Topic, wanted: &Given, copy: &Topic) -> Vec<(String, Opt
     };
     let unset = copy.given.iter().filter(is_outdated).map(|config| (config.clone(), None));
     set.map(|(config, value)| (config.clone(), Some(value.clone()))).chain(unset).collect()
-}
-
-/// The source's, but for those that have yet to be changed. So one that the target refuses holds no record up.
-pub fn copied_rules(source: &Topic, changes: &[(String, Option<String>)], copy: &Topic) -> Rules {
-    Rules::of(|rule| {
-        let side = if changes.iter().any(|(config, _)| config == rule) { copy } else { source };
-        side.configs.get(rule).cloned()
-    })
 }

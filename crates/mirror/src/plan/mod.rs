@@ -21,8 +21,7 @@ use uuid::Uuid;
 use self::configs::Configs;
 use self::seen::{Mark, Seen};
 use crate::catalog::{Acl, Catalog, Outline, Selection, Topic, promotions};
-use crate::cluster::Cluster;
-use crate::cluster::compaction::{CopiedRules, Rules};
+use crate::cluster::{Cluster, Mirrored};
 use crate::ends::Key;
 
 #[derive(Clone, Debug)]
@@ -64,17 +63,17 @@ pub(crate) struct Plan {
     pub is_resumed: bool,
     /// Of the source.
     pub outline: Outline,
-    /// The ids of the copies whose topics are gone from the source.
-    pub orphans: BTreeSet<Uuid>,
+    /// The source's, on which it rests.
+    pub catalog: Catalog,
+    pub target: Mirrored,
+    /// The copies whose topics are gone from the source, each with its count of partitions.
+    orphans: Vec<(MirroredTopic, i32)>,
     /// Of all its steps.
     pub stamp: Stamp,
-    /// The target has cluster version 11.
-    pub remembers: bool,
     /// Of the source's rights, if those are copied.
     marks: Option<BTreeSet<Mark>>,
     /// The source's records would be open to those whom it keeps out.
     exposes: bool,
-    flawed: BTreeSet<Uuid>,
     topic_steps: Vec<(String, TopicStep)>,
     added_acls: Vec<Acl>,
     removed_acls: Vec<Acl>,
@@ -96,8 +95,6 @@ pub(crate) struct Planner {
     seen: Seen,
     /// The promoted topics were restored without their rights, so none of those has been revoked here.
     pub owes_rights: bool,
-    /// As the last plan found them.
-    pub copied_rules: Arc<CopiedRules>,
 }
 
 impl Plan {
@@ -109,7 +106,7 @@ impl Plan {
     /// Also those that were once, and have a flaw from then.
     pub fn compacted(&self) -> Vec<Key> {
         self.keys(|topic, copy| {
-            (topic.is_compacted() || self.flawed.contains(&copy.id)) && !copy.mirror.is_promoted
+            (topic.is_compacted() || !self.target.of(copy).flaws.is_empty()) && !copy.mirror.is_promoted
         })
     }
 
@@ -118,22 +115,12 @@ impl Plan {
         wanted.flat_map(|(topic, copy)| topic.keys(&copy.name, copy.id)).collect()
     }
 
-    /// Drops the changes of how topics are compacted that the source has gone back on. They would hit records that have
-    /// been copied since this was planned.
-    pub async fn drop_stale_rules(&mut self, source: &Cluster) -> Result<()> {
-        let changes_rules = |step: &TopicStep| matches!(step, TopicStep::Configure(changes) if changes.iter().any(|(it, _)| Rules::include(it)));
-        let changed = self.topic_steps.iter().filter(|(_, step)| changes_rules(step));
-        let included = Vec::from_iter(changed.map(|(name, _)| name.clone()));
-        if included.is_empty() {
-            return Ok(());
-        }
-        included.iter().for_each(|name| source.copied_rules.suspend(name));
-        let now = source.catalog(&Selection { included, excluded: Vec::new() }, false).await?;
-        let rules = |topic: &Topic| Rules::of(|rule| topic.configs.get(rule).cloned());
-        self.topic_steps.retain(|(name, step)| {
-            !changes_rules(step) || now.topics.get(name).map(rules) == Some(rules(&self.copies[name].0))
-        });
-        Ok(())
+    /// The copies that a mirror's term holds, each with the id of its topic at the source and its count of partitions. One whose
+    /// topic is gone goes by its own id.
+    pub fn held(&self) -> impl Iterator<Item = (&MirroredTopic, Uuid, i32)> {
+        let mirrored = self.copies.values().filter(|(_, copy)| !copy.mirror.is_promoted);
+        let orphans = self.orphans.iter().map(|(copy, partitions)| (copy, copy.id, *partitions));
+        mirrored.map(|(topic, copy)| (copy, topic.id, topic.partitions)).chain(orphans)
     }
 
     /// A sentence for each step that has yet to be taken.
@@ -156,8 +143,8 @@ impl Plan {
 
 impl Planner {
     pub fn new(target: Arc<Cluster>, options: Options) -> Self {
-        let (configs, seen, copied_rules) = Default::default();
-        Self { target, options, configs, seen, owes_rights: false, copied_rules }
+        let (configs, seen) = Default::default();
+        Self { target, options, configs, seen, owes_rights: false }
     }
 
     /// Changes nothing.
@@ -165,9 +152,9 @@ impl Planner {
         let Options { selection, with_access, .. } = &self.options;
         // In this order a topic that is listed, and is no mirror's, has not just been made by one.
         let target = self.target.catalog(selection, *with_access && source.access.is_some()).await?;
-        let mut mirrors = self.target.mirrors().await?;
-        let copies = self.target.copies().await?;
-        self.seen.read(&copies, &source.cluster);
+        let mirrored = self.target.mirrored().await?;
+        let mut mirrors = mirrored.topics.clone();
+        self.seen.read(&mirrored.view, &source.cluster);
         let mut settings = self.target.settings().await?;
         settings.retain(|name, _| Settings::KEYS.iter().any(|key| key.name == name));
         let settings = Settings::parse(settings)?;
@@ -182,11 +169,10 @@ impl Planner {
             is_resumed: mirrors.values().any(is_of_source),
             outline: source.outline(),
             stamp: self.target.stamp(promotions(&mirrors)),
-            remembers: true,
-            flawed: copies.topics.iter().filter(|(_, it)| !it.flaws.is_empty()).map(|(&id, _)| id).collect(),
+            catalog: source.clone(),
+            target: mirrored,
             ..Plan::default()
         };
-        let mut copied_rules = BTreeMap::new();
         for (name, topic) in source.topics.iter().filter(|(name, _)| selection.has(name)) {
             let (copy, present) = (mirrors.remove(name), target.topics.get(name));
             let source_epoch = LeaderEpoch(topic.epoch);
@@ -201,10 +187,6 @@ impl Planner {
                         let wanted =
                             self.configs.wanted(&self.target, &settings, name, topic, &mut plan).await?;
                         let changes = configs::changes(topic, &wanted, present);
-                        if present.is_compacted() {
-                            copied_rules
-                                .insert(name.clone(), configs::copied_rules(topic, &changes, present));
-                        }
                         plan.topic_steps.extend(
                             (!changes.is_empty()).then(|| (name.clone(), TopicStep::Configure(changes))),
                         );
@@ -249,12 +231,11 @@ impl Planner {
             plan.preview.topics += 1;
             plan.preview.partitions += partitions as usize;
         }
-        self.copied_rules.replace(copied_rules);
         for orphan in mirrors
             .values()
             .filter(|it| is_of_source(it) && selection.has(&it.name) && !it.mirror.is_promoted)
         {
-            plan.orphans.insert(orphan.id);
+            plan.orphans.extend(target.topics.get(&orphan.name).map(|it| (orphan.clone(), it.partitions)));
             plan.note(
                 format!("topic {}", orphan.name),
                 "gone from the source, and kept here until it is deleted",

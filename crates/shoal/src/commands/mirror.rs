@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use jiff::SignedDuration;
+use anyhow::{Context, Result, anyhow, ensure};
+use jiff::{SignedDuration, Timestamp};
 use shoal_client::Mechanism;
 use shoal_metadata::words::{count, number};
-use shoal_mirror::{Cluster, Mirror, News, TopicStatus, Verdict, promote_by_force, status};
+use shoal_mirror::{Cluster, Force, Mirror, News, Promoted, Status, TopicStatus, Verdict, promote_by_force, status};
 
-use super::copying::{Copies, Meter, Scope, preview};
+use super::copying::{Copies, Meter, Restarted, Scope, preview};
 use crate::Exit;
 use crate::connect::{self, Connect, Peer};
 use crate::print::{self, Format, Table};
@@ -63,6 +63,13 @@ enum Action {
         /// Do not ask first
         #[arg(long, requires = "force")]
         yes: bool,
+        // Gains a promotion of a standby that cannot vouch for its records. It is off because transactions may then be there in
+        // part, and groups do all their work again. Give it if there is no backup. See journal/mirror-cuts.md.
+        /// With --force: go on without a valid cut, or with a flaw, and end with 1
+        #[arg(long, requires = "force")]
+        accept_loss: bool,
+        #[command(flatten)]
+        restarted: Restarted,
         // Gains a move by a user who may only read the source; no gain was measured. It is off because a forgotten producer's
         // writes then stay behind. Give it once those have lost their rights. See journal/closing-kafka.md.
         /// Go on even if the source cannot be made to refuse writes
@@ -163,9 +170,13 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
             }
             Some(Action::Status) => {
                 let source = if from.from.is_empty() { None } else { Some(from.open().await?) };
-                let topics = status(source.as_deref(), &target, &options.selection).await?;
+                let Status { topics, waiting_groups } = status(source.as_deref(), &target, &options.selection).await?;
                 format.show(&topics, |topics| table(topics))?;
-                if topics.iter().all(|it| it.troubles.is_empty()) { Ok(()) } else { Err(Exit(1).into()) }
+                for group in &waiting_groups {
+                    eprintln!("TROUBLE: group {group:?} waits: run the mirror, promote, or release it with `shoal mirror release-group`");
+                }
+                let is_well = waiting_groups.is_empty() && topics.iter().all(|it| it.troubles.is_empty());
+                if is_well { Ok(()) } else { Err(Exit(1).into()) }
             }
             Some(Action::Verify) => {
                 let verdict = mirror().await?.verify().await?;
@@ -184,33 +195,50 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                 let opened = source.reopen(&target, &options.selection).await?;
                 format.show(&opened, |topics| format!("Opened {}.", count(topics.len(), "topic")))
             }
-            Some(Action::Promote { wait, force, yes, leave_source_open }) => {
-                let promoted = if force {
-                    if !yes {
-                        eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted.");
-                        print::confirm("promote")?;
-                    }
-                    promote_by_force(&target, &options.selection, |words| eprintln!("{words}")).await?
-                } else {
-                    let mut mirror = mirror().await.context("nothing was promoted; if the source is gone, add --force")?;
-                    mirror.promote(Duration::try_from(wait)?, leave_source_open, |words| eprintln!("warning: {words}")).await?
-                };
-                format.show(&promoted, |topics| format!("Promoted {}. Producers may write here now.", count(topics.len(), "topic")))
+            Some(Action::Promote { force: true, yes, accept_loss, restarted, .. }) => {
+                if !yes {
+                    eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted.");
+                    print::confirm("promote")?;
+                }
+                let force = Force { selection: &options.selection, accepts_loss: accept_loss };
+                let Promoted { topics, unix_ms, loss } = promote_by_force(&target, force, |it| restarted.confirm(it)).await?;
+                match unix_ms.map(time_of) {
+                    Some(time) => eprintln!(
+                        "All that the source had confirmed before {time} is here. Groups stand as at that time: repeat any later seek."
+                    ),
+                    None if loss.is_some() => eprintln!("Every group starts again at the start of these topics."),
+                    None => {}
+                }
+                format.show(&topics, |topics| promoted(topics))?;
+                loss.map_or(Ok(()), |loss| Err(anyhow!("the topics are promoted, but {loss}")))
+            }
+            Some(Action::Promote { wait, leave_source_open, .. }) => {
+                let mut mirror = mirror().await.context("nothing was promoted; if the source is gone, add --force")?;
+                let warn = |words| eprintln!("warning: {words}");
+                format.show(&mirror.promote(Duration::try_from(wait)?, leave_source_open, warn).await?, |topics| promoted(topics))
             }
         }
     })
 }
 
+fn promoted(topics: &[String]) -> String {
+    format!("Promoted {}. Producers may write here now.", count(topics.len(), "topic"))
+}
+
+fn time_of(unix_ms: i64) -> String {
+    Timestamp::from_millisecond(unix_ms).map_or(unix_ms.to_string(), |time| format!("{time:.3}"))
+}
+
 fn table(topics: &[TopicStatus]) -> String {
-    let mut table = Table::new(&["topic", "state", ">partitions", ">lag"]);
-    for TopicStatus { name, has_copy, is_promoted, partitions, lag, .. } in topics {
+    let mut table = Table::new(&["topic", "state", ">partitions", ">lag", "last cut"]);
+    for TopicStatus { name, has_copy, is_promoted, partitions, lag, cut_unix_ms, .. } in topics {
         let lag = lag.map_or("-".to_owned(), |lag| number(lag as usize));
         let state = match (has_copy, is_promoted) {
             (false, _) => "no copy",
             (true, false) => "mirrored",
             (true, true) => "promoted",
         };
-        table.row(&[name, &state, partitions, &lag]);
+        table.row(&[name, &state, partitions, &lag, &cut_unix_ms.map_or("-".to_owned(), time_of)]);
     }
     let troubles = topics.iter().flat_map(|it| &it.troubles).map(|trouble| format!("\nTROUBLE: {trouble}"));
     table.or("No topic is mirrored here. Begin with `shoal mirror check --from HOST:PORT`.")

@@ -1,0 +1,130 @@
+//! What a mirror does for as long as it holds its term.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use super::{Cutting, Session};
+use crate::flow::LASTING;
+use crate::mirror::{News, Warnings};
+
+const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
+const BETWEEN_PLANS: Duration = Duration::from_secs(2);
+const BETWEEN_CUTS: Duration = Duration::from_millis(800);
+/// After a cut that was void.
+const SOON: Duration = Duration::from_millis(100);
+/// A look at a large cluster is followed by a rest of so many times its length.
+const REST: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_secs(30);
+const LATE_CUT: Duration = Duration::from_secs(15);
+const NO_CUT: &str = "transactions, groups' commits and deletions wait here, since no cut is done";
+
+impl Session {
+    /// No failure ends it. The warnings that are `told` are not given again.
+    pub async fn follow(&self, told: &BTreeSet<String>, report: &impl Fn(News)) -> Infallible {
+        let (last_cut, has_cut) = (std::cell::Cell::new(Instant::now()), Notify::new());
+        let cutting = async {
+            let (mut cutting, mut pace) = (Cutting::default(), Pace::new(BETWEEN_CUTS));
+            let (mut warnings, mut deleted) = (Warnings::default(), Instant::now());
+            loop {
+                match self.take_cut(&mut cutting).await {
+                    Ok(true) => {
+                        last_cut.set(Instant::now());
+                        self.failed_cut.take();
+                        has_cut.notify_one();
+                        let failure = self.delete(&mut cutting).await.err();
+                        deleted = if failure.is_none() { Instant::now() } else { deleted };
+                        let lasting = failure.filter(|_| deleted.elapsed() > LASTING);
+                        warnings.replace(lasting.map(|error| format!("{error:#}")), report);
+                    }
+                    Ok(false) => {
+                        self.note_failed_cut(None);
+                        sleep(SOON).await;
+                        continue;
+                    }
+                    Err(error) => self.note_failed_cut(Some(error)),
+                }
+                pace.rest().await;
+            }
+        };
+        // Configs, rights and new topics do not wait for a cut that is stuck.
+        let planning = async {
+            let (mut warnings, mut pace) = (Warnings(told.clone()), Pace::new(BETWEEN_PLANS));
+            let mut failure = None;
+            loop {
+                let plan = self.last_plan();
+                let found = plan.preview.obstacles.iter().chain(&plan.preview.differences).cloned();
+                warnings.replace(found.chain(failure), report);
+                pace.rest().await;
+                let is_due = self.plan.borrow().1.elapsed() >= BETWEEN_PLANS && last_cut.get().elapsed() >= BETWEEN_PLANS;
+                failure = if is_due { self.plan().await.err().map(|error| format!("{error:#}")) } else { None };
+            }
+        };
+        // After a cut the copies have passed their gaps, and have the tombstones that were made up for those.
+        let auditing = async {
+            let (mut warnings, mut pace) = (Warnings::default(), Pace::new(BETWEEN_PLANS));
+            loop {
+                has_cut.notified().await;
+                pace.rest().await;
+                warnings.replace(self.audit().await.unwrap_or_else(|error| vec![format!("{error:#}")]), report);
+            }
+        };
+        let reporting = async {
+            let mut warned = None;
+            loop {
+                sleep(BETWEEN_REPORTS).await;
+                report(News::Progress(self.progress()));
+                // The obstacle may change from one look to the next.
+                let since = warned.unwrap_or(last_cut.get()).max(last_cut.get());
+                if since.elapsed() > if Some(since) == warned { 20 * LATE_CUT } else { LATE_CUT } {
+                    report(News::Warning(format!("{NO_CUT}: {}", self.obstacle())));
+                    warned = Some(Instant::now());
+                }
+            }
+        };
+        tokio::select! {
+            never = cutting => never,
+            never = planning => never,
+            never = auditing => never,
+            never = reporting => never,
+        }
+    }
+
+    /// Does the work, and reports the progress meanwhile and at its end.
+    pub async fn reporting<T>(&self, report: &impl Fn(News), work: impl Future<Output = T>) -> T {
+        let reporting = async {
+            loop {
+                sleep(BETWEEN_REPORTS).await;
+                report(News::Progress(self.progress()));
+            }
+        };
+        let outcome = tokio::select! { outcome = work => outcome, never = reporting => never };
+        report(News::Progress(self.progress()));
+        outcome
+    }
+}
+
+/// Keeps the looks at a large cluster from being a load on it. One that was slow only for a failure does not count.
+struct Pace {
+    least_rest: Duration,
+    began: Instant,
+    /// How long the last looks took.
+    took: [Duration; 8],
+}
+
+impl Pace {
+    fn new(least_rest: Duration) -> Self {
+        Self { least_rest, began: Instant::now(), took: Default::default() }
+    }
+
+    async fn rest(&mut self) {
+        self.took.rotate_left(1);
+        self.took[0] = self.began.elapsed();
+        let quickest = self.took.into_iter().min().unwrap_or_default();
+        sleep((REST * quickest).clamp(self.least_rest, LONGEST_REST)).await;
+        self.began = Instant::now();
+    }
+}

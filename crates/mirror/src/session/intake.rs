@@ -1,0 +1,131 @@
+//! The target as a mirror's flow sees it. The [`Writer`] sends each piece into its copy, or into that one's stage.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::Result;
+use shoal_base::Offset;
+use shoal_cuts::{Entry, Place, Route, Tails, Writer};
+use tokio::sync::Notify;
+
+use crate::cluster::Staged;
+use crate::ends::{
+    Bounds, Cursor, Fetched, Key, Limits, Located, Open, Outcome, Piece, Sink, Source, Tail, is_stand_in,
+};
+
+const GONE: &str = "its copy has been deleted or promoted";
+const LOST: &str = "the copy has lost records that its stage no longer has: delete the copy, and mirror the topic again";
+
+pub(crate) struct Intake {
+    pub staged: Staged,
+    writer: Mutex<Writer>,
+    /// A stage has more for its copy.
+    pub has_more: Notify,
+    making_stage: tokio::sync::Mutex<()>,
+}
+
+pub(super) fn place_of(key: &Key) -> Place {
+    Place { topic: key.topic.source_id, index: key.index }
+}
+
+impl Intake {
+    pub fn new(staged: Staged, writer: Writer) -> Arc<Self> {
+        Arc::new(Self { staged, writer: writer.into(), has_more: Notify::new(), making_stage: Default::default() })
+    }
+
+    pub fn writer(&self) -> MutexGuard<'_, Writer> {
+        self.writer.lock().expect("nobody panics with the lock")
+    }
+
+    /// `None` if the key's copy has been replaced since, so that the news is of no use.
+    pub fn tell<T>(&self, key: &Key, news: impl FnOnce(&mut Writer, Place) -> T) -> Option<T> {
+        let (mut writer, place) = (self.writer(), place_of(key));
+        (writer.copy_of(place) == Some(key.topic.copy_id)).then(|| news(&mut writer, place))
+    }
+
+    async fn make_stage(&self, key: &Key) -> Result<()> {
+        let (_one_at_a_time, target) = (self.making_stage.lock().await, &self.staged.cluster);
+        if self.staged.stage_of(key).is_none() {
+            target.make_stage(key.topic.copy_id).await?;
+            self.staged.learn(&target.mirrored().await?);
+        }
+        target.locate_all(self.staged.stage_of(key).as_slice()).await.map(drop)
+    }
+
+    /// Gives the piece as it is to be written.
+    async fn route(&self, piece: &Piece) -> Outcome<(Piece, Route)> {
+        let Piece { key, from, batches, is_thinned } = piece;
+        let has_gap = *is_thinned || batches.has_gaps(*from) || batches.headers().any(is_stand_in);
+        let entries = batches.each().filter_map(Entry::of).collect();
+        let route = self.tell(key, |writer, place| writer.route(shoal_cuts::Piece { place, from: *from, has_gap, entries }));
+        match route.flatten().ok_or(GONE)? {
+            Route::Copy => Ok((piece.clone(), Route::Copy)),
+            route @ Route::Stage { log_end } => {
+                if log_end == 0 {
+                    self.make_stage(key).await.map_err(|error| format!("{error:#}"))?;
+                }
+                Ok((Piece { key: self.staged.stage_of(key).ok_or(GONE)?, from: log_end, ..piece.clone() }, route))
+            }
+        }
+    }
+}
+
+impl Source for Intake {
+    async fn locate(&self, keys: &[Key]) -> Vec<Outcome<Located>> {
+        self.staged.locate(keys).await
+    }
+
+    async fn read(&self, cursors: &[Cursor], limits: Limits) -> Vec<Outcome<Fetched>> {
+        self.staged.read(cursors, limits).await
+    }
+
+    async fn open_transactions(&self, key: &Key) -> Outcome<Vec<Open>> {
+        self.staged.open_transactions(key).await
+    }
+}
+
+impl Sink for Intake {
+    async fn tails(&self, keys: &[Key]) -> Vec<Outcome<Tail>> {
+        // The stage comes first, since what is trimmed from it is in the copy by then.
+        let target = &self.staged.cluster;
+        let stages = self.staged.ask_stages(keys, |stages| async move { target.tails(&stages).await }).await;
+        let tails = keys.iter().zip(stages).zip(target.tails(keys).await).map(|((key, stage), copy)| {
+            let (stage, copy) = (stage?.unwrap_or_default(), copy?);
+            let Bounds { start: copy_start, end: copy_end } = copy.bounds;
+            let Bounds { start: stage_start, end: stage_end } = stage.bounds;
+            if copy_end < stage_start {
+                return Err(LOST.into());
+            }
+            self.tell(key, |it, place| it.handle_attached(place, Tails { copy_start, copy_end, stage_start, stage_end }));
+            let longer = if copy_end < stage_end { stage } else { copy };
+            Ok(Tail { bounds: Bounds { start: copy_start, ..longer.bounds }, ..longer })
+        });
+        let tails = tails.collect();
+        self.has_more.notify_one();
+        tails
+    }
+
+    async fn write(&self, pieces: &[Piece]) -> Vec<Outcome<()>> {
+        let (mut routed, mut routes) = (Vec::new(), Vec::new());
+        for piece in pieces {
+            routes.push(self.route(piece).await.map(|(piece, route)| (routed.push(piece), route).1));
+        }
+        let mut written = self.staged.cluster.write(&routed).await.into_iter();
+        let outcomes = pieces.iter().zip(routes).map(|(Piece { key, batches, .. }, route)| {
+            let (route, end) = (route?, batches.end().expect("a piece has a batch"));
+            written.next().expect("each that was routed has an outcome")?;
+            self.tell(key, |writer, place| writer.handle_stored(place, route, end));
+            (route != Route::Copy).then(|| self.has_more.notify_one());
+            Ok(())
+        });
+        outcomes.collect()
+    }
+
+    async fn has_open_transaction(&self, key: &Key, end: Offset) -> Outcome<bool> {
+        Ok(self.open_transactions(key).await?.iter().any(|it| it.offsets.start < end))
+    }
+
+    /// A flow asks for this only for a copy that is empty. Its start waits for a cut, like every other.
+    async fn raise_starts(&self, starts: &[(Key, Offset)]) -> Vec<Outcome<()>> {
+        vec![Ok(()); starts.len()]
+    }
+}

@@ -1,0 +1,203 @@
+//! One term of a mirror, of `--once` or of a planned promotion. It drives a [`Writer`], which makes the decisions.
+//!
+//! A flow fills the copies and their stages (`intake`), the stages are drained (`drain`), and cuts are taken (`cutting`).
+
+mod cutting;
+mod drain;
+mod following;
+mod intake;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use shoal_cuts::{Copy, Place, Writer};
+use shoal_metadata::{CutScope, Purpose};
+use shoal_status::MirroredTopic;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+use uuid::Uuid;
+
+pub(crate) use self::cutting::Cutting;
+pub(crate) use self::drain::PARTITIONS_A_MOVE;
+pub(crate) use self::intake::Intake;
+use self::intake::place_of;
+use crate::catalog::{Outline, Selection};
+use crate::cluster::{Cluster, Staged};
+use crate::ends::{Key, Name, Sink};
+use crate::flow::{Flow, LASTING, Progress};
+use crate::mirror::Mirror;
+use crate::plan::Plan;
+use crate::verify::audit;
+
+/// A rival takes over after five times as long.
+const BETWEEN_BEATS: Duration = Duration::from_secs(2);
+pub(crate) const DISPLACED: &str = "another mirror, restore or promotion has taken these topics over";
+
+pub(crate) struct Session {
+    purpose: Purpose,
+    source: Arc<Cluster>,
+    /// It writes under the term.
+    pub target: Arc<Cluster>,
+    selection: Selection,
+    /// Plans are made one at a time, so a later one has a higher serial and newer configs.
+    planning: Mutex<Mirror>,
+    /// The last, and when it was made.
+    plan: RefCell<(Rc<Plan>, Instant)>,
+    /// The source's topics that have their copies.
+    outline: RefCell<Outline>,
+    /// Also of the copies whose topics are gone from the source.
+    keys: RefCell<BTreeMap<Place, Key>>,
+    intake: Arc<Intake>,
+    flow: Flow,
+    /// Since when each has failed, and how it last did.
+    failed_drains: RefCell<BTreeMap<Key, (Instant, String)>>,
+    failed_cut: RefCell<Option<String>>,
+    /// The partitions that may have missed a tombstone, and have yet to be compared with the source.
+    unaudited: RefCell<BTreeSet<Key>>,
+}
+
+impl Session {
+    /// Takes a term for the copies that the plan has found, and makes those that are lacking. Records flow from then on.
+    pub async fn begin(mirror: &Mirror, plan: &Plan, purpose: Purpose) -> Result<Self> {
+        let target = mirror.target.take_term(purpose, &Vec::from_iter(plan.held().map(|it| it.0.id))).await?;
+        let (source, selection) = (mirror.source.clone(), mirror.planner.options.selection.clone());
+        let mut planning = mirror.writing_to(target.clone());
+        let plan = planning.follow_configs().await?;
+
+        // A partition whose end is not told only loses its first copy's way past the stage.
+        let keys = plan.mirrored();
+        let ends = keys.iter().zip(source.ends_now(&keys, false).await);
+        let ends = ends.filter_map(|(key, end)| Some((place_of(key), end.ok()?))).collect();
+        let scope = CutScope { included: selection.included.clone(), excluded: selection.excluded.clone() };
+        let writer = Writer::new(target.term(), scope, copies_of(&plan), promoted_of(&plan), ends);
+        let intake = Intake::new(Staged::new(target.clone(), &plan.target), writer);
+        let (outline, keys, failed_drains, failed_cut) = Default::default();
+        let session = Self {
+            flow: Flow::start(source.clone(), intake.clone()),
+            // An earlier mirror may have ended before it had compared them.
+            unaudited: BTreeSet::from_iter(plan.compacted()).into(),
+            plan: (Rc::default(), Instant::now()).into(),
+            planning: planning.into(),
+            purpose,
+            source,
+            target,
+            selection,
+            outline,
+            keys,
+            intake,
+            failed_drains,
+            failed_cut,
+        };
+        session.adopt(plan).await;
+        Ok(session)
+    }
+
+    /// Gives the copies the source's topics, configs and rights.
+    pub async fn plan(&self) -> Result<Rc<Plan>> {
+        let mut planning = self.planning.lock().await;
+        Ok(self.adopt(planning.follow_configs().await?).await)
+    }
+
+    pub fn last_plan(&self) -> Rc<Plan> {
+        self.plan.borrow().0.clone()
+    }
+
+    async fn adopt(&self, plan: Plan) -> Rc<Plan> {
+        let (plan, keys) = (Rc::new(plan), |(copy, source, partitions): (&MirroredTopic, _, _)| {
+            Name { text: copy.name.clone(), source_id: source, copy_id: copy.id }.keys(partitions)
+        });
+        self.intake.staged.learn(&plan.target);
+        self.intake.writer().handle_plan(copies_of(&plan), promoted_of(&plan));
+        self.keys.replace(plan.held().flat_map(keys).map(|key| (place_of(&key), key)).collect());
+        self.outline.replace(Outline(plan.copies.values().map(|(it, _)| (it.id, it.partitions)).collect()));
+        self.flow.copy(plan.mirrored().into_iter().map(|key| (key, None)));
+        self.plan.replace((plan.clone(), Instant::now()));
+        // No flow attaches a copy whose topic is gone, but its stage is still drained.
+        let is_orphan = |place: &Place| !plan.outline.0.contains_key(&place.topic);
+        let orphans = Vec::from_iter(self.intake.writer().unattached().filter(is_orphan));
+        if !orphans.is_empty() {
+            self.intake.tails(&Vec::from_iter(orphans.into_iter().filter_map(|it| self.key_of(it)))).await;
+        }
+        plan
+    }
+
+    fn key_of(&self, place: Place) -> Option<Key> {
+        self.keys.borrow().get(&place).cloned()
+    }
+
+    /// Does the work while it drains the stages and keeps the term. It fails once the term is lost.
+    pub async fn run<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = self.keep_term() => Err(anyhow!(DISPLACED)),
+            never = self.keep_draining() => match never {},
+        }
+    }
+
+    async fn keep_term(&self) {
+        let (term, mut before) = (self.target.term(), None);
+        loop {
+            sleep(BETWEEN_BEATS).await;
+            let plan = self.last_plan();
+            let Ok(view) = self.target.copies().await else { continue };
+            // Another command may also have made a copy first.
+            let holder = |id: Uuid| view.topics.get(&id).filter(|it| it.ends.is_empty()).map(|it| it.term);
+            if self.target.is_displaced(&view) || plan.held().any(|it| holder(it.0.id).is_some_and(|it| it != Some(term))) {
+                return;
+            }
+            if before.replace(view.terms[&term]) == before {
+                _ = self.target.beat().await;
+            }
+        }
+    }
+
+    /// Any of these whose stage holds a batch that its copy lacks.
+    pub fn undrained<'a>(&self, keys: &'a [Key]) -> Option<&'a Key> {
+        let staged = BTreeMap::from_iter(self.intake.writer().undrained());
+        keys.iter().find(|key| staged.contains_key(&place_of(key)))
+    }
+
+    /// Compares with the source the partitions that may have missed a tombstone. Gives their flaws, which the target notes.
+    pub async fn audit(&self) -> Result<Vec<String>> {
+        self.unaudited.borrow_mut().extend(self.flow.take_doubts());
+        self.unaudited.borrow_mut().retain(|key| self.key_of(place_of(key)).as_ref() == Some(key));
+        let keys = Vec::from_iter(self.unaudited.borrow().iter().cloned());
+        let flaws = audit(&self.source, &self.target, &keys).await?;
+        self.unaudited.borrow_mut().retain(|key| keys.binary_search(key).is_err());
+        Ok(flaws.into_values().collect())
+    }
+
+    fn note_drain(&self, key: Key, trouble: Option<String>) {
+        let mut failed = self.failed_drains.borrow_mut();
+        let since = failed.remove(&key).map_or_else(Instant::now, |(since, _)| since);
+        failed.extend(trouble.map(|words| (key, (since, words))));
+    }
+
+    pub fn progress(&self) -> Progress {
+        let mut progress = self.flow.progress();
+        progress.lag += self.intake.writer().staged_offsets();
+        self.failed_drains.borrow_mut().retain(|key, _| self.key_of(place_of(key)).as_ref() == Some(key));
+        for (key, (_, words)) in self.failed_drains.borrow().iter().filter(|(_, it)| it.0.elapsed() >= LASTING) {
+            progress.troubles.entry(words.clone()).or_default().push(key.to_string());
+        }
+        progress
+    }
+}
+
+fn copies_of(plan: &Plan) -> Vec<Copy> {
+    let copies = plan.held().map(|(copy, source, partitions)| {
+        let (view, has_elder) = (plan.target.of(copy), plan.target.elder_of(copy).is_some());
+        let cut = view.cut.map(|_| view.part.clone());
+        Copy { id: copy.id, source, partitions, has_stage: view.stage.is_some(), cut, has_elder }
+    });
+    copies.collect()
+}
+
+fn promoted_of(plan: &Plan) -> BTreeSet<Uuid> {
+    plan.copies.values().filter(|(_, copy)| copy.mirror.is_promoted).map(|(topic, _)| topic.id).collect()
+}
