@@ -8,8 +8,7 @@ use shoal_base::{BrokerId, PartitionId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
 use shoal_metadata::{
-    Absence, Admin, Copies, CopyNote, Image, Mirror, MirrorChange, Operation, Promotions, QuorumStatus,
-    ResourceKind, Stamp,
+    Absence, Admin, Copies, Image, MirrorChange, Operation, Promotions, QuorumStatus, ResourceKind, Stamp,
 };
 use shoal_status::{
     Arrivals, DeletedTopics, Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint,
@@ -92,12 +91,12 @@ impl Handler for EnvelopeRequest {
             }
             Ok(_) if call.to.read_index.is_none() => refuse(unconfirmed()),
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
-            Ok(Question::Mirrors) => Mirror::check_exists_in(image.version)
-                .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&MirroredTopic::all(image))),
+            Ok(Question::Mirrors) => answer(&MirroredTopic::all(image)),
             Ok(Question::DeletedTopics) => answer(&DeletedTopics::of(image)),
-            Ok(Question::CopyNotes) => {
-                check_notes(image).map_or_else(refuse, |()| answer(&Vec::from_iter(image.copies.old_notes())))
-            }
+            Ok(Question::CopyNotes) => Copies::check_termless_in(image.version).map_or_else(
+                |refusal| refuse(refusal.into()),
+                |()| answer(&Vec::from_iter(image.copies.old_notes())),
+            ),
             Ok(Question::Copies) => Copies::check_exist_in(image.version)
                 .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&image.copies_view())),
             // An older controller could not even read the request.
@@ -208,25 +207,14 @@ fn excuse(api: &mut Api, call: &Call<'_>, absences: &[Absence]) -> Result<(), Fa
     Ok(())
 }
 
-/// An older controller could not even read the request.
 fn mirroring(image: &Image, change: MirrorChange, stamp: Option<Stamp>) -> Result<Admin, Failure> {
-    Mirror::check_exists_in(image.version)?;
     if matches!(&change, MirrorChange::Create { name, .. } if topics::is_internal(name)) {
         return Err(Failure::new(ErrorCode::InvalidRequest, "The brokers' own topics cannot be mirrored."));
-    }
-    if matches!(change, MirrorChange::Note(_)) {
-        check_notes(image)?;
     }
     let admin = Admin::Mirror(Box::new(change));
     let Some(stamp) = stamp else { return Ok(admin) };
     Copies::check_exist_in(image.version)?;
     Ok(Admin::Stamped(stamp, Box::new(admin)))
-}
-
-fn check_notes(image: &Image) -> Result<(), Failure> {
-    Copies::check_termless_in(image.version)?;
-    let why = "Notes on copies need cluster version 11; see `shoal raise-version`.";
-    (image.version >= CopyNote::SINCE).then_some(()).ok_or(Failure::new(ErrorCode::InvalidRequest, why))
 }
 
 fn visible<'a>(groups: impl Iterator<Item = &'a String>, call: &Call<'_>) -> Vec<String> {

@@ -6,7 +6,7 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId, Retention};
 
-use crate::{CopyNote, Event, Image, Record, Topic};
+use crate::{Event, Image, Record, Topic};
 
 const LOSSES_KEPT: usize = 100;
 /// Ends each alarm about lost decisions. The words are the mark, so that every cluster version can store it: never change them.
@@ -115,7 +115,7 @@ impl Image {
     /// In a mirrored partition no later record may replace another, since what was made of that one may be missing here.
     /// Nor may any by keener configs than the source had at the cut.
     pub fn compactable_before(&self, topic: &Topic, index: u32) -> Option<Offset> {
-        (topic.is_mirrored() && self.version >= CopyNote::SINCE).then(|| {
+        topic.is_mirrored().then(|| {
             let Retention { compaction_lag, tombstone_life, .. } = topic.config.retention;
             let allowance = self.copies.part(topic.uuid).and_then(|it| it.allowance.as_ref()).filter(|it| {
                 u128::from(it.lag_ms) <= compaction_lag.as_millis()
@@ -148,6 +148,7 @@ mod tests {
     use uuid::Uuid;
 
     use super::*;
+    use crate::CopyNote;
     use crate::Delta;
 
     fn with_a_topic() -> Image {

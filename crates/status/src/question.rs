@@ -61,7 +61,7 @@ pub enum Question {
     Coordinators,
     /// Gives whether this broker's metadata now has every decision from before the question. It needs no right either.
     IsCurrent,
-    /// Gives a [`MirroredTopic`](crate::MirroredTopic) for each such topic. It is refused before cluster version 10.
+    /// Gives a [`MirroredTopic`](crate::MirroredTopic) for each such topic.
     Mirrors,
     Mirror {
         change: shoal_metadata::MirrorChange,

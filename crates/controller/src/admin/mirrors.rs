@@ -28,7 +28,6 @@ pub fn change(
     term: Option<Term>,
     change: MirrorChange,
 ) -> Answer {
-    Mirror::check_exists_in(draft.image().version)?;
     match change {
         MirrorChange::Create { name, source, source_epoch, partitions, copies, config } => {
             if source.len() > LONGEST_SOURCE {

@@ -17,14 +17,13 @@ mod requests;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{LeaderEpoch, Version};
+use shoal_base::LeaderEpoch;
 use uuid::Uuid;
 
 pub use self::copies::{Copies, CopiesView, CopyRecord, CopyState, CopyView, Tenure};
 pub use self::cut::{Allowance, Bound, Cut, CutHead, CutId, CutPart, CutScope, Purpose, Term};
 pub use self::old_notes::{CommitCopy, CopyNote};
 pub use self::requests::{ClosedLimit, Closure, Copying, Fact, Promotion, RightState, Stamp, Step, Warrant};
-use crate::{Refusal, RefusalKind};
 
 /// A tagged field by which a mirror marks its own requests. Each is refused unless the topic is mirrored.
 ///
@@ -53,14 +52,6 @@ impl Mirror {
     pub const COPIED_COMMIT: i32 = 0;
     /// In one request, all of which a data thread appends in one go.
     pub const MOST_BATCHES: usize = 4096;
-
-    pub fn check_exists_in(active: Version) -> Result<(), Refusal> {
-        if active >= Version::V10 {
-            return Ok(());
-        }
-        let message = format!("A mirror needs cluster version {}; see `shoal raise-version`.", Version::V10);
-        Err(Refusal::new(RefusalKind::InvalidRequest, message))
-    }
 }
 
 /// Each `source_epoch` is the highest that the source's partitions are known to have had.
