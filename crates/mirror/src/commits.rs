@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::Offset;
-use shoal_metadata::CommitCopy;
 
 use crate::ends::Key;
 
@@ -35,9 +34,6 @@ pub struct Commit {
     pub note: String,
     #[serde(skip)]
     pub is_copied: bool,
-    /// Of one that is to be written. Without it, it is the newest, and safe.
-    #[serde(skip)]
-    pub how: Option<CommitCopy>,
 }
 
 impl Group {
@@ -113,11 +109,7 @@ pub fn lacking(source: &Groups, target: &Groups, ends: &Ends) -> Groups {
 pub fn taken_back(groups: &Groups, ends: &Ends) -> Groups {
     select(groups, |_, topic, index, commit| {
         let offset = end_in(ends, topic, index).filter(|&end| end < commit.offset)?;
-        Some(Commit {
-            offset,
-            how: Some(CommitCopy::TakeBack { from: commit.offset, start: 0 }),
-            ..commit.clone()
-        })
+        Some(Commit { offset, ..commit.clone() })
     })
 }
 

@@ -248,7 +248,9 @@ impl Batches {
     /// The bytes of each batch.
     pub fn each(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.0[..];
-        std::iter::from_fn(move || rest.split_off(..(!rest.is_empty()).then(|| BatchHeader::of_verified(rest).size())?))
+        std::iter::from_fn(move || {
+            rest.split_off(..(!rest.is_empty()).then(|| BatchHeader::of_verified(rest).size())?)
+        })
     }
 
     pub fn headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {

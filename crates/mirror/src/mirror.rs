@@ -47,7 +47,10 @@ impl Mirror {
 
     /// The same mirror, with another handle of its target.
     pub(crate) fn writing_to(&self, target: Arc<Cluster>) -> Self {
-        Self { source_id: self.source_id.clone(), ..Self::new(self.source.clone(), target, self.planner.options.clone()) }
+        Self {
+            source_id: self.source_id.clone(),
+            ..Self::new(self.source.clone(), target, self.planner.options.clone())
+        }
     }
 
     pub(crate) async fn look(&mut self) -> Result<(Catalog, Plan)> {
@@ -133,7 +136,12 @@ impl Mirror {
     }
 
     /// Follows the source in one term after another, and keeps `copies` up to date. It ends only if the first cannot begin.
-    async fn take_terms(&mut self, plan: Plan, copies: &RefCell<BTreeSet<Uuid>>, report: &impl Fn(News)) -> anyhow::Error {
+    async fn take_terms(
+        &mut self,
+        plan: Plan,
+        copies: &RefCell<BTreeSet<Uuid>>,
+        report: &impl Fn(News),
+    ) -> anyhow::Error {
         let told = plan.preview.obstacles.iter().chain(&plan.preview.differences).cloned().collect();
         // A mirror that starts takes the place of another at once, since that one has most likely been killed.
         let holders = plan.target.holders(&copies_of(&plan));
@@ -147,7 +155,15 @@ impl Mirror {
                 },
                 None => {
                     self.await_rivals(copies.borrow().clone()).await;
-                    async { Session::begin(self, &self.writing_to(self.target.clone()).look().await?.1, Purpose::Mirror).await }.await
+                    async {
+                        Session::begin(
+                            self,
+                            &self.writing_to(self.target.clone()).look().await?.1,
+                            Purpose::Mirror,
+                        )
+                        .await
+                    }
+                    .await
                 }
             };
             let failure = match session {
@@ -159,7 +175,10 @@ impl Mirror {
                     };
                     copies.replace(copies_of(&session.last_plan()));
                     _ = session.run(async { Ok(session.follow(&told, &report).await) }).await;
-                    format!("{DISPLACED}; this mirror goes on once that has ended or has been silent for {:?}", Rivals::SILENCE)
+                    format!(
+                        "{DISPLACED}; this mirror goes on once that has ended or has been silent for {:?}",
+                        Rivals::SILENCE
+                    )
                 }
                 Err(error) => format!("{error:#}"),
             };
@@ -170,7 +189,12 @@ impl Mirror {
 
     async fn await_rivals(&self, copies: BTreeSet<Uuid>) {
         let (began, mut rivals) = (Instant::now(), Rivals::default());
-        while !self.target.mirrored().await.is_ok_and(|it| rivals.have_left(began.elapsed(), it.holders(&copies))) {
+        while !self
+            .target
+            .mirrored()
+            .await
+            .is_ok_and(|it| rivals.have_left(began.elapsed(), it.holders(&copies)))
+        {
             sleep(BETWEEN_LOOKS / 4).await;
         }
     }

@@ -40,15 +40,24 @@ pub struct TopicStatus {
 }
 
 /// The topics that mirrors have made, and those of the source that they have not.
-pub async fn status(source: Option<&Cluster>, target: &Arc<Cluster>, selection: &Selection) -> Result<Status> {
+pub async fn status(
+    source: Option<&Cluster>,
+    target: &Arc<Cluster>,
+    selection: &Selection,
+) -> Result<Status> {
     let topics = status_of_topics(source, target, selection).await?;
     let due = (SystemTime::UNIX_EPOCH.elapsed()? - LATE_CUT).as_millis() as i64;
     let is_late = topics.iter().any(|it| it.has_copy && !it.is_promoted && it.cut_unix_ms < Some(due));
-    let waiting_groups = if is_late { target.waiting_groups().await.into_iter().collect() } else { Vec::new() };
+    let waiting_groups =
+        if is_late { target.waiting_groups().await.into_iter().collect() } else { Vec::new() };
     Ok(Status { topics, waiting_groups })
 }
 
-async fn status_of_topics(source: Option<&Cluster>, target: &Arc<Cluster>, selection: &Selection) -> Result<Vec<TopicStatus>> {
+async fn status_of_topics(
+    source: Option<&Cluster>,
+    target: &Arc<Cluster>,
+    selection: &Selection,
+) -> Result<Vec<TopicStatus>> {
     let (ours, mirrored) = (target.catalog(selection, false).await?, target.mirrored().await?);
     let mirrors = &mirrored.topics;
     let mut topics = BTreeMap::new();

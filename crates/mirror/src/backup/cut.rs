@@ -1,7 +1,7 @@
 //! A *cut*: ends and commits at which every transaction is whole or absent, along with the offsets that it commits.
 //!
 //! They are read while no commit is decided and none has a marker under way. So each committed transaction lies wholly
-//! before those ends, and no other has a commit marker there. A mirror's transactions go on meanwhile, and may lack some markers.
+//! before those ends, and no other has a commit marker there. Those that a mirror copies go by [its cut](super::standby).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,7 +18,6 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::Cluster;
 use crate::commits::Groups;
 use crate::ends::Key;
-use crate::whole::Owed;
 
 /// Markers that take longer wait for a partition, and nobody's commit should wait with them.
 const MARKERS_WITHIN: Duration = Duration::from_secs(1);
@@ -27,7 +26,6 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(2);
 pub struct Cut {
     pub groups: Groups,
     pub ends: Vec<Offset>,
-    pub owed: Owed,
     /// Otherwise commits went on meanwhile, or some coordinator could not tell.
     pub is_whole: bool,
 }
@@ -36,28 +34,36 @@ impl Cluster {
     pub(super) async fn cut(&self, keys: &[Key]) -> Result<Cut> {
         let brokers = self.needed("list the brokers", self.client.metadata(Some(&[])).await)?.brokers;
         let brokers = Vec::from_iter(brokers.iter().map(|broker| broker.node_id));
-        let mirrored = self.standby_topics().await?;
         // A first reading makes the connections, and waits out a failover, before anybody has to wait for us.
-        let (first, _) = self.read_cut(keys).await?;
-        // A standby may lack the output of the newest commits.
-        let fallback = self.fallback(keys, &mirrored).await?;
+        self.read_cut(keys).await?;
         let read = async {
-            let give_up = Instant::now() + MARKERS_WITHIN;
-            let mut before = self.pause(&brokers, Standstill::LONGEST).await?;
-            while before.is_none() && Instant::now() < give_up {
-                sleep(BETWEEN_LOOKS).await;
-                before = self.pause(&brokers, Standstill::LONGEST).await?;
-            }
+            let before = self.await_standstill(&brokers).await?;
             anyhow::Ok((before, self.read_cut(keys).await?))
         };
-        let paused = async { (read.await, self.pause(&brokers, Duration::ZERO).await) };
-        let chosen = &mirrored & &keys.iter().map(|key| key.topic.source_id).collect();
-        let ((read, after), watched) = self.watch_ties(&chosen, paused).await?;
-        let (after, (before, (mut groups, mut ends))) = (after?, read?);
-        let (owed, is_complete) = self.complete_ends(watched, &chosen, keys, &mut ends).await?;
-        let is_whole = before.is_some() && before == after && is_complete;
-        fallback.take_back(&mut groups, &first);
-        Ok(Cut { groups, ends, owed, is_whole })
+        let (read, after) = (read.await, self.pause(&brokers, Duration::ZERO).await);
+        let (after, (before, (groups, ends))) = (after?, read?);
+        Ok(Cut { groups, ends, is_whole: before.is_some() && before == after })
+    }
+
+    /// Whether, at some moment of this call, no commit had a marker under way.
+    pub(crate) async fn has_stood_still(&self, brokers: &[BrokerId]) -> Result<bool> {
+        let standstill = self.await_standstill(brokers).await;
+        self.pause(brokers, Duration::ZERO).await.and(standstill).map(|it| it.is_some())
+    }
+
+    /// The commits stay paused.
+    async fn await_standstill(
+        &self,
+        brokers: &[BrokerId],
+    ) -> Result<Option<BTreeSet<(Standstill, BrokerId)>>> {
+        let give_up = Instant::now() + MARKERS_WITHIN;
+        loop {
+            let standstill = self.pause(brokers, Standstill::LONGEST).await?;
+            if standstill.is_some() || give_up <= Instant::now() {
+                return Ok(standstill);
+            }
+            sleep(BETWEEN_LOOKS).await;
+        }
     }
 
     /// Commits come first, so that what a group has read, and what it has made of that, lies before the ends.

@@ -31,7 +31,6 @@ const PATIENCE: Duration = Duration::from_secs(45);
 const REST: u32 = 4;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 const OVERTAKEN: &str = "records were deleted before they were copied, and it may lack what was made of them";
-const UNTIED: &str = "a mirror cannot note which markers belong together; see `shoal raise-version`";
 
 struct Making<'a, R> {
     source: &'a Arc<Cluster>,
@@ -95,23 +94,17 @@ impl<R: FnMut(News)> Making<'_, R> {
 
         let deletions = source.deletions(&keys).await?;
         self.flow.repeat(&deletions);
-        let mirrored = &source.standby_topics().await? & &catalog.outline().0.into_keys().collect();
-        let mut flaws = source.flaws_of(&mirrored).await?;
-        let lacks_ties = !mirrored.is_empty() && !source.notes().await?.are_kept;
+        anyhow::ensure!(
+            source.upstream(selection).await?.parts.is_empty(),
+            "a standby cannot be backed up yet"
+        );
         let holding = source.holding_topics().await?;
         let stable = Stable::read(source, self.backup, &keys).await?;
         let cutting = Instant::now();
         let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
-        let Cut { groups, ends, owed, is_whole } = source.cut(&keys).await?;
+        let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
         let rest = if is_whole { Duration::ZERO } else { REST * cutting.elapsed() };
-        let (later, later_flaws, ()) = tokio::try_join!(
-            source.catalog(selection, false),
-            source.flaws_of(&mirrored),
-            self.copy(&keys, &ends)
-        )?;
-        flaws.of_records.extend(later_flaws.of_records);
-        flaws.tears.extend(later_flaws.tears);
-        flaws.guesses.extend(later_flaws.guesses);
+        let (later, ()) = tokio::try_join!(source.catalog(selection, false), self.copy(&keys, &ends))?;
         self.gather_doubts(&later);
         let overtaking = self.flow.overtaking_deletions();
         let is_overtaken = overtaking.go_beyond(&deletions);
@@ -126,18 +119,12 @@ impl<R: FnMut(News)> Making<'_, R> {
             let has_overrun = keys.iter().zip(ends).any(|(key, end)| manifest.log(key).bounds.end != end);
             let has_grown = !catalog.outline().has_all_of(&later.outline());
             for key in &keys {
-                let (log, topic) = (manifest.log_mut(key), key.topic.source_id);
-                let committed = log.open_transactions().filter(|it| {
-                    owed.commits((topic, key.index), it) || unmarked.contains(&(key.clone(), it.producer.id))
-                });
+                let log = manifest.log_mut(key);
+                let committed =
+                    log.open_transactions().filter(|it| unmarked.contains(&(key.clone(), it.producer.id)));
                 log.committed = committed.map(|it| (it.producer.id, it.producer.epoch)).collect();
             }
-            let inherit = |words: &String| format!("its cluster is a standby, where {words}");
-            let inherited = flaws.of_records.values().map(inherit);
-            manifest.flaws = inherited.chain(is_overtaken.then(|| OVERTAKEN.into())).collect();
-            manifest.flaws.dedup();
-            let noted = flaws.tears.into_values().chain(flaws.guesses.into_values()).next();
-            manifest.doubt = noted.or_else(|| lacks_ties.then(|| UNTIED.into())).as_ref().map(inherit);
+            manifest.flaws = is_overtaken.then(|| OVERTAKEN.into()).into_iter().collect();
             manifest.may_be_torn = !is_whole
                 || has_grown
                 || has_overrun

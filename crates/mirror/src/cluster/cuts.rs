@@ -23,15 +23,13 @@ const ASKING: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Arrived {
     turnstiles: BTreeMap<BrokerId, Turnstile>,
-    /// The groups that wait for a cut.
-    pub waiting: BTreeSet<String>,
 }
 
 impl Cluster {
     pub(crate) async fn arrivals(&self) -> Arrived {
         let told = self.ask_each_broker::<Arrivals>(|_| Some(Question::BeginCut)).await;
         let turnstiles = told.iter().map(|(broker, it)| (*broker, it.turnstile)).collect();
-        Arrived { turnstiles, waiting: told.into_iter().flat_map(|(_, it)| it.waiting).collect() }
+        Arrived { turnstiles }
     }
 
     /// The groups that have lately waited in vain for a cut. No broker is asked unless some topic is mirrored.

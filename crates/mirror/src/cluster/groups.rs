@@ -1,7 +1,6 @@
 //! A cluster's groups and their [commits](crate::commits).
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use kafka_protocol::ResponseError;
@@ -11,12 +10,10 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
 use kafka_protocol::messages::{GroupId, OffsetCommitRequest, OffsetFetchRequest};
 use kafka_protocol::protocol::Request;
-use shoal_base::Moment;
-use shoal_client::{BrokerId, Error, check, topic_name};
+use shoal_client::{Error, check, topic_name};
 use shoal_metadata::{MIRROR_TAG, Mirror, Warrant};
 use shoal_status::Question;
 use tokio::time::{Instant, sleep};
-use uuid::Uuid;
 
 use super::Cluster;
 use crate::commits::{self, Commit, Group, Groups, without_ends};
@@ -28,20 +25,9 @@ const COMMITS_A_REQUEST: usize = 2000;
 impl Cluster {
     /// All that the user may see. It fails if a coordinator stays away, since its groups would seem to have no commits.
     pub(crate) async fn groups(&self) -> Result<Groups> {
-        self.list_groups(false).await
-    }
-
-    /// Likewise, with the [safe](shoal_metadata::CommitCopy) commits of mirrored topics. Those of a group that has moved do not look copied.
-    pub(crate) async fn safe_groups(&self) -> Result<Groups> {
-        self.list_groups(true).await
-    }
-
-    async fn list_groups(&self, only_safe: bool) -> Result<Groups> {
         let give_up = Instant::now() + self.client.config().patience;
         loop {
-            let listed =
-                if only_safe { self.client.safe_groups().await } else { self.client.groups(None).await };
-            let listed = self.needed("list the groups", listed)?;
+            let listed = self.needed("list the groups", self.client.groups(None).await)?;
             if listed.lacks_coordinator || !listed.unanswered.is_empty() {
                 ensure!(
                     Instant::now() < give_up,
@@ -64,7 +50,6 @@ impl Cluster {
                         offset: it.committed,
                         note: it.note,
                         is_copied: it.leader_epoch == Mirror::COPIED_COMMIT,
-                        how: None,
                     };
                     group.commits.entry(it.topic).or_default().insert(it.partition, commit);
                 }
@@ -110,10 +95,6 @@ impl Cluster {
         };
         let found = crate::at_once(groups.keys(), ask).await.into_iter().find_map(Result::transpose);
         self.needed("ask for the offsets of open transactions", found.transpose())
-    }
-
-    pub(crate) async fn commit(&self, groups: &Groups, _: bool) -> Result<Vec<String>> {
-        self.commit_under(Warrant { term: self.term(), cut: None }, groups).await.map(|()| Vec::new())
     }
 
     /// It tries again after a retriable error, for as long as the client's patience lasts.
@@ -211,14 +192,5 @@ impl Cluster {
         commits::select(&gone, |_, topic, index, commit| {
             commits::end_in(&found, topic, index).map(|_| commit.clone())
         })
-    }
-
-    pub(crate) async fn tell_commits_copied(
-        &self,
-        _: &[Uuid],
-        _: &BTreeMap<BrokerId, Moment>,
-        _: Duration,
-    ) -> BTreeMap<BrokerId, Moment> {
-        BTreeMap::new()
     }
 }

@@ -41,17 +41,23 @@ impl Mirrored {
         let cluster_of = |copy: &MirroredTopic| copy.mirror.source.split('/').next().map(str::to_owned);
         let would_name_it = |view: &&CopyView| {
             let scope = view.done.and_then(|done| self.view.scopes.get(&done.id.term)).cloned();
-            scope.is_some_and(|CutScope { included, excluded }| Selection { included, excluded }.has(&copy.name))
+            scope.is_some_and(|CutScope { included, excluded }| {
+                Selection { included, excluded }.has(&copy.name)
+            })
         };
         self.of(copy).done.is_none().then_some(())?;
-        let siblings = self.topics.values().filter(|it| cluster_of(it) == cluster_of(copy)).map(|it| self.of(it));
+        let siblings =
+            self.topics.values().filter(|it| cluster_of(it) == cluster_of(copy)).map(|it| self.of(it));
         siblings.filter(would_name_it).max_by_key(|view| view.done.map(|done| done.id))
     }
 
     /// What a forced promotion of these would hold.
     pub fn verdict<'a>(&'a self, copies: impl IntoIterator<Item = &'a MirroredTopic>) -> Verdict {
-        let candidate =
-            |copy: &'a MirroredTopic| Candidate { name: &copy.name, view: self.of(copy), elder: self.elder_of(copy) };
+        let candidate = |copy: &'a MirroredTopic| Candidate {
+            name: &copy.name,
+            view: self.of(copy),
+            elder: self.elder_of(copy),
+        };
         judge(copies.into_iter().map(candidate))
     }
 }
@@ -107,7 +113,11 @@ impl Cluster {
         let noted = self.copies().await?.topics;
         let changed = keys.iter().filter_map(|key| {
             let (topic, index, words) = (key.topic.copy_id, key.index as u32, flaws.get(key));
-            (noted.get(&topic)?.flaws.get(&index) != words).then(|| Fact::Flaw { topic, index, words: words.cloned() })
+            (noted.get(&topic)?.flaws.get(&index) != words).then(|| Fact::Flaw {
+                topic,
+                index,
+                words: words.cloned(),
+            })
         });
         self.note_facts(changed.collect()).await
     }

@@ -120,7 +120,8 @@ impl Cluster {
     }
 
     fn learn(&self, response: &MetadataResponse) {
-        *self.brokers.write().expect("nobody panics with the lock") = response.brokers.iter().map(|it| it.node_id).collect();
+        *self.brokers.write().expect("nobody panics with the lock") =
+            response.brokers.iter().map(|it| it.node_id).collect();
         let mut routes = self.routes.write().expect("nobody panics with the lock");
         for topic in response.topics.iter().filter(|topic| topic.error_code == 0) {
             let Some(name) = topic.name.clone() else { continue };

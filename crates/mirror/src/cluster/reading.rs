@@ -71,7 +71,8 @@ impl Cluster {
             });
             let request = DescribeProducersRequest::default().with_topics(topics.collect());
             let response = self.client.call_once(leader, &request).await?;
-            let all = response.topics.iter().flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name, it)));
+            let all =
+                response.topics.iter().flat_map(|topic| topic.partitions.iter().map(|it| (&topic.name, it)));
             let answers = all.map(|(name, it)| {
                 let open = it.active_producers.iter().filter(|it| it.current_txn_start_offset >= 0);
                 let open = open.map(|it| Open {

@@ -57,7 +57,12 @@ impl Staged {
     }
 
     /// The cursors are at their copies' ends, or were a moment ago.
-    async fn read_stages(&self, cursors: &[Cursor], stages: &[Cursor], limits: Limits) -> Vec<Outcome<Fetched>> {
+    async fn read_stages(
+        &self,
+        cursors: &[Cursor],
+        stages: &[Cursor],
+        limits: Limits,
+    ) -> Vec<Outcome<Fetched>> {
         let mut read = self.cluster.read(stages, limits).await;
         // A stage lacks what has gone straight into its copy, and what has been trimmed. That is no gap in the log.
         let is_doubtful = |&at: &usize| {
@@ -80,7 +85,8 @@ impl Staged {
 
 impl Source for Staged {
     async fn locate(&self, keys: &[Key]) -> Vec<Outcome<Located>> {
-        let stages = self.ask_stages(keys, |stages| async move { self.cluster.ends_now(&stages, false).await }).await;
+        let stages =
+            self.ask_stages(keys, |stages| async move { self.cluster.ends_now(&stages, false).await }).await;
         let located = self.cluster.locate(keys).await.into_iter().zip(stages).map(|(copy, stage)| {
             let Located { bounds: Bounds { start, end }, server, epoch } = copy?;
             Ok(Located { bounds: Bounds { start, end: end.max(stage?.unwrap_or(0)) }, server, epoch })
@@ -99,7 +105,8 @@ impl Source for Staged {
         let (places, (cursors, stages)): (Vec<_>, (Vec<_>, Vec<_>)) = at_end.unzip();
         for (at, staged) in places.into_iter().zip(self.read_stages(&cursors, &stages, limits).await) {
             let copy = read[at].as_ref().expect("only those that were read are here").bounds;
-            read[at] = staged.map(|it| Fetched { bounds: Bounds { end: copy.end.max(it.bounds.end), ..copy }, ..it });
+            read[at] = staged
+                .map(|it| Fetched { bounds: Bounds { end: copy.end.max(it.bounds.end), ..copy }, ..it });
         }
         read
     }
@@ -116,7 +123,15 @@ impl Source for Staged {
         // The copy may have grown meanwhile. Going over its newest batches again changes nothing.
         let (mut at, mut open) = match searched.filter(|&(at, _)| copy_end <= at) {
             Some(searched) => searched,
-            None => (copy_end, self.cluster.open_transactions(key).await?.into_iter().map(|it| (it.producer.id, it)).collect()),
+            None => (
+                copy_end,
+                self.cluster
+                    .open_transactions(key)
+                    .await?
+                    .into_iter()
+                    .map(|it| (it.producer.id, it))
+                    .collect(),
+            ),
         };
         let probe = Probe { end: self, key, epoch: -1, start: 0, bytes: &AtomicU64::new(0) };
         while at < end {
@@ -125,7 +140,8 @@ impl Source for Staged {
                     Some(_) if batch.aborts_all() => open.clear(),
                     Some(producer) if batch.is_control() => _ = open.remove(&producer.id),
                     Some(producer) => {
-                        open.entry(producer.id).or_insert(Open { producer, offsets: batch.base_offset()..Offset::MAX });
+                        open.entry(producer.id)
+                            .or_insert(Open { producer, offsets: batch.base_offset()..Offset::MAX });
                     }
                     None => {}
                 }

@@ -9,7 +9,7 @@ use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::{CreateTopicsRequest, DescribeConfigsRequest};
 use serde::de::DeserializeOwned;
 use shoal_client::{Error, Scope, Target, check, topic_name};
-use shoal_metadata::{MirrorChange, Stamp};
+use shoal_metadata::Stamp;
 use shoal_status::{DeletedTopics, MirroredTopic, Question};
 
 use super::{Cluster, tags_of};
@@ -136,10 +136,6 @@ impl Cluster {
             Err(error) if error.code() == Some(ResponseError::InvalidRequest) => Ok(T::default()),
             outcome => outcome,
         }
-    }
-
-    pub(crate) async fn change_mirror(&self, change: MirrorChange) -> shoal_client::Result<()> {
-        self.client.ask(&Question::Mirror { change, stamp: None }).await
     }
 
     pub(crate) async fn configure(

@@ -31,9 +31,11 @@ impl Cluster {
     /// Of those that write to these partitions.
     pub(crate) async fn committing(&self, keys: &[Key], known: &mut Coordinators) -> Result<BTreeSet<i64>> {
         let brokers = self.brokers();
-        let (suspects, others): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(|it| known.transactional.contains(it));
+        let (suspects, others): (Vec<_>, Vec<_>) =
+            keys.iter().cloned().partition(|it| known.transactional.contains(it));
         let asking = async { if suspects.is_empty() { None } else { Some(self.undecided(&brokers).await) } };
-        let (open, unstable, undecided) = tokio::join!(self.open_producers(&suspects), self.unstable(&others), asking);
+        let (open, unstable, undecided) =
+            tokio::join!(self.open_producers(&suspects), self.unstable(&others), asking);
         let (mut open, unstable) = (open?, unstable?);
         open.extend(self.open_producers(&unstable).await?);
         known.transactional.extend(unstable);
@@ -50,7 +52,8 @@ impl Cluster {
 
     /// Those with an open transaction.
     async fn unstable(&self, keys: &[Key]) -> Result<Vec<Key>> {
-        let (stable, ends) = tokio::join!(self.offsets(keys, Edge::End, true), self.offsets(keys, Edge::End, false));
+        let (stable, ends) =
+            tokio::join!(self.offsets(keys, Edge::End, true), self.offsets(keys, Edge::End, false));
         let mut unstable = Vec::new();
         for (key, (stable, end)) in keys.iter().zip(stable.into_iter().zip(ends)) {
             let is_open = stable.and_then(|stable| Ok(stable.0 < end?.0));
@@ -62,7 +65,8 @@ impl Cluster {
     async fn open_producers(&self, keys: &[Key]) -> Result<BTreeSet<i64>> {
         let mut producers = BTreeSet::new();
         for (key, open) in keys.iter().zip(self.describe_open(keys).await) {
-            producers.extend(open.map_err(|words| anyhow!("{key}: {words}"))?.iter().map(|it| it.producer.id));
+            producers
+                .extend(open.map_err(|words| anyhow!("{key}: {words}"))?.iter().map(|it| it.producer.id));
         }
         Ok(producers)
     }
@@ -72,15 +76,18 @@ impl Cluster {
             .with_state_filters(["Ongoing", "PrepareAbort", "PrepareCommit"].map(Into::into).into())
             .with_unknown_tagged_field(MIRROR_TAG, Default::default())
             .with_unknown_tagged_field(UNLISTED_TAG, Default::default());
-        let calls = brokers.iter().map(|&it| timeout(ASKING, self.client.call_once(Target::Broker(it), &request)));
+        let calls =
+            brokers.iter().map(|&it| timeout(ASKING, self.client.call_once(Target::Broker(it), &request)));
         let (mut undecided, mut committing) = (Undecided::default(), BTreeSet::new());
-        for response in join_all(calls).await.into_iter().flatten().flatten().filter(|it| it.error_code == 0) {
+        for response in join_all(calls).await.into_iter().flatten().flatten().filter(|it| it.error_code == 0)
+        {
             let tags = &response.unknown_tagged_fields;
             let hides_commits = tags.contains_key(&UNLISTED_TAG) && !tags.contains_key(&MIRROR_TAG);
             undecided.hides_commits |= hides_commits;
             for it in response.transaction_states.iter().filter(|_| !hides_commits) {
                 let is_committing = it.transaction_state.as_str() == "PrepareCommit";
-                if is_committing { &mut committing } else { &mut undecided.producers }.insert(it.producer_id.0);
+                if is_committing { &mut committing } else { &mut undecided.producers }
+                    .insert(it.producer_id.0);
             }
         }
         // A deposed coordinator may still list a producer.

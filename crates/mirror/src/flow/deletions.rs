@@ -1,8 +1,8 @@
 //! A copy repeats a deletion only once it has everything that its source held when that deletion was seen. Any partition may
 //! have what was made of the deleted records, and a copy with neither has lost that work for good.
 //!
-//! So no flow deletes a record by itself. Its owner takes the [`Deletions`] first, and then the ends that it goes by, which are a
-//! [horizon](crate::horizon) or a backup's cut. It hands the deletions back once its copy cannot be used without those ends.
+//! So no flow deletes a record by itself. A backup takes the [`Deletions`] first, and then the ends of its cut. It hands the
+//! deletions back once it cannot be used without those ends. A mirror's deletions go [with its cuts](shoal_cuts::Writer::due_starts).
 
 use std::collections::BTreeMap;
 
@@ -42,10 +42,6 @@ impl Flow {
     /// Those that took records before they were copied. The sink has a *hole* until they are repeated.
     pub fn overtaking_deletions(&self) -> Deletions {
         self.deletions(|state| state.hole_end)
-    }
-
-    pub fn repeated_deletions(&self) -> Deletions {
-        self.deletions(|state| state.copied.unwrap_or_default().start)
     }
 
     fn deletions(&self, start_of: fn(&State) -> Offset) -> Deletions {

@@ -138,7 +138,8 @@ impl Track {
             }
         }
         let Some(end) = batches.end() else {
-            if state.joined_in.is_some() && state.copied.is_some_and(|copied| copied.end >= state.source.end) {
+            if state.joined_in.is_some() && state.copied.is_some_and(|copied| copied.end >= state.source.end)
+            {
                 state.copying.note(Ok(()));
             }
             return Ok(None);

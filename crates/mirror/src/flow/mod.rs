@@ -138,7 +138,8 @@ impl Partition {
 
 impl State {
     fn has_reached_goal(&self) -> bool {
-        self.joined_in.is_some() && self.goal.zip(self.copied).is_some_and(|(goal, copied)| copied.end >= goal)
+        self.joined_in.is_some()
+            && self.goal.zip(self.copied).is_some_and(|(goal, copied)| copied.end >= goal)
     }
 
     fn due_start(&self) -> Option<Offset> {

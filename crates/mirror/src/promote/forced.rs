@@ -104,7 +104,10 @@ async fn seal(target: &Cluster, selection: &Selection) -> Result<(Arc<Cluster>, 
         }
         let mut keys = Vec::new();
         for copy in mirrored.unpromoted(selection) {
-            let topic = catalog.topics.get(&copy.name).with_context(|| format!("{} has just been deleted", copy.name))?;
+            let topic = catalog
+                .topics
+                .get(&copy.name)
+                .with_context(|| format!("{} has just been deleted", copy.name))?;
             keys.extend(topic.keys(&copy.name, copy.id));
         }
         let staged = Staged::new(target.clone(), &mirrored);
@@ -128,10 +131,16 @@ async fn drain(target: &Arc<Cluster>, mirrored: &Mirrored, keys: &[Key]) -> Resu
         loop {
             if left.is_empty() {
                 _ = target.refresh(&Vec::from_iter(keys.iter().filter_map(|it| staged.stage_of(it)))).await;
-                left = keys.iter().cloned().zip(target.ends(keys).await?).filter(|(key, end)| *end < goals[key]).collect();
+                left = keys
+                    .iter()
+                    .cloned()
+                    .zip(target.ends(keys).await?)
+                    .filter(|(key, end)| *end < goals[key])
+                    .collect();
             }
             let Some((first, _)) = left.first().cloned() else { return Ok(()) };
-            let (outcomes, mut trouble) = (staged.drain(&left, admit).await, (first, "its stage gives no record".into()));
+            let (outcomes, mut trouble) =
+                (staged.drain(&left, admit).await, (first, "its stage gives no record".into()));
             for ((key, from), outcome) in std::mem::take(&mut left).into_iter().zip(outcomes) {
                 match outcome {
                     Ok(end) => {
@@ -141,7 +150,12 @@ async fn drain(target: &Arc<Cluster>, mirrored: &Mirrored, keys: &[Key]) -> Resu
                     Err(words) => (trouble, ()) = ((key, words), sleep(BACKOFF / keys.len() as u32).await),
                 }
             }
-            ensure!(moved.elapsed() < PATIENCE, "cannot move the staged records of {}: {}", trouble.0, trouble.1);
+            ensure!(
+                moved.elapsed() < PATIENCE,
+                "cannot move the staged records of {}: {}",
+                trouble.0,
+                trouble.1
+            );
         }
     };
     crate::at_once(keys.chunks(PARTITIONS_A_MOVE), drain_some).await.into_iter().collect()

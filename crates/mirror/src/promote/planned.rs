@@ -43,7 +43,10 @@ impl Mirror {
         mut warn: impl FnMut(String),
     ) -> Result<Vec<String>> {
         let (_, plan) = self.first_look().await?;
-        ensure!(!plan.copies.is_empty(), "no topic of that source is mirrored here; run `shoal mirror` first");
+        ensure!(
+            !plan.copies.is_empty(),
+            "no topic of that source is mirrored here; run `shoal mirror` first"
+        );
         plan.preview.refuse_obstacles()?;
         self.source.upstream(&self.planner.options.selection).await.context("nothing was promoted")?;
         self.source.uncopied().await.into_iter().for_each(&mut warn);
@@ -62,7 +65,12 @@ impl Mirror {
     }
 
     /// Gives the last cut, and any warning that the source stays open.
-    async fn promote_in(&self, session: &Session, give_up: Instant, may_stay_open: bool) -> Result<(Rest, Option<String>)> {
+    async fn promote_in(
+        &self,
+        session: &Session,
+        give_up: Instant,
+        may_stay_open: bool,
+    ) -> Result<(Rest, Option<String>)> {
         let closing = Closing { source: &self.source, target: &session.target, may_stay_open };
         let (mut planned, mut cutting) = (Planned::default(), Cutting::default());
         let (mut rest, mut closed, mut stays_open) = (Rest::default(), None, None);
@@ -81,8 +89,12 @@ impl Mirror {
                     }
                     Err(error) => Err(error),
                 },
-                PlannedStep::Close => closing.close(closed.insert(rest.keys.clone())).await.map(|it| stays_open = it),
-                PlannedStep::Reopen => Ok(closing.open(&closed.take().unwrap_or_default()).await.context(MAY_BE_CLOSED)?),
+                PlannedStep::Close => {
+                    closing.close(closed.insert(rest.keys.clone())).await.map(|it| stays_open = it)
+                }
+                PlannedStep::Reopen => {
+                    Ok(closing.open(&closed.take().unwrap_or_default()).await.context(MAY_BE_CLOSED)?)
+                }
                 PlannedStep::Promote => match self.promote_copies(session, &rest.keys).await {
                     Err(error) if stays_open.is_none() => return Err(error.context(MAY_BE_CLOSED)),
                     outcome => Ok(outcome?),
@@ -103,19 +115,27 @@ impl Mirror {
         ensure!(flaws.is_empty(), "{}", flaws.join("; "));
         let plan = session.last_plan();
         let keys = plan.mirrored();
-        let (starts, ends) = self.target.locate_all(&keys).await?.iter().map(|it| (it.bounds.start, it.bounds.end)).unzip();
+        let (starts, ends) =
+            self.target.locate_all(&keys).await?.iter().map(|it| (it.bounds.start, it.bounds.end)).unzip();
         Ok(Rest { catalog: plan.catalog.clone(), keys, starts, ends, groups: cutting.groups.clone() })
     }
 
     /// Gives any reason not to promote. These partitions have been `closed`.
-    async fn look_again(&self, session: &Session, rest: &Rest, closed: Option<&Vec<Key>>) -> Result<Option<String>> {
+    async fn look_again(
+        &self,
+        session: &Session,
+        rest: &Rest,
+        closed: Option<&Vec<Key>>,
+    ) -> Result<Option<String>> {
         if let Some(objection) = self.objection(&rest.keys, &rest.ends, &rest.groups).await? {
             return Ok(Some(objection));
         }
         let plan = self.writing_to(self.target.clone()).look().await?.1;
         Ok(if let Some(key) = session.undrained(&rest.keys) {
             Some(format!("the source is still committing transactions in {key}; stop its producers"))
-        } else if !rest.catalog.outline().has_all_of(&plan.outline) || closed.is_some_and(|it| *it != rest.keys) {
+        } else if !rest.catalog.outline().has_all_of(&plan.outline)
+            || closed.is_some_and(|it| *it != rest.keys)
+        {
             Some("the source is still gaining topics or partitions".into())
         } else {
             plan.pending().first().map(|step| format!("the source is still being changed: {step}"))
@@ -146,12 +166,17 @@ impl Mirror {
             warn(format!("the source has just expired or deleted records of {key}, which are still here"));
         }
         let now = source.catalog(&self.planner.options.selection, catalog.access.is_some()).await?;
-        ensure!(plan.outline.has_all_of(&now.outline()), "{PROMOTED} the source has since gained partitions, which are not here");
+        ensure!(
+            plan.outline.has_all_of(&now.outline()),
+            "{PROMOTED} the source has since gained partitions, which are not here"
+        );
         if let Some(what) = now.change_since(&catalog, &keys.iter().map(|it| &*it.topic.text).collect()) {
             bail!("{PROMOTED} the source has since changed {what}; make that change here too");
         }
         if let Some(group) = has_committed(&source.groups().await?, &groups, &keys) {
-            bail!("{PROMOTED} group {group:?} has since committed at the source; set its offsets here with `shoal group seek`");
+            bail!(
+                "{PROMOTED} group {group:?} has since committed at the source; set its offsets here with `shoal group seek`"
+            );
         }
         Ok(())
     }
@@ -184,7 +209,8 @@ impl Mirror {
         if let Some(objection) = self.objection(&keys, &ends, earlier).await? {
             return Ok(Some(cannot_close(&objection)));
         }
-        let closed = async { Ok((closing.close(&keys).await?, self.objection(&keys, &ends, earlier).await?)) };
+        let closed =
+            async { Ok((closing.close(&keys).await?, self.objection(&keys, &ends, earlier).await?)) };
         match closed.await {
             Ok((stays_open, None)) => Ok(stays_open.or(why_spared)),
             outcome => {
@@ -220,7 +246,9 @@ impl Mirror {
             ))
         } else {
             let committing = has_committed(&groups, earlier, keys);
-            committing.map(|group| format!("group {group:?} is still committing at the source; stop it, or let it finish"))
+            committing.map(|group| {
+                format!("group {group:?} is still committing at the source; stop it, or let it finish")
+            })
         })
     }
 }
@@ -250,4 +278,3 @@ fn still_reading<'a>(groups: &'a Groups, starts: &Ends, ends: &Ends) -> Option<&
     };
     groups.iter().find(|(_, group)| group.has_members && is_behind(group)).map(|(name, _)| name)
 }
-

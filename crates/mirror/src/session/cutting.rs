@@ -26,7 +26,8 @@ const BACKLOG: Duration = Duration::from_secs(5);
 const BACKOFF: Duration = Duration::from_millis(200);
 /// Each trim of a partition is a decision of the target's controller.
 const BETWEEN_TRIMS: Duration = Duration::from_secs(10);
-const VOID: &str = "the source keeps deleting or compacting records before they are copied, or its leaders keep changing";
+const VOID: &str =
+    "the source keeps deleting or compacting records before they are copied, or its leaders keep changing";
 
 /// What the cuts of one term remember.
 #[derive(Default)]
@@ -53,8 +54,13 @@ impl Session {
                     let plan = self.plan().await?;
                     plan.preview.refuse_obstacles()?;
                     serial = plan.stamp.serial;
-                    let compacted = plan.copies.values().filter_map(|(it, _)| Some((it.id, compaction_of(it)?)));
-                    Answer::Survey(Survey { outline: plan.outline.0.clone(), compacted: compacted.collect(), upstream })
+                    let compacted =
+                        plan.copies.values().filter_map(|(it, _)| Some((it.id, compaction_of(it)?)));
+                    Answer::Survey(Survey {
+                        outline: plan.outline.0.clone(),
+                        compacted: compacted.collect(),
+                        upstream,
+                    })
                 }
                 Step::ReadCommits => {
                     cutting.groups = source.groups().await?;
@@ -99,8 +105,10 @@ impl Session {
                     self.intake.has_more.notify_one();
                     let (keys, listed) = (self.keys_of(&places)?, &cutting.groups);
                     // A commit beyond the end would skip what is written after the promotion.
-                    let end_of = |place| if self.purpose == Purpose::Promotion { ends[place] } else { Offset::MAX };
-                    let wanted = commits::wanted(listed, &Groups::new(), &ends_of(&keys, places.iter().map(end_of)));
+                    let end_of =
+                        |place| if self.purpose == Purpose::Promotion { ends[place] } else { Offset::MAX };
+                    let wanted =
+                        commits::wanted(listed, &Groups::new(), &ends_of(&keys, places.iter().map(end_of)));
                     let gone = async |present: &Groups| source.deleted_commits(listed, present, &keys).await;
                     target.write_commits(cut, &wanted, &keys, gone).await.map(|()| Answer::Done)?
                 }
@@ -128,22 +136,28 @@ impl Session {
 
     /// Repeats the deletions that the last done cut permits, and now and then trims the stages.
     pub(crate) async fn delete(&self, cutting: &mut Cutting) -> Result<()> {
-        let with_keys = |due: BTreeMap<_, _>| Vec::from_iter(due.into_iter().filter_map(|(it, at)| Some((self.key_of(it)?, at))));
-        let (due, mut failure) = (self.intake.writer().due_starts(), Ok(()));
-        let mut settle = |key: &Key, outcome: Outcome<()>, news: &dyn Fn(&mut shoal_cuts::Writer, Place)| match outcome {
-            Ok(()) => _ = self.intake.tell(key, news),
-            Err(words) => failure = Err(anyhow!("cannot delete records of {key}: {words}")),
+        let with_keys = |due: BTreeMap<_, _>| {
+            Vec::from_iter(due.into_iter().filter_map(|(it, at)| Some((self.key_of(it)?, at))))
         };
+        let (due, mut failure) = (self.intake.writer().due_starts(), Ok(()));
+        let mut settle =
+            |key: &Key, outcome: Outcome<()>, news: &dyn Fn(&mut shoal_cuts::Writer, Place)| match outcome {
+                Ok(()) => _ = self.intake.tell(key, news),
+                Err(words) => failure = Err(anyhow!("cannot delete records of {key}: {words}")),
+            };
         if let Some((cut, starts)) = due.filter(|(_, starts)| !starts.is_empty()) {
             let starts = with_keys(starts);
-            for ((key, start), outcome) in starts.iter().zip(self.target.raise_starts_under(cut, &starts).await) {
+            for ((key, start), outcome) in
+                starts.iter().zip(self.target.raise_starts_under(cut, &starts).await)
+            {
                 settle(key, outcome, &|writer, place| writer.handle_start(place, *start));
             }
         }
         let trims = with_keys(self.intake.writer().due_trims());
         if !trims.is_empty() && cutting.trimmed.is_none_or(|it| it.elapsed() > BETWEEN_TRIMS) {
             cutting.trimmed = Some(Instant::now());
-            let stage = |(key, start): &(Key, _)| (self.intake.staged.stage_of(key).expect("it has batches"), *start);
+            let stage =
+                |(key, start): &(Key, _)| (self.intake.staged.stage_of(key).expect("it has batches"), *start);
             let outcomes = self.target.raise_starts(&Vec::from_iter(trims.iter().map(stage))).await;
             for ((key, start), outcome) in trims.iter().zip(outcomes) {
                 settle(key, outcome, &|writer, place| writer.handle_trimmed(place, *start));
@@ -213,7 +227,9 @@ impl Session {
                 "producer {id} has been committing in every round. Run the mirror nearer to the source, give its user Describe on \
                  every transactional id, or abort the producer's transaction if that hangs"
             ),
-            (Some(Awaited::Copy(place)), _) if let Some(key) = self.key_of(place) => format!("the copy of {key} is behind"),
+            (Some(Awaited::Copy(place)), _) if let Some(key) = self.key_of(place) => {
+                format!("the copy of {key} is behind")
+            }
             (_, Some(words)) => words,
             (_, None) => "a request of the cut is not answered".into(),
         }

@@ -59,8 +59,10 @@ impl Session {
                 let found = plan.preview.obstacles.iter().chain(&plan.preview.differences).cloned();
                 warnings.replace(found.chain(failure), report);
                 pace.rest().await;
-                let is_due = self.plan.borrow().1.elapsed() >= BETWEEN_PLANS && last_cut.get().elapsed() >= BETWEEN_PLANS;
-                failure = if is_due { self.plan().await.err().map(|error| format!("{error:#}")) } else { None };
+                let is_due = self.plan.borrow().1.elapsed() >= BETWEEN_PLANS
+                    && last_cut.get().elapsed() >= BETWEEN_PLANS;
+                failure =
+                    if is_due { self.plan().await.err().map(|error| format!("{error:#}")) } else { None };
             }
         };
         // After a cut the copies have passed their gaps, and have the tombstones that were made up for those.
@@ -69,7 +71,8 @@ impl Session {
             loop {
                 has_cut.notified().await;
                 pace.rest().await;
-                warnings.replace(self.audit().await.unwrap_or_else(|error| vec![format!("{error:#}")]), report);
+                warnings
+                    .replace(self.audit().await.unwrap_or_else(|error| vec![format!("{error:#}")]), report);
             }
         };
         let reporting = async {

@@ -13,7 +13,8 @@ use crate::ends::{
 };
 
 const GONE: &str = "its copy has been deleted or promoted";
-const LOST: &str = "the copy has lost records that its stage no longer has: delete the copy, and mirror the topic again";
+const LOST: &str =
+    "the copy has lost records that its stage no longer has: delete the copy, and mirror the topic again";
 
 pub(crate) struct Intake {
     pub staged: Staged,
@@ -29,7 +30,12 @@ pub(super) fn place_of(key: &Key) -> Place {
 
 impl Intake {
     pub fn new(staged: Staged, writer: Writer) -> Arc<Self> {
-        Arc::new(Self { staged, writer: writer.into(), has_more: Notify::new(), making_stage: Default::default() })
+        Arc::new(Self {
+            staged,
+            writer: writer.into(),
+            has_more: Notify::new(),
+            making_stage: Default::default(),
+        })
     }
 
     pub fn writer(&self) -> MutexGuard<'_, Writer> {
@@ -56,14 +62,19 @@ impl Intake {
         let Piece { key, from, batches, is_thinned } = piece;
         let has_gap = *is_thinned || batches.has_gaps(*from) || batches.headers().any(is_stand_in);
         let entries = batches.each().filter_map(Entry::of).collect();
-        let route = self.tell(key, |writer, place| writer.route(shoal_cuts::Piece { place, from: *from, has_gap, entries }));
+        let route = self.tell(key, |writer, place| {
+            writer.route(shoal_cuts::Piece { place, from: *from, has_gap, entries })
+        });
         match route.flatten().ok_or(GONE)? {
             Route::Copy => Ok((piece.clone(), Route::Copy)),
             route @ Route::Stage { log_end } => {
                 if log_end == 0 {
                     self.make_stage(key).await.map_err(|error| format!("{error:#}"))?;
                 }
-                Ok((Piece { key: self.staged.stage_of(key).ok_or(GONE)?, from: log_end, ..piece.clone() }, route))
+                Ok((
+                    Piece { key: self.staged.stage_of(key).ok_or(GONE)?, from: log_end, ..piece.clone() },
+                    route,
+                ))
             }
         }
     }
@@ -95,7 +106,9 @@ impl Sink for Intake {
             if copy_end < stage_start {
                 return Err(LOST.into());
             }
-            self.tell(key, |it, place| it.handle_attached(place, Tails { copy_start, copy_end, stage_start, stage_end }));
+            self.tell(key, |it, place| {
+                it.handle_attached(place, Tails { copy_start, copy_end, stage_start, stage_end })
+            });
             let longer = if copy_end < stage_end { stage } else { copy };
             Ok(Tail { bounds: Bounds { start: copy_start, ..longer.bounds }, ..longer })
         });

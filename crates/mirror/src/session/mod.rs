@@ -147,7 +147,9 @@ impl Session {
             let Ok(view) = self.target.copies().await else { continue };
             // Another command may also have made a copy first.
             let holder = |id: Uuid| view.topics.get(&id).filter(|it| it.ends.is_empty()).map(|it| it.term);
-            if self.target.is_displaced(&view) || plan.held().any(|it| holder(it.0.id).is_some_and(|it| it != Some(term))) {
+            if self.target.is_displaced(&view)
+                || plan.held().any(|it| holder(it.0.id).is_some_and(|it| it != Some(term)))
+            {
                 return;
             }
             if before.replace(view.terms[&term]) == before {
@@ -182,7 +184,9 @@ impl Session {
         let mut progress = self.flow.progress();
         progress.lag += self.intake.writer().staged_offsets();
         self.failed_drains.borrow_mut().retain(|key, _| self.key_of(place_of(key)).as_ref() == Some(key));
-        for (key, (_, words)) in self.failed_drains.borrow().iter().filter(|(_, it)| it.0.elapsed() >= LASTING) {
+        for (key, (_, words)) in
+            self.failed_drains.borrow().iter().filter(|(_, it)| it.0.elapsed() >= LASTING)
+        {
             progress.troubles.entry(words.clone()).or_default().push(key.to_string());
         }
         progress

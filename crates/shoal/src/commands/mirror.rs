@@ -8,7 +8,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use jiff::{SignedDuration, Timestamp};
 use shoal_client::Mechanism;
 use shoal_metadata::words::{count, number};
-use shoal_mirror::{Cluster, Force, Mirror, News, Promoted, Status, TopicStatus, Verdict, promote_by_force, status};
+use shoal_mirror::{
+    Cluster, Force, Mirror, News, Promoted, Status, TopicStatus, Verdict, promote_by_force, status,
+};
 
 use super::copying::{Copies, Meter, Restarted, Scope, preview};
 use crate::Exit;
