@@ -171,7 +171,10 @@ def torn_backup_takes_the_place_of_the_whole_one(cluster):
     done = cluster.cli(backup, seconds=150)
     torn = [it["may_be_torn"] for it in json.loads(do(cluster, f"backup list --to {store} --json"))]
     assert torn[-1] == FAULT, "the marker was not held back"
-    cluster.end(*cluster.running), do(second := second_cluster(cluster), f"restore --consumers-restarted --from {store}")
+    (
+        cluster.end(*cluster.running),
+        do(second := second_cluster(cluster), f"restore --consumers-restarted --from {store}"),
+    )
     found = done.returncode, torn, committed_values(second, "t")
     due = (1, [False, True], ["first"]) if FAULT else (0, [False], ["first", "second"])
     return found != due and f"the exit code, which backups are torn, and what is restored are {found}"

@@ -112,7 +112,10 @@ def backups_of_a_busy_standby_are_whole(cluster):
         stop.set(), [it.join() for it in writers], running.kill()
     for number in range(1, 9):
         do(cluster, "topic delete t --yes")
-        do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t --backup {number}"), time.sleep(6)
+        (
+            do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t --backup {number}"),
+            time.sleep(6),
+        )
         read = Counter(it[2].decode() for it in everything(servers(cluster), "t").values())
         assert read, "nothing is restored"
         if torn := {name: count for name, count in read.items() if count != int(name.split()[2])}:

@@ -29,7 +29,11 @@ def unless_inherited(cluster, release):
     assert "raise-version" in refused.stderr and "[]" in do(cluster, "topic list --json"), said(refused)
     cluster.shoal = release
     do(cluster, f"restore --from {store} --topics t,c")
-    return (found := [state(it) for it in (*sites, cluster)]) != [first, last, last] and f"{found} is not {(first, last)}"
+    return (found := [state(it) for it in (*sites, cluster)]) != [
+        first,
+        last,
+        last,
+    ] and f"{found} is not {(first, last)}"
 
 
 @case(ci=True)

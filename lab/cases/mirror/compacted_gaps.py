@@ -7,7 +7,7 @@ from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 from shoal_rig.codec import batch
 from shoal_rig.shell import sh, until
-from support.commands import addresses, do, put_lines, said
+from support.commands import addresses, put_lines, said
 from support.kafka import KAFKA, start_kafka
 from support.placement import place
 from support.rig import FAULT, case, host
@@ -58,7 +58,9 @@ def overtaken_mirror_must_be_made_again(cluster):
 def overtaken_mirror_of_kafka_deletes_its_keys(cluster):
     """M9. Likewise, from Kafka."""
     eager = {"cleanup.policy": "compact", "segment.ms": "500", "delete.retention.ms": "1000"}
-    start_kafka(cluster).create_topics([NewTopic("t", 1, 1, config=eager | {"min.cleanable.dirty.ratio": "0"})])["t"].result()
+    start_kafka(cluster).create_topics([NewTopic("t", 1, 1, config=eager | {"min.cleanable.dirty.ratio": "0"})])[
+        "t"
+    ].result()
     return unless_deleted_keys_go(cluster, KAFKA["bootstrap.servers"], KAFKA, lambda: (cluster.grow(1), cluster)[1])
 
 

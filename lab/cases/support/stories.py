@@ -16,9 +16,9 @@ from support.standbys import stored_commit
 from support.commands import addresses, do, put_lines, said, start_command
 from support.groups import commit, committed, listed_commit, member, take
 from support.machines import adopt_backups
-from support.network import drop_large, lag_from
+from support.network import lag_from
 from support.paths import OF_VERSION_10
-from support.placement import move, place
+from support.placement import place
 from support.requests import look_through
 from support.rig import FAULT, ask, host
 from support.standbys import lags, mirror, second_cluster

@@ -37,17 +37,33 @@ impl Cluster {
         // A first reading makes the connections, and waits out a failover, before anybody has to wait for us.
         self.read_cut(keys).await?;
         let read = async {
-            let give_up = Instant::now() + MARKERS_WITHIN;
-            let mut before = self.pause(&brokers, Standstill::LONGEST).await?;
-            while before.is_none() && Instant::now() < give_up {
-                sleep(BETWEEN_LOOKS).await;
-                before = self.pause(&brokers, Standstill::LONGEST).await?;
-            }
+            let before = self.await_standstill(&brokers).await?;
             anyhow::Ok((before, self.read_cut(keys).await?))
         };
         let (read, after) = (read.await, self.pause(&brokers, Duration::ZERO).await);
         let (after, (before, (groups, ends))) = (after?, read?);
         Ok(Cut { groups, ends, is_whole: before.is_some() && before == after })
+    }
+
+    /// Whether, at some moment of this call, no commit had a marker under way.
+    pub(crate) async fn has_stood_still(&self, brokers: &[BrokerId]) -> Result<bool> {
+        let standstill = self.await_standstill(brokers).await;
+        self.pause(brokers, Duration::ZERO).await.and(standstill).map(|it| it.is_some())
+    }
+
+    /// The commits stay paused.
+    async fn await_standstill(
+        &self,
+        brokers: &[BrokerId],
+    ) -> Result<Option<BTreeSet<(Standstill, BrokerId)>>> {
+        let give_up = Instant::now() + MARKERS_WITHIN;
+        loop {
+            let standstill = self.pause(brokers, Standstill::LONGEST).await?;
+            if standstill.is_some() || give_up <= Instant::now() {
+                return Ok(standstill);
+            }
+            sleep(BETWEEN_LOOKS).await;
+        }
     }
 
     /// Commits come first, so that what a group has read, and what it has made of that, lies before the ends.

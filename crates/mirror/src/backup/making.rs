@@ -103,7 +103,11 @@ impl<R: FnMut(News)> Making<'_, R> {
         let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
         let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
         let rest = if is_whole { Duration::ZERO } else { REST * cutting.elapsed() };
-        let (later, standby, ()) = tokio::try_join!(source.catalog(selection, false), Standby::read(source, selection), self.copy(&keys, &ends))?;
+        let (later, standby, ()) = tokio::try_join!(
+            source.catalog(selection, false),
+            Standby::read(source, selection),
+            self.copy(&keys, &ends)
+        )?;
         self.gather_doubts(&later);
         let overtaking = self.flow.overtaking_deletions();
         let is_overtaken = overtaking.go_beyond(&deletions);
@@ -114,17 +118,24 @@ impl<R: FnMut(News)> Making<'_, R> {
         }
         let unmarked = stable.unmarked(source, self.backup).await?;
         let report = |progress| (self.report)(News::Progress(progress));
-        let has_stages = standby.add_stages(source, selection, self.backup, keys.iter().cloned().zip(ends.clone()), report).await?;
+        let has_stages = standby
+            .add_stages(source, selection, self.backup, keys.iter().cloned().zip(ends.clone()), report)
+            .await?;
         {
             let mut manifest = self.backup.manifest();
             let has_overrun = keys.iter().zip(ends).any(|(key, end)| manifest.log(key).bounds.end != end);
             let has_grown = !catalog.outline().has_all_of(&later.outline());
             for key in &keys {
                 let log = manifest.log_mut(key);
-                let committed = log.open_transactions().filter(|it| unmarked.contains(&(key.clone(), it.producer.id)));
+                let committed =
+                    log.open_transactions().filter(|it| unmarked.contains(&(key.clone(), it.producer.id)));
                 log.committed = committed.map(|it| (it.producer.id, it.producer.epoch)).collect();
             }
-            let inherited = standby.verdict.objections.iter().map(|flaw| format!("its cluster is a standby, where {flaw}"));
+            let inherited = standby
+                .verdict
+                .objections
+                .iter()
+                .map(|flaw| format!("its cluster is a standby, where {flaw}"));
             manifest.flaws = inherited.chain(is_overtaken.then(|| OVERTAKEN.into())).collect();
             manifest.cut_unix_ms = earlier.verdict.unix_ms;
             manifest.may_be_torn = !is_whole

@@ -58,7 +58,12 @@ impl Summary {
     fn of(manifest: &Manifest, selection: &Selection) -> Self {
         let logs = || manifest.logs.iter().filter(|(topic, _)| selection.has(topic));
         let partitions = logs().flat_map(|(topic, logs)| {
-            let reach = |(partition, log): (_, &Log)| Reach { topic: topic.clone(), partition, start: log.bounds.start, end: log.end() };
+            let reach = |(partition, log): (_, &Log)| Reach {
+                topic: topic.clone(),
+                partition,
+                start: log.bounds.start,
+                end: log.end(),
+            };
             logs.iter().enumerate().map(reach)
         });
         Self {
@@ -178,8 +183,7 @@ impl Store {
     async fn check_objects(&self, manifest: &Manifest, selection: &Selection) -> Result<()> {
         let objects = self.objects().await?;
         for (topic, logs) in manifest.logs.iter().filter(|(topic, _)| selection.has(topic)) {
-            if let Some(extent) =
-                logs.iter().flat_map(Log::all_extents).find(|extent| !objects.hold(extent))
+            if let Some(extent) = logs.iter().flat_map(Log::all_extents).find(|extent| !objects.hold(extent))
             {
                 bail!(
                     "{} is missing from {self} or is cut short, and it held records of {topic}",

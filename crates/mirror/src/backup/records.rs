@@ -1,7 +1,7 @@
 //! A backup as either end of a copy.
 
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use shoal_base::{LeaderEpoch, Offset, ProducerEpoch, crc32c};

@@ -226,7 +226,12 @@ async fn restore_commits(manifest: &Manifest, target: &Cluster, plan: &Plan, end
     let parts = unpromoted(plan).map(|(copy, _)| CutPart { topic: copy.id, ..CutPart::default() }).collect();
     // It has no topic but those that it names.
     let scope = CutScope { included: Vec::new(), excluded: vec!["*".into()] };
-    target.record_cut(&Cut { id, unix_ms: manifest.cut_unix_ms.unwrap_or(manifest.began_unix_ms), scope, parts }, plan.stamp.serial).await?;
+    target
+        .record_cut(
+            &Cut { id, unix_ms: manifest.cut_unix_ms.unwrap_or(manifest.began_unix_ms), scope, parts },
+            plan.stamp.serial,
+        )
+        .await?;
     let commits = commits::wanted(&manifest.groups, &Groups::new(), &ends_of(&keys, ends.iter().copied()));
     target.write_commits(id, &commits, &keys, async |_| Groups::new()).await?;
     target.finish_cut(id, &Arrived::default()).await

@@ -37,8 +37,10 @@ impl Standby {
         let Some(first) = all.iter().find(|it| !it.mirror.is_promoted && selection.has(&it.name)) else {
             return Ok(Self::default());
         };
-        let mirrored = source.mirrored().await.with_context(|| format!("topic {} is mirrored", first.name))?;
-        let (topics, cuts): (Vec<_>, _) = mirrored.unpromoted(selection).map(|it| (it.id, mirrored.of(it).cut)).unzip();
+        let mirrored =
+            source.mirrored().await.with_context(|| format!("topic {} is mirrored", first.name))?;
+        let (topics, cuts): (Vec<_>, _) =
+            mirrored.unpromoted(selection).map(|it| (it.id, mirrored.of(it).cut)).unzip();
         let verdict = mirrored.verdict(mirrored.unpromoted(selection));
         if verdict.unix_ms.is_none() && !topics.is_empty() {
             bail!(

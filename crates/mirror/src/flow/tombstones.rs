@@ -69,8 +69,13 @@ impl Tombstones {
         if self.compared.is_none_or(|(began, least)| began.elapsed() >= life.max(least)) {
             *self = Self::compare(source, sink, copied, &piece.batches).await?;
         }
-        let piece = self.place(piece).map_err(|error| format!("a tombstone cannot be added to a batch: {error}"))?;
-        if self.missed.is_empty() || piece.batches.end() < Some(self.end_of_gaps) { Ok(piece) } else { Err(NO_ROOM.into()) }
+        let piece =
+            self.place(piece).map_err(|error| format!("a tombstone cannot be added to a batch: {error}"))?;
+        if self.missed.is_empty() || piece.batches.end() < Some(self.end_of_gaps) {
+            Ok(piece)
+        } else {
+            Err(NO_ROOM.into())
+        }
     }
 
     async fn compare(
