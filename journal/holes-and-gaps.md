@@ -39,7 +39,7 @@ A backup gets no tombstones, since it can drop the values instead.
 **What the seeds found.** `a_copy_ends_with_the_keys_of_its_source_and_never_deletes_one_that_was_not` runs 3,000 histories, in which compaction removes tombstones at once.
 
 - A value in a transaction that is open in the copy was taken for live, although the very next piece aborts it. Its needless tombstone took another's room. The piece's markers now count.
-- A transaction that has vanished from the source is aborted in the copy. If it had a tombstone too, that key returns, and its offset is not free. Any other free offset serves. If none follows, the later comparison
-  notes a flaw, as it did before: the status and both promotions then say so. To commit such a transaction instead could serve aborted records.
+- A transaction that has vanished from the source is aborted in the copy. If it had a tombstone too, that key returns, and its offset is not free. Any other free offset serves. At first the later comparison was left to
+  note a flaw if none followed, but a cut could pass the gap before that. Now the flow stops before the last gap, until compaction has freed another offset. To commit such a transaction instead could serve aborted records.
 
 **The cost.** A mirror that starts again and meets a gap reads that partition on both sides once more, and holds its keys in memory meanwhile. The other partitions of its lane wait. None of this was timed.

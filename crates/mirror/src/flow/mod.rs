@@ -224,16 +224,8 @@ impl Flow {
     }
 
     /// Waits until every partition has reached its goal, and has deleted what it may.
-    pub async fn finish(&self, report: impl FnMut(Progress)) -> Result<()> {
-        self.await_all(|state| state.has_reached_goal() && state.due_start().is_none(), report).await
-    }
-
-    /// It does not wait for the starts, which a sink cannot raise into batches that it still holds back.
-    pub async fn reach_goals(&self, report: impl FnMut(Progress)) -> Result<()> {
-        self.await_all(State::has_reached_goal, report).await
-    }
-
-    async fn await_all(&self, is_done: fn(&State) -> bool, mut report: impl FnMut(Progress)) -> Result<()> {
+    pub async fn finish(&self, mut report: impl FnMut(Progress)) -> Result<()> {
+        let is_done = |state: &State| state.has_reached_goal() && state.due_start().is_none();
         let (mut best, mut probed, mut since) = ((0, u64::MAX, usize::MAX), 0, Instant::now());
         loop {
             let mut left = self.board.all();

@@ -41,7 +41,7 @@ pub(super) struct Tombstones {
     missed: Vec<Vec<u8>>,
     /// Their tombstones go before this, since the source may have later values from here on.
     until: Offset,
-    /// Of the source's last batch with a free offset in it or before it.
+    /// Where the source's last gap, or its last thinned batch, ended.
     end_of_gaps: Offset,
     /// The tombstones that the source still had, and may remove before the copy gets there.
     ahead: BTreeMap<Offset, Vec<u8>>,
@@ -210,8 +210,10 @@ impl Reading {
             for batch in batches.split() {
                 let header = batch.header();
                 let offsets = mem::replace(&mut last_end, header.end_offset())..header.end_offset();
-                if offsets.start < header.base_offset() || header.is_thinned() {
+                if header.is_thinned() {
                     self.end_of_gaps = offsets.end;
+                } else if offsets.start < header.base_offset() {
+                    self.end_of_gaps = header.base_offset();
                 }
                 if header.base_offset() >= end {
                     break;
