@@ -101,6 +101,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and a mirror holds markers back.
 - [mirror-terms](mirror-terms.md): a copy has one writer with a term, and a group one commit, for which it waits.
 - [two-commits](two-commits.md): until 0.4.0 a standby kept each group's newest commit and its last safe one.
+- [holes-and-gaps](holes-and-gaps.md): one marker that aborts all where records were deleted, and made-up tombstones where they were compacted.
+- [backups-of-standbys](backups-of-standbys.md): a backup takes its standby's cut over, and inherits nothing from a stage.
+- [closing-kafka](closing-kafka.md): two configs make Kafka refuse every record and still take markers; the obvious one hangs transactions.
 - [overtaken-copies](overtaken-copies.md): what a mirror and a backup do where compaction has purged a marker or a tombstone.
 - [copies-and-deletions](copies-and-deletions.md): a copy repeats a deletion only once it has all that its source held by then.
 - [copy-storm](copy-storm.md): the real mirror, backup and restore are killed and paused at requests that a seed chooses.

@@ -13,10 +13,8 @@ It moves the ends past the records of each transaction that has a marker before 
 
 A backlog has no ties. Its doubt now has a note and a horizon of its own, so that it passes beside long transactions, and it fails a backup as a flaw does.
 
-**The tests.** The case, `backup-amid-a-backlog-passes-for-whole` and `backups-of-a-busy-standby-are-whole` failed before. `ends_of_different_moments_are_completed_to_whole_transactions` tries seeds.
+Since cluster version 12 there are no ties, and the backup [takes the standby's cut over](../backups-of-standbys.md).
 
-**The cost.** The standby's metadata holds a second's ties. A single copy or a promotion that has written ties ends a second later. A backup fails if a backlog lasts for its 45 s, or if each reading of the notes takes half a second. 0.3.0 [refuses a backup that lacks markers](old-restore-drops-the-added-markers.md).
+**The tests.** The case, `backup-amid-a-backlog-passes-for-whole` and `backups-of-a-busy-standby-are-whole` failed before. 0.3.0 [refuses a backup that lacks markers](old-restore-drops-the-added-markers.md).
 
 **What failed.** c37503a6 failed each backup of a standby that had any doubt about a transaction. Beside long transactions [none then succeeded](standby-beside-long-transactions-gets-no-backup.md).
-
-[A standby that cannot vouch for its ties](backup-of-an-unsure-standby-only-warns.md) is left.

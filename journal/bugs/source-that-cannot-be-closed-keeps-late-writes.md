@@ -1,20 +1,17 @@
 # source-that-cannot-be-closed-keeps-late-writes
 
-**Status:** open, tried. **Kind:** A.
-
-**What is left:** What a forgotten client writes to Kafka after `mirror promote` stays there.
-
-**Met:** in one fault.
-
-**Test:** `source-that-cannot-be-closed-keeps-late-writes`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** reading, while its neighbours were fixed.
 
-The same holds for a Shoal that [cannot be closed](promote-misses-a-slow-writer.md). The promotion looks again afterwards, and warns that the source is open. A later `verify` names such records.
+**How it showed.** Kafka acknowledged a write after the promotion, and the promoted topic did not get it. The same held for a Shoal that [could not be closed](promote-misses-a-slow-writer.md). The promotion only warned.
 
-**How it showed.** Kafka acknowledged a write after the promotion, and the promoted topic did not get it.
+**The cause.** A Kafka that is only read cannot know of the promotion.
 
-**What was fixed.** The promotion went by the high watermark, so it left behind writes with `acks=1` that Kafka had taken below `min.insync.replicas`. It now asks for the logs' real ends too, and waits or refuses. `promotion-leaves-what-kafka-does-not-serve-yet` failed before.
+**The fix.** The promotion [closes Kafka's topics by two configs](../closing-kafka.md), and looks again. It refuses any source that it cannot close, unless `--leave-source-open` accepts that late writes stay behind.
 
-**What was tried.** Two topic configs, on one broker of Kafka 4.4. With `min.insync.replicas=99` it still took every write. With `max.message.bytes=0` it refused them all, but still took commits.
-The promotion does not set that: Kafka is promised to be only read, and the mirror's user has no right to change it. A Kafka that is only read cannot know of the promotion. The guide now gives that config to the operator.
+An earlier fix stays. The promotion went by the high watermark, so it left behind writes with `acks=1` that Kafka had taken below `min.insync.replicas`. It asks for the logs' real ends too, and waits or refuses.
+
+**The tests.** The case, `closed-kafka-refuses-every-record-until-it-is-reopened`, `kafka-that-cannot-be-closed-is-left-open-only-on-request` and `promotion-leaves-what-kafka-does-not-serve-yet` failed before.
+
+**The cost.** The mirror's user needs AlterConfigs on the topics at Kafka.

@@ -26,7 +26,7 @@ def unless_inherited(cluster, release):
         do(it, f"restore --consumers-restarted --from {store} --backup {number}")
     [do(cluster, f"topic delete {it} --yes") for it in "tc"]
     refused = cluster.cli(f"restore --consumers-restarted --from {store} --topics t,c")
-    assert "raise-version" in refused.stderr and "[]" in do(cluster, "topic list --json"), said(refused)
+    assert "raise-version" in refused.stderr and "t" not in do(cluster, "topic list").split(), said(refused)
     cluster.shoal = release
     do(cluster, f"restore --from {store} --topics t,c")
     return (found := [state(it) for it in (*sites, cluster)]) != [
@@ -110,7 +110,7 @@ def old_backup_in_doubt_is_restored_only_on_request(cluster):
     """M8. 0.4.0 has backed that standby up."""
     do(old_standby_between_markers(cluster, OF_VERSION_10), f"backup --to {cluster.folder}/backups")
     refused = restore_in_place(cluster, "--consumers-restarted")
-    if "--accept-loss" not in refused.stderr or "[]" not in do(cluster, "topic list --json"):
+    if "--accept-loss" not in refused.stderr or "t" in do(cluster, "topic list").split():
         return f"the restore ends with {refused.returncode}: {said(refused)}"
     done = restore_in_place(cluster, "--consumers-restarted --accept-loss")
     return (done.returncode or "both" not in committed_values(cluster, "t")) and said(done)

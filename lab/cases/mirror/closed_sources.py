@@ -24,18 +24,18 @@ def source_that_cannot_be_closed_keeps_late_writes(cluster):
     """M3. A forgotten producer writes to Kafka after the promotion. In the control it writes before."""
     admin, source = start_kafka(cluster), KAFKA["bootstrap.servers"]
     admin.create_topics([NewTopic("t", 1, 1)])["t"].result()
-    writer, errors = Producer(KAFKA), []
+    writer, taken = Producer(KAFKA), []
 
     def write():
-        writer.produce("t", "v", on_delivery=lambda error, _: errors.append(error)), writer.flush(30)
+        writer.produce("t", "v", on_delivery=lambda error, _: taken.append(not error)), writer.flush(30)
 
     cluster.grow(1), write(), FAULT or write()
     mirror(source, cluster)
-    assert until(60, lambda: len(cluster.read("t")) == len(errors)), "nothing is copied"
+    assert until(60, lambda: len(cluster.read("t")) == len(taken)), "nothing is copied"
     do(cluster, f"mirror promote --from {source}")
     FAULT and write()
-    if not until(5, lambda: len(cluster.read("t")) == errors.count(None)):
-        return f"the promoted topic has {len(cluster.read('t'))} of {errors.count(None)} acknowledged records"
+    if not until(5, lambda: len(cluster.read("t")) == sum(taken)):
+        return f"the promoted topic has {len(cluster.read('t'))} of {sum(taken)} acknowledged records"
 
 
 def own_configs(admin, topic):
@@ -44,9 +44,9 @@ def own_configs(admin, topic):
 
 
 def kafka_takes(topic, value, codec="none"):
-    writer, errors = Producer({**KAFKA, "compression.type": codec}), []
-    writer.produce(topic, value, on_delivery=lambda error, _: errors.append(error)), writer.flush(30)
-    return errors == [None]
+    writer, taken = Producer({**KAFKA, "compression.type": codec}), []
+    writer.produce(topic, value, on_delivery=lambda error, _: taken.append(not error)), writer.flush(30)
+    return taken == [True]
 
 
 @case(ci=True)
