@@ -279,16 +279,18 @@ impl Session {
     }
 
     async fn ask_coordinators(&self, places: Vec<Place>) -> Option<Answer> {
-        let mut committing = BTreeSet::new();
-        if self.site == 1 {
-            committing = self.world.get().committing();
-            for place in places {
-                pause().await;
-                let partition = self.at_source(place)?;
-                committing.extend(self.world.get().hidden_in(partition));
+        let (mut open, mut undecided) = (BTreeSet::new(), BTreeSet::new());
+        // The coordinators answer before, among or after the leaders.
+        let questions = Vec::from_iter(places.into_iter().map(Some).chain([None]).filter(|_| self.site == 1));
+        let questions = self.world.get().dice.several(questions.len(), questions);
+        for question in questions {
+            pause().await;
+            match question.map(|place| self.at_source(place)) {
+                Some(partition) => open.extend(self.world.get().open_in(partition?)),
+                None => undecided = self.world.get().undecided(),
             }
         }
-        Some(Answer::Committing(committing, self.upstream()?))
+        Some(Answer::Committing(&open - &undecided, self.upstream()?))
     }
 
     async fn delete(&self) -> Option<()> {

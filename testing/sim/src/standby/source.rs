@@ -104,20 +104,21 @@ impl World {
         true
     }
 
-    /// What the coordinators tell.
-    pub fn committing(&self) -> BTreeSet<i64> {
+    /// The producers of which a coordinator says that they have no commit marker under way.
+    pub fn undecided(&self) -> BTreeSet<i64> {
         let is_commit = |(_, kind): &(_, Kind)| matches!(kind, Kind::Commit(..));
-        let committing = self.history.markers.iter().filter(|(_, markers)| markers.iter().any(is_commit));
-        committing.map(|(&id, _)| id).filter(|&id| id != HIDDEN).collect()
+        let is_committing =
+            |id: &i64| self.history.markers.get(id).is_some_and(|it| it.iter().any(is_commit));
+        (0..=BUMPING).filter(|id| *id != HIDDEN && !is_committing(id)).collect()
     }
 
-    /// The producer that no coordinator tells of, if it has anything open in this partition.
-    pub fn hidden_in(&self, partition: Partition) -> Option<i64> {
-        // The source still knows of a transaction whose records it has deleted.
-        let is_marked = |it: &(Option<Partition>, Kind)| it.0 == Some(partition);
-        let is_ending = self.history.markers.get(&HIDDEN).is_some_and(|it| it.iter().any(is_marked));
-        let is_open = Outcomes::of(&self.sites[0].log(partition)?.records).open.contains_key(&HIDDEN);
-        (is_ending || is_open).then_some(HIDDEN)
+    /// The producers with a transaction that is open in this partition. Its leader knows of one whose records it has deleted.
+    pub fn open_in(&self, partition: Partition) -> BTreeSet<i64> {
+        let ending =
+            self.history.markers.iter().filter(|(_, it)| it.iter().any(|it| it.0 == Some(partition)));
+        let open =
+            self.sites[0].log(partition).map(|log| Outcomes::of(&log.records).open).unwrap_or_default();
+        ending.map(|(&id, _)| id).chain(open.into_keys()).collect()
     }
 
     pub fn has_markers_under_way(&self) -> bool {
