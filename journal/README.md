@@ -98,7 +98,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [founding](founding.md): why founding a cluster is a command.
 - [mirror](mirror.md): a client that keeps no state copies batches to their offsets, under leader epochs above the source's.
 - [backup](backup.md): a backup is a mirror into a store, and a restore is one out of it.
-- [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and a mirror holds markers back.
+- [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and until 0.4.0 a mirror held markers back in memory.
+- [mirror-cuts](mirror-cuts.md): records only go forward, and only a cut makes a commit marker, a commit or a deletion final.
 - [mirror-terms](mirror-terms.md): a copy has one writer with a term, and a group one commit, for which it waits.
 - [two-commits](two-commits.md): until 0.4.0 a standby kept each group's newest commit and its last safe one.
 - [overtaken-copies](overtaken-copies.md): what a mirror and a backup do where compaction has purged a marker or a tombstone.

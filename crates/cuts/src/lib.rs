@@ -16,6 +16,8 @@ mod forced;
 mod planned;
 mod rivals;
 mod rounds;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -45,3 +47,4 @@ pub type Outline = BTreeMap<Uuid, i32>;
 fn places(outline: &Outline) -> impl Iterator<Item = Place> {
     outline.iter().flat_map(|(&topic, &partitions)| (0..partitions).map(move |index| Place { topic, index }))
 }
+

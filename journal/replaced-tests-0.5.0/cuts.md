@@ -1,0 +1,11 @@
+# Tests of the mirror's own code that cuts have changed
+
+See [the mirror's side](../mirror-cuts.md). The cases are listed in [standbys.md](standbys.md).
+
+| Test | Replaced by | Why |
+|---|---|---|
+| `a_promotion_at_any_moment_finds_each_transaction_whole_or_not_at_all`, `ends_of_different_moments_are_completed_to_whole_transactions` | Every seed's forced promotions (`testing/sim/src/standby`) | They tested the order of held markers, and ties. The seeds check commits, deletions and compaction too. |
+| `whatever_the_clocks_say_a_transaction_is_torn_only_under_a_doubt` | Likewise, with the producer that numbers nothing | Stricter: no doubt excuses a tear. |
+| `markers_that_nothing_tells_apart_are_all_copied` | Every seed's planned promotion, which must end and leave nothing behind | |
+| The planted bug `commit-is-safe-after-a-second` | `cut-reads-commits-last` | No commit is kept apart as safe. |
+| The cases' `committed_values` | It reads from the log's start, and no longer asks for the offset of a group that has none. | On a mirrored topic that question waits for a cut. |
