@@ -47,4 +47,3 @@ pub type Outline = BTreeMap<Uuid, i32>;
 fn places(outline: &Outline) -> impl Iterator<Item = Place> {
     outline.iter().flat_map(|(&topic, &partitions)| (0..partitions).map(move |index| Place { topic, index }))
 }
-

@@ -13,7 +13,14 @@ const TAILS: Tails = Tails { copy_start: 0, copy_end: 10, stage_start: 0, stage_
 
 /// Its one copy has the source's end, which was read in the leader epoch 7.
 fn waiting_writer() -> Writer {
-    let copy = Copy { id: Uuid::max(), source: PLACE.topic, partitions: 1, has_stage: false, cut: None, has_elder: false };
+    let copy = Copy {
+        id: Uuid::max(),
+        source: PLACE.topic,
+        partitions: 1,
+        has_stage: false,
+        cut: None,
+        has_elder: false,
+    };
     let mut writer = Writer::new(Term(1), Default::default(), vec![copy], Default::default(), Offsets::new());
     let outline = Outline::from([(PLACE.topic, 1)]);
     writer.handle_attached(PLACE, TAILS);
@@ -54,7 +61,12 @@ fn a_partition_that_is_attached_anew_voids_the_cut() {
 fn only_a_commit_marker_beyond_its_producers_bound_becomes_an_abort() {
     let cut = CutPart { bounds: vec![Bound { before: 5, producers: vec![(2, 9)] }], ..CutPart::default() };
     let commits = |id, offset| {
-        let marker = Marker { producer: ProducerEpoch { id, epoch: 3 }, number: 4, commits: true, coordinator_epoch: 1 };
+        let marker = Marker {
+            producer: ProducerEpoch { id, epoch: 3 },
+            number: 4,
+            commits: true,
+            coordinator_epoch: 1,
+        };
         let settled = settle(marker_batch(marker, 99).place(offset, LeaderEpoch(1)), Some(&cut), 0);
         let found = marker_of(&settled).unwrap();
         assert_eq!((settled.header().base_offset(), found.producer), (offset, marker.producer));
@@ -65,7 +77,9 @@ fn only_a_commit_marker_beyond_its_producers_bound_becomes_an_abort() {
 
 #[test]
 fn a_displaced_mirror_waits_until_its_rival_has_ended_or_is_silent() {
-    let held = |noted| [(Term(2), Tenure { purpose: Purpose::Mirror, serial: 0, noted, cut: None, done: None })].into();
+    let held = |noted| {
+        [(Term(2), Tenure { purpose: Purpose::Mirror, serial: 0, noted, cut: None, done: None })].into()
+    };
     let mut rivals = Rivals::default();
     let looks = [(0, 1), (9, 1), (10, 2), (19, 2), (20, 2)];
     let verdicts = looks.map(|(second, noted)| rivals.have_left(Duration::from_secs(second), held(noted)));

@@ -1,7 +1,7 @@
 //! One cluster that follows another.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use shoal_cuts::Rivals;
-use shoal_metadata::Purpose;
 use shoal_metadata::words::number;
+use shoal_metadata::{Purpose, Tenure, Term};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
@@ -116,65 +116,55 @@ impl Mirror {
         if !plan.is_resumed {
             plan.preview.refuse_obstacles()?;
         }
-        let (target, copies) = (self.target.clone(), RefCell::new(copies_of(&plan)));
-        // Only the target is asked, since the source may be gone for good.
-        let is_over = async || {
-            let (ours, all) = (copies.borrow().clone(), target.mirrors().await.unwrap_or_default());
-            let promoted = all.values().filter(|it| it.mirror.is_promoted && ours.contains(&it.id));
-            !ours.is_empty() && promoted.count() == ours.len()
-        };
+        if plan.preview.topics > 0 && plan.preview.topics == plan.preview.promoted_topics {
+            return Ok(());
+        }
+        let followed = Followed { target: self.target.clone(), copies: RefCell::default() };
+        followed.update(&plan);
         let watching = async {
-            while !is_over().await {
+            while !followed.are_promoted().await {
                 sleep(BETWEEN_LOOKS).await;
             }
         };
         tokio::select! {
-            biased;
             () = watching => Ok(()),
-            failure = self.take_terms(plan, &copies, &report) => Err(failure),
+            outcome = self.take_terms(plan, &followed, &report) => outcome,
         }
     }
 
-    /// Follows the source in one term after another, and keeps `copies` up to date. It ends only if the first cannot begin.
-    async fn take_terms(
-        &mut self,
-        plan: Plan,
-        copies: &RefCell<BTreeSet<Uuid>>,
-        report: &impl Fn(News),
-    ) -> anyhow::Error {
+    /// Follows the source in one term after another.
+    async fn take_terms(&self, plan: Plan, followed: &Followed, report: &impl Fn(News)) -> Result<()> {
         let told = plan.preview.obstacles.iter().chain(&plan.preview.differences).cloned().collect();
         // A mirror that starts takes the place of another at once, since that one has most likely been killed.
-        let holders = plan.target.holders(&copies_of(&plan));
-        let mut first_plan = holders.values().all(|it| it.purpose == Purpose::Mirror).then_some(plan);
-        let mut warnings = Warnings::default();
+        let is_free =
+            plan.target.holders(&followed.copies.borrow()).values().all(|it| it.purpose == Purpose::Mirror);
+        let (mut first_plan, mut warnings) = (is_free.then_some(plan), Warnings::default());
         loop {
             let session = match first_plan.take() {
                 Some(plan) => match Session::begin(self, &plan, Purpose::Mirror).await {
-                    Err(error) if !plan.is_resumed => return error,
+                    Err(error) if followed.holders().await?.is_empty() => return Err(error),
                     session => session,
                 },
                 None => {
-                    self.await_rivals(copies.borrow().clone()).await;
-                    async {
-                        Session::begin(
-                            self,
-                            &self.writing_to(self.target.clone()).look().await?.1,
-                            Purpose::Mirror,
-                        )
-                        .await
+                    followed.await_rivals().await;
+                    let looked = self.writing_to(self.target.clone()).look().await;
+                    // The source may be back, with topics and rights that a promoted cluster must not get.
+                    if followed.are_promoted().await {
+                        return Ok(());
                     }
-                    .await
+                    async { Session::begin(self, &looked?.1, Purpose::Mirror).await }.await
                 }
             };
             let failure = match session {
                 Ok(session) => {
                     warnings = Warnings::default();
                     let report = |news| {
-                        copies.replace(copies_of(&session.last_plan()));
+                        followed.update(&session.last_plan());
                         report(news);
                     };
-                    copies.replace(copies_of(&session.last_plan()));
+                    followed.update(&session.last_plan());
                     _ = session.run(async { Ok(session.follow(&told, &report).await) }).await;
+                    session.target.end_term().await;
                     format!(
                         "{DISPLACED}; this mirror goes on once that has ended or has been silent for {:?}",
                         Rivals::SILENCE
@@ -182,26 +172,43 @@ impl Mirror {
                 }
                 Err(error) => format!("{error:#}"),
             };
-            sleep(BETWEEN_LOOKS).await;
             warnings.replace([failure], report);
-        }
-    }
-
-    async fn await_rivals(&self, copies: BTreeSet<Uuid>) {
-        let (began, mut rivals) = (Instant::now(), Rivals::default());
-        while !self
-            .target
-            .mirrored()
-            .await
-            .is_ok_and(|it| rivals.have_left(began.elapsed(), it.holders(&copies)))
-        {
-            sleep(BETWEEN_LOOKS / 4).await;
+            sleep(BETWEEN_LOOKS).await;
         }
     }
 }
 
-fn copies_of(plan: &Plan) -> BTreeSet<Uuid> {
-    plan.copies.values().map(|(_, copy)| copy.id).collect()
+/// The copies that a mirror has last followed. Only the target is asked about them, since the source may be gone for good.
+struct Followed {
+    target: Arc<Cluster>,
+    copies: RefCell<BTreeSet<Uuid>>,
+}
+
+impl Followed {
+    fn update(&self, plan: &Plan) {
+        let mirrored = plan.copies.values().filter(|(_, copy)| !copy.mirror.is_promoted);
+        let copies = BTreeSet::from_iter(mirrored.map(|(_, copy)| copy.id));
+        if !copies.is_empty() {
+            self.copies.replace(copies);
+        }
+    }
+
+    async fn are_promoted(&self) -> bool {
+        let (all, ours) = (self.target.mirrors().await.unwrap_or_default(), self.copies.borrow());
+        let promoted = all.values().filter(|it| it.mirror.is_promoted && ours.contains(&it.id));
+        !ours.is_empty() && promoted.count() == ours.len()
+    }
+
+    async fn holders(&self) -> Result<BTreeMap<Term, Tenure>> {
+        Ok(self.target.mirrored().await?.holders(&self.copies.borrow()))
+    }
+
+    async fn await_rivals(&self) {
+        let (began, mut rivals) = (Instant::now(), Rivals::default());
+        while !self.holders().await.is_ok_and(|terms| rivals.have_left(began.elapsed(), terms)) {
+            sleep(BETWEEN_LOOKS / 2).await;
+        }
+    }
 }
 
 /// Those that hold now. Each is told once, when it arises.

@@ -1,12 +1,15 @@
 """Transactions are whole at a standby."""
 
+import json
 import os
 import random
 import re
+import socket
 import subprocess
 import threading
 import time
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 from confluent_kafka import Consumer, Producer, TopicPartition
@@ -19,7 +22,7 @@ from support.stories import await_a_cut
 from support.groups import committed
 from support.commands import addresses, do, put_lines, said, status
 from support.disks import push_out_of_memory
-from support.kafka import KAFKA, add_kafka_broker, start_kafka
+from support.kafka import KAFKA, PROPERTIES, add_kafka_broker, start_kafka
 from support.network import drop_large
 from support.placement import move
 from support.requests import read_until
@@ -213,6 +216,46 @@ def busy_standby_of_kafka_has_whole_transactions(cluster):
     """X1, M6. Likewise from Kafka, whose markers have no numbers."""
     start_kafka(cluster), cluster.grow(3)
     return next(filter(None, (unless_promoted_whole(KAFKA, cluster, turn) for turn in range(4))), None)
+
+
+def serve_from_afar(port, to, delay):
+    """A proxy on Kafka's host, which holds everything back for so many seconds each way."""
+
+    def pump(ours, theirs):
+        with suppress(OSError), theirs:
+            while data := ours.recv(1 << 22):
+                time.sleep(delay), theirs.sendall(data)
+
+    def accept(listener):
+        while client := listener.accept()[0]:
+            server = socket.create_connection((host(9), to))
+            for ends in (client, server), (server, client):
+                threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    threading.Thread(target=accept, args=[socket.create_server((host(9), port))], daemon=True).start()
+
+
+@case
+def restless_producer_of_kafka_stops_cuts(cluster):
+    """A limit. librdkafka commits without a pause, and the mirror is half a second away. A cut comes once the producer rests."""
+    near, far = f"PLAINTEXT://{host(9)}:9092", f"FAR://{host(9)}"
+    listeners = (
+        f"listeners={near},{far}:9094,CONTROLLER://{host(9)}:9093\nadvertised.listeners={near},{far}:9194\n"
+        "listener.security.protocol.map=PLAINTEXT:PLAINTEXT,FAR:PLAINTEXT,CONTROLLER:PLAINTEXT\n"
+    )
+    admin, stop = start_kafka(cluster, PROPERTIES + listeners), threading.Event()
+    admin.create_topics([NewTopic("t", 6)])["t"].result(), cluster.grow(3), serve_from_afar(9194, 9094, 0.25)
+    (writer := threading.Thread(target=transact, args=(KAFKA, "a", "t", stop))).start()
+    cut = lambda: json.loads(do(cluster, "mirror status --json"))[0]["cut_unix_ms"]  # noqa: E731
+    is_named = lambda: "has been committing in every round" in (cluster.folder / "mirror.log").read_text()  # noqa: E731
+    try:
+        assert until(60, lambda: len(everything(KAFKA, "t")) > 0), "nothing is written"
+        mirror(f"{host(9)}:9194", cluster)
+        if not until(90, is_named) or cut():
+            return f"the last cut is {cut()}, and the mirror says: {(cluster.folder / 'mirror.log').read_text()[-300:]}"
+    finally:
+        stop.set(), writer.join()
+    return not until(60, cut) and "no cut comes, though the producer rests"
 
 
 @case

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::Cluster;
 use crate::ends::Key;
 
-/// A silent broker must not hold up the others' producers.
+/// A round with a silent broker ends, and another begins with the brokers that are left.
 const ASKING: Duration = Duration::from_secs(2);
 
 /// What earlier rounds have learnt. With it a round's question takes one round trip, so more producers are still throughout.
@@ -79,8 +79,11 @@ impl Cluster {
         let calls =
             brokers.iter().map(|&it| timeout(ASKING, self.client.call_once(Target::Broker(it), &request)));
         let (mut undecided, mut committing) = (Undecided::default(), BTreeSet::new());
-        for response in join_all(calls).await.into_iter().flatten().flatten().filter(|it| it.error_code == 0)
-        {
+        for response in join_all(calls).await {
+            // It may have succeeded a coordinator that still says what it knew.
+            let Some(response) = response.ok().and_then(Result::ok).filter(|it| it.error_code == 0) else {
+                return Undecided::default();
+            };
             let tags = &response.unknown_tagged_fields;
             let hides_commits = tags.contains_key(&UNLISTED_TAG) && !tags.contains_key(&MIRROR_TAG);
             undecided.hides_commits |= hides_commits;
@@ -90,7 +93,6 @@ impl Cluster {
                     .insert(it.producer_id.0);
             }
         }
-        // A deposed coordinator may still list a producer.
         Undecided { producers: &undecided.producers - &committing, ..undecided }
     }
 }

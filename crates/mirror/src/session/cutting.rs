@@ -10,8 +10,8 @@ use shoal_cuts::{Answer, Awaited, Compaction, End, Place, Step, Survey};
 use shoal_metadata::Purpose;
 use tokio::time::{Instant, sleep};
 
-use super::Session;
 use super::intake::place_of;
+use super::{BETWEEN_PLANS, Session};
 use crate::catalog::Topic;
 use crate::cluster::Coordinators;
 use crate::commits::{self, Groups, ends_of};
@@ -190,8 +190,15 @@ impl Session {
                 sleep(BACKOFF).await;
             }
         };
+        let planning = async {
+            loop {
+                sleep(BETWEEN_PLANS).await;
+                _ = self.plan_if_due().await;
+            }
+        };
         tokio::select! {
             () = catching_up => Ok(()),
+            never = planning => never,
             () = self.await_standstill() => bail!("{}", self.obstacle()),
         }
     }

@@ -7,12 +7,11 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::{Cutting, Session};
+use super::{BETWEEN_PLANS, Cutting, Session};
 use crate::flow::LASTING;
 use crate::mirror::{News, Warnings};
 
 const BETWEEN_REPORTS: Duration = Duration::from_millis(500);
-const BETWEEN_PLANS: Duration = Duration::from_secs(2);
 const BETWEEN_CUTS: Duration = Duration::from_millis(800);
 /// After a cut that was void.
 const SOON: Duration = Duration::from_millis(100);
@@ -50,7 +49,6 @@ impl Session {
                 pace.rest().await;
             }
         };
-        // Configs, rights and new topics do not wait for a cut that is stuck.
         let planning = async {
             let (mut warnings, mut pace) = (Warnings(told.clone()), Pace::new(BETWEEN_PLANS));
             let mut failure = None;
@@ -59,10 +57,7 @@ impl Session {
                 let found = plan.preview.obstacles.iter().chain(&plan.preview.differences).cloned();
                 warnings.replace(found.chain(failure), report);
                 pace.rest().await;
-                let is_due = self.plan.borrow().1.elapsed() >= BETWEEN_PLANS
-                    && last_cut.get().elapsed() >= BETWEEN_PLANS;
-                failure =
-                    if is_due { self.plan().await.err().map(|error| format!("{error:#}")) } else { None };
+                failure = self.plan_if_due().await.err().map(|error| format!("{error:#}"));
             }
         };
         // After a cut the copies have passed their gaps, and have the tombstones that were made up for those.

@@ -35,6 +35,7 @@ use crate::verify::audit;
 
 /// A rival takes over after five times as long.
 const BETWEEN_BEATS: Duration = Duration::from_secs(2);
+const BETWEEN_PLANS: Duration = Duration::from_secs(2);
 pub(crate) const DISPLACED: &str = "another mirror, restore or promotion has taken these topics over";
 
 pub(crate) struct Session {
@@ -66,7 +67,13 @@ impl Session {
         let target = mirror.target.take_term(purpose, &Vec::from_iter(plan.held().map(|it| it.0.id))).await?;
         let (source, selection) = (mirror.source.clone(), mirror.planner.options.selection.clone());
         let mut planning = mirror.writing_to(target.clone());
-        let plan = planning.follow_configs().await?;
+        let plan = match planning.follow_configs().await {
+            Ok(plan) => plan,
+            Err(error) => {
+                target.end_term().await;
+                return Err(error);
+            }
+        };
 
         // A partition whose end is not told only loses its first copy's way past the stage.
         let keys = plan.mirrored();
@@ -100,6 +107,12 @@ impl Session {
     pub async fn plan(&self) -> Result<Rc<Plan>> {
         let mut planning = self.planning.lock().await;
         Ok(self.adopt(planning.follow_configs().await?).await)
+    }
+
+    /// Configs, rights and new topics do not wait for a cut that is stuck.
+    async fn plan_if_due(&self) -> Result<()> {
+        let is_due = self.plan.borrow().1.elapsed() >= BETWEEN_PLANS;
+        if is_due { self.plan().await.map(drop) } else { Ok(()) }
     }
 
     pub fn last_plan(&self) -> Rc<Plan> {
