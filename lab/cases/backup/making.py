@@ -86,7 +86,9 @@ def backup_amid_a_restore_takes_the_place_of_the_whole_topic(cluster):
     cluster.grow(3), cluster.create("t"), pad(cluster, "t", 1000)
     do(cluster, backup := f"backup --to {cluster.folder}/backups --keep 48"), do(cluster, "topic delete t --yes")
     do(cluster, "quota set --for-client * --produce 1000000")
-    running = start_command(cluster, restore := f"restore --consumers-restarted --from {cluster.folder}/backups --topics t")
+    running = start_command(
+        cluster, restore := f"restore --consumers-restarted --from {cluster.folder}/backups --topics t"
+    )
     time.sleep(4), running.kill()
     assert running.wait() != 0, "the restore was too quick"
     do(cluster, "quota set --for-client * --produce 1000000000")

@@ -61,7 +61,10 @@ def restore_cannot_be_run_again_after_its_last_step(cluster):
     FAULT or writer.commit_transaction(20)
     do(cluster, f"backup --to {(store := cluster.folder / 'backups')}")
     second = second_cluster(cluster)
-    running, log = start_command(second, f"restore --consumers-restarted --from {store}"), open(second.folder / f"{second.controller()}.log")
+    running, log = (
+        start_command(second, f"restore --consumers-restarted --from {store}"),
+        open(second.folder / f"{second.controller()}.log"),
+    )
     while "is promoted" not in log.read() and running.poll() is None:
         time.sleep(0.001)
     running.kill(), time.sleep(10)
@@ -155,7 +158,9 @@ def large_group_cannot_be_restored(cluster):
     cluster.size = 0
     cluster.grow(1)
     for _ in range(2):
-        if (restored := cluster.cli(f"restore --consumers-restarted --from {cluster.folder}/backups", seconds=90)).returncode == 0:
+        if (
+            restored := cluster.cli(f"restore --consumers-restarted --from {cluster.folder}/backups", seconds=90)
+        ).returncode == 0:
             return None
     error = send(connect(1), batch_of([(None, b"after")]))
     return f"two restores failed ({restored.stderr.strip().splitlines()[-1]}), and a write gets error {error}"
@@ -210,7 +215,10 @@ def restore_compacts_held_input(cluster):
 def restore_brings_back_access(cluster):
     """M5. Users with their passwords, ACLs, quotas, settings and a commit."""
     store = cluster.folder / "backups"
-    copy = lambda second: (do(cluster, f"backup --to {store}"), do(second, f"restore --consumers-restarted --from {store}"))  # noqa: E731
+    copy = lambda second: (
+        do(cluster, f"backup --to {store}"),
+        do(second, f"restore --consumers-restarted --from {store}"),
+    )  # noqa: E731
     return access_follows(cluster, copy, ["user list", "acl list", "quota list", "settings"])
 
 
@@ -250,7 +258,10 @@ def restored_producers_hinder_no_new_one(cluster):
             writer.produce("t", "same", timestamp=stamp), writer.flush(20)
 
     write_twenty(cluster), do(cluster, f"backup --to {cluster.folder}/backups")
-    do(second := second_cluster(cluster), f"restore --consumers-restarted --from {cluster.folder}/backups"), write_twenty(second)
+    (
+        do(second := second_cluster(cluster), f"restore --consumers-restarted --from {cluster.folder}/backups"),
+        write_twenty(second),
+    )
     return unless_read(second, "t", ["same"] * 40)
 
 

@@ -18,6 +18,7 @@ use super::inheriting::grow;
 use super::manifest::Manifest;
 use super::records::Records;
 use super::sifting::sift;
+use super::standby::Standby;
 use super::unmarked::Stable;
 use crate::catalog::{Catalog, Outline, Selection, Topic};
 use crate::cluster::Cluster;
@@ -80,6 +81,7 @@ impl<R: FnMut(News)> Making<'_, R> {
     async fn attempt(&mut self, catalog: Catalog) -> Result<bool> {
         let (source, selection) = (self.source, self.selection);
         let (plain, keys) = (keys_of(&catalog, |topic| !topic.is_compacted()), keys_of(&catalog, |_| true));
+        Standby::read(source, selection).await?;
         self.backup.manifest().follow(catalog.clone())?;
         // Compacted topics come late, so that they are seldom read for longer than a tombstone lives.
         let ends = BTreeMap::from_iter(plain.iter().zip(source.ends(&plain).await?));
@@ -94,17 +96,18 @@ impl<R: FnMut(News)> Making<'_, R> {
 
         let deletions = source.deletions(&keys).await?;
         self.flow.repeat(&deletions);
-        anyhow::ensure!(
-            source.upstream(selection).await?.parts.is_empty(),
-            "a standby cannot be backed up yet"
-        );
+        let earlier = Standby::read(source, selection).await?;
         let holding = source.holding_topics().await?;
         let stable = Stable::read(source, self.backup, &keys).await?;
         let cutting = Instant::now();
         let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
         let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
         let rest = if is_whole { Duration::ZERO } else { REST * cutting.elapsed() };
-        let (later, ()) = tokio::try_join!(source.catalog(selection, false), self.copy(&keys, &ends))?;
+        let (later, standby, ()) = tokio::try_join!(
+            source.catalog(selection, false),
+            Standby::read(source, selection),
+            self.copy(&keys, &ends)
+        )?;
         self.gather_doubts(&later);
         let overtaking = self.flow.overtaking_deletions();
         let is_overtaken = overtaking.go_beyond(&deletions);
@@ -114,6 +117,10 @@ impl<R: FnMut(News)> Making<'_, R> {
             self.copy(&keys, &ends).await?;
         }
         let unmarked = stable.unmarked(source, self.backup).await?;
+        let report = |progress| (self.report)(News::Progress(progress));
+        let has_stages = standby
+            .add_stages(source, selection, self.backup, keys.iter().cloned().zip(ends.clone()), report)
+            .await?;
         {
             let mut manifest = self.backup.manifest();
             let has_overrun = keys.iter().zip(ends).any(|(key, end)| manifest.log(key).bounds.end != end);
@@ -124,8 +131,16 @@ impl<R: FnMut(News)> Making<'_, R> {
                     log.open_transactions().filter(|it| unmarked.contains(&(key.clone(), it.producer.id)));
                 log.committed = committed.map(|it| (it.producer.id, it.producer.epoch)).collect();
             }
-            manifest.flaws = is_overtaken.then(|| OVERTAKEN.into()).into_iter().collect();
+            let inherited = standby
+                .verdict
+                .objections
+                .iter()
+                .map(|flaw| format!("its cluster is a standby, where {flaw}"));
+            manifest.flaws = inherited.chain(is_overtaken.then(|| OVERTAKEN.into())).collect();
+            manifest.cut_unix_ms = earlier.verdict.unix_ms;
             manifest.may_be_torn = !is_whole
+                || !has_stages
+                || !standby.has_the_topics_of(&earlier)
                 || has_grown
                 || has_overrun
                 || !self.doubted.is_empty()
@@ -186,7 +201,9 @@ impl Manifest {
         for (name, topic) in &topics {
             grow(self.logs.entry(name.clone()).or_default(), name, topic)?;
         }
-        self.logs.values_mut().flatten().for_each(|log| log.committed.clear());
+        for log in self.logs.values_mut().flatten() {
+            (log.committed, log.stage, log.bound) = Default::default();
+        }
         self.catalog.topics = topics;
         Ok(())
     }
