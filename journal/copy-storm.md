@@ -32,7 +32,7 @@ The seed fixes the schedule, and not the interleaving.
 |---|---|
 | 1 | `target-forgets-copied-rights` |
 | 2 | `mirror-deletes-promoted-records` |
-| 3 | `commit-is-safe-after-a-second`, `purged-marker-leaves-no-outcome` |
+| 3 | `commit-is-safe-after-a-second` (gone with [the cuts](mirror-cuts.md)), `purged-marker-leaves-no-outcome` |
 | 4 | `flawed-copy-only-warns` |
 
 Two of its first four seeds showed [promote-forgets-a-flaw-once-compaction-ends](bugs/promote-forgets-a-flaw-once-compaction-ends.md), and the fifth [single-copy-stalls-behind-a-deletion](bugs/single-copy-stalls-behind-a-deletion.md). A run takes 85 to 130 s on a busy machine.

@@ -60,11 +60,15 @@ Then 20,000 seeds kept the promise.
 
 The first version of the model proved nothing: its source was so fast, and its requests failed so often, that hardly a cut was done before the faults ended. The marks showed that.
 
-PLANTED
+The seeds catch all 18 bugs that `testing/planted` has for `crates/cuts`, and 15 of them within the first 30 seeds. The slowest is
+`new-partition-hides-no-producer`, at seed 552.
 
 The model's brokers are its own, so the faults of terms and serials that the check planted are caught by [the brokers' tests](mirror-terms.md). Its source never loses records, and its answers are current.
 
 ## What it costs
+
+One run each of a build for development, between two clusters of three brokers on a busy machine: a new mirror of a small topic had its first cut after 0.14 s. With 2,024 idle partitions the last cut was at most 0.8 s old, and the mirror
+used 6% of a core. A backlog of 400 MB in 200 transactions went through the stages in 3.2 s.
 
 - A transactional topic is written twice, and a transaction is seen about a second later.
 - One partition that is stuck, or one topic that was made again at the source, stops all commit markers. In 0.4.0 the second stopped only the safe commits.

@@ -85,19 +85,10 @@ pub struct Position {
 impl Client {
     /// Every group, or the one `named`.
     pub async fn groups(&self, named: Option<&str>) -> Result<Groups> {
-        self.list_groups(named, false).await
-    }
-
-    /// Every group, with the commits in mirrored topics whose output has been copied.
-    pub async fn safe_groups(&self) -> Result<Groups> {
-        self.list_groups(None, true).await
-    }
-
-    async fn list_groups(&self, named: Option<&str>, only_safe: bool) -> Result<Groups> {
         let mut calls = JoinSet::new();
         for broker in self.metadata(Some(&[])).await?.brokers {
             let (client, named, id) = (self.clone(), named.map(str::to_owned), broker.node_id);
-            calls.spawn(async move { (id, client.groups_at(id, named, only_safe).await) });
+            calls.spawn(async move { (id, client.groups_at(id, named).await) });
         }
         let (mut groups, mut asked) = (Groups::default(), BTreeSet::new());
         let mut unlisted = u64::MAX;
@@ -134,7 +125,7 @@ impl Client {
 
     /// Those that one broker coordinates.
     pub async fn groups_of(&self, broker: BrokerId) -> Result<Vec<Group>> {
-        let mut groups = self.groups_at(broker, None, false).await?.0.found;
+        let mut groups = self.groups_at(broker, None).await?.0.found;
         self.measure(&mut groups).await?;
         Ok(groups)
     }
@@ -167,12 +158,7 @@ impl Client {
     }
 
     /// Also gives what the list does not cover: see [`UNLISTED_TAG`]. A broker of an earlier version does not say.
-    async fn groups_at(
-        &self,
-        broker: BrokerId,
-        named: Option<String>,
-        only_safe: bool,
-    ) -> Result<(Groups, u64)> {
+    async fn groups_at(&self, broker: BrokerId, named: Option<String>) -> Result<(Groups, u64)> {
         let there = Target::Broker(broker);
         let name = named.clone().filter(|name| name.len() <= LONGEST_NAME).unwrap_or_default();
         let request = ListGroupsRequest::default().with_unknown_tagged_field(UNLISTED_TAG, name.into());
@@ -183,7 +169,7 @@ impl Client {
         let (mut groups, mut left) = (Groups::default(), listed.groups);
         while !left.is_empty() {
             let some = left.split_off(left.len().saturating_sub(GROUPS_A_REQUEST));
-            left.extend(self.describe_groups(broker, some, only_safe, &mut groups).await?);
+            left.extend(self.describe_groups(broker, some, &mut groups).await?);
         }
         Ok((groups, unlisted))
     }
@@ -193,7 +179,6 @@ impl Client {
         &self,
         broker: BrokerId,
         mut listed: Vec<ListedGroup>,
-        only_safe: bool,
         groups: &mut Groups,
     ) -> Result<Vec<ListedGroup>> {
         let there = Target::Broker(broker);
@@ -210,7 +195,7 @@ impl Client {
         let everything = |id| OffsetFetchRequestGroup::default().with_group_id(id).with_topics(None);
         let request = OffsetFetchRequest::default()
             .with_groups(ids.into_iter().map(everything).collect())
-            .with_unknown_tagged_field(shoal_status::MIRROR_TAG, vec![only_safe.into()].into());
+            .with_unknown_tagged_field(shoal_status::MIRROR_TAG, vec![0].into());
         let committed = self.call_once(there, &request).await?;
 
         let (mut forbidden, mut refused) = (BTreeSet::new(), BTreeMap::new());

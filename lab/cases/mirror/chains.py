@@ -14,7 +14,7 @@ from support.kafka import KAFKA, start_kafka
 from support.rig import FAULT, Cluster, case, host
 from support.standbys import mirror, second_cluster
 from support.stock_clients import EAGER, last_values, servers
-from support.stories import output_lags
+from support.stories import await_a_cut, output_lags
 from support.transactions import transact
 
 
@@ -31,11 +31,12 @@ def copy_of_a_standby_of_kafka_fails(cluster):
     [it.start() for it in writers]
     try:
         assert until(60, lambda: len(cluster.read("t")) > 100)
+        await_a_cut(cluster)
         FAULT or (stop.set(), time.sleep(5))
         done = [second.cli(f"mirror --once --from {addresses(cluster)}") for _ in range(3)]
     finally:
         stop.set(), [it.join() for it in writers]
-    return (bad := [it for it in done if it.returncode]) and f"{len(bad)} of 3 fail: {said(bad[0])}"
+    return (bad := [it for it in done if it.returncode]) and f"{len(bad)} of 3 fail: {bad[0].stderr}"
 
 
 @case(ci=True)

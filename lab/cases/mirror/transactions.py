@@ -15,7 +15,7 @@ from pathlib import Path
 from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from shoal_rig.codec import CONTROL, about, pack
-from shoal_rig.shell import until
+from shoal_rig.shell import sh, until
 from support.standbys import force
 from support.standbys import take_over
 from support.stories import await_a_cut
@@ -167,13 +167,11 @@ def kafkas_older_markers_are_tied_by_clocks(cluster):
         begin(writer, "small", "t"), writer.produce("u", "x" * size), writer.commit_transaction(20), time.sleep(1)
     drop_large(f"ip daddr {host(2)} tcp dport 9092")
     running = mirror(source, cluster)
-    time.sleep(8), running.kill()
+    time.sleep(8), running.kill(), sh("nft flush ruleset")
     done = force(cluster)
     time.sleep(6)
     t, u = (len(committed_values(cluster, it)) for it in "tu")
-    return (
-        t != u or done.returncode
-    ) and f"a transaction is torn: t has {t} and u has {u}, and the promotion ends with {done.returncode}"
+    return (t != u or done.returncode) and f"t has {t} and u has {u}, and the promotion says: {said(done)}"
 
 
 def unless_promoted_whole(source, second, turn):

@@ -1,5 +1,6 @@
 """Mirrors that run on after a promotion, or beside another."""
 
+import json
 import os
 import signal
 import subprocess
@@ -11,6 +12,7 @@ from shoal_rig.shell import sh, until
 from support.standbys import force
 from support.standbys import take_over
 from support.commands import PASSWORD, addresses, do, put_lines, said
+from support.groups import committed
 from support.logins import enter, log_in
 from support.rig import FAULT, case, host
 from support.standbys import access, mirror, second_cluster
@@ -39,6 +41,7 @@ def old_mirror_deletes_the_promoted_standbys_records(cluster):
             line, stdout=open(cluster.folder / "mirror.log", "a"), stderr=subprocess.STDOUT, group=4242
         )
         assert until(30, lambda: len(second.read(topic)) == 10), "nothing is copied"
+        committed(servers(second), topic)  # It waits for a cut.
         chain = "add table ip cases; add chain ip cases out { type filter hook output priority 0; }"
         sh(f"nft '{chain}; add rule ip cases out meta skgid 4242 ip daddr {{ {sites} }} drop'"), time.sleep(1)
         for _ in range(50):
@@ -82,6 +85,7 @@ def locked_standby(cluster):
     second = second_cluster(cluster)
     running = mirror(addresses(cluster), second)
     assert until(30, lambda: len(second.read("t")) == 10 and "billing" in do(second, "acl list")), "nothing is copied"
+    assert until(30, lambda: json.loads(do(second, "mirror status --json"))[0]["cut_unix_ms"]), "no cut is done"
     cluster.end(1, 2, 3), take_over(second)
     # "The mirror ends by itself once all its topics are promoted."
     FAULT or running.kill()
