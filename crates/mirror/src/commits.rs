@@ -105,14 +105,6 @@ pub fn lacking(source: &Groups, target: &Groups, ends: &Ends) -> Groups {
     })
 }
 
-/// What takes the commits that lie beyond these ends back to them.
-pub fn taken_back(groups: &Groups, ends: &Ends) -> Groups {
-    select(groups, |_, topic, index, commit| {
-        let offset = end_in(ends, topic, index).filter(|&end| end < commit.offset)?;
-        Some(Commit { offset, ..commit.clone() })
-    })
-}
-
 /// The removals of copied commits that the source lacks. A group that has moved keeps its own, whatever becomes of it there.
 pub fn surplus(source: &Groups, target: &Groups, ends: &Ends) -> Groups {
     let mut surplus = select(target, |name, topic, index, commit| {

@@ -227,7 +227,7 @@ def promote_forgets_a_flaw_once_compaction_ends(cluster):
     second.cli(copy)
     FAULT and do(cluster, "topic set t cleanup.policy=delete")
     done = second.cli(f"mirror promote --from {addresses(cluster)}")
-    return done.returncode == 0 and has_the_key(second) and f"the deleted key is back: {said(done)}"
+    return done.returncode == 0 and b"gone" in last_values(second, "t") and f"the deleted key is back: {said(done)}"
 
 
 @case

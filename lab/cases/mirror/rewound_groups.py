@@ -1,6 +1,5 @@
 """Groups that go back, or are reset or deleted, at the source."""
 
-import json
 import threading
 import time
 
@@ -8,6 +7,7 @@ from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import AdminClient
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
+from support.standbys import time_of_cut
 from support.standbys import force
 from support.standbys import take_over
 from support.stories import unless_redone_without_a_cut
@@ -119,14 +119,14 @@ def go_back_and_work(cluster, is_cut_between):
     """A group at 500 begins again, and makes 100 invoices, which lag. Gives the standby and the time of the seek."""
     running, second, far = safe_at_500(cluster)
     running.kill(), commit(servers(cluster), 0)
-    sought_ms = time.time() * 1000
+    sought = time.time()
     is_cut_between and do(second, f"mirror --once --from {addresses(cluster)}")
     lag_from(far)
     assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
     commit(servers(cluster), 100)
     running = mirror(addresses(cluster), second)
     time.sleep(8), running.kill(), cluster.end(1, 2, 3, 4)
-    return second, sought_ms
+    return second, sought
 
 
 @case(ci=True)
@@ -139,10 +139,10 @@ def safe_commit_of_a_group_that_went_back(cluster):
 @case(ci=True)
 def seek_after_the_last_cut_is_lost(cluster):
     """M6. The seek comes after the last cut. The group stands as it did then, and the promotion names a time before the seek."""
-    second, sought_ms = go_back_and_work(cluster, is_cut_between=False)
-    told = json.loads(take_over(second, "--json").stdout)
-    if told["as_of_unix_ms"] >= sought_ms or committed(servers(second))[0] != 500:
-        return f"the seek was at {sought_ms:.0f}, and the promotion says {told}"
+    second, sought = go_back_and_work(cluster, is_cut_between=False)
+    named, found = time_of_cut(take_over(second).stderr), committed(servers(second))[0]
+    if named >= sought or found != 500:
+        return f"the group is at {found}, and the promotion names a time {named - sought:.1f} s after the seek"
 
 
 @case(ci=True)

@@ -23,7 +23,7 @@ from support.copy_load import KEYED, PARTITIONS, TIERED, TOPICS, Load, bounds, c
 from support.logins import as_user, lock
 from support.machines import found_anew
 from support.rig import FAULT, HERE, case, host
-from support.standbys import second_cluster
+from support.standbys import time_of_cut, second_cluster
 
 ANY = -1
 SOURCE, STANDBY = (",".join(f"{host(it)}:9092" for it in brokers) for brokers in ((1, 2, 3), (7, 8, 9)))
@@ -305,11 +305,9 @@ class Storm:
         lagging = Tool(self.source, MIRROR, failing=DELETE_RECORDS)
         time.sleep(3), lagging.set_trap(failing=DELETE_RECORDS | PRODUCE), time.sleep(4), lagging.kill()
         self.back_up(STANDBY)
-        tool = self.see_through(f"{MIRROR} promote --force --yes --consumers-restarted --json", 80)
+        tool = self.see_through(f"{MIRROR} promote --force --yes --consumers-restarted", 80)
         self.load.stop()
-        cut_time = (
-            int(re.search(r'"as_of_unix_ms": ?(\d+)', tool.log.read_text())[1]) / 1000 - time.time() + time.monotonic()
-        )
+        cut_time = time_of_cut(tool.log.read_text()) - time.time() + time.monotonic()
         refuse(
             "after the forced promotion", ["its cut is older than the last whole copy"] * (cut_time < self.caught_up)
         )

@@ -2,9 +2,11 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 from contextlib import suppress
+from datetime import datetime
 
 from confluent_kafka import KafkaException
 from shoal_rig.broker import join_list
@@ -45,6 +47,11 @@ def take_over(site, flags=""):
     """One that must succeed."""
     assert (done := force(site, flags)).returncode == 0, said(done)
     return done
+
+
+def time_of_cut(told):
+    """The Unix time that a forced promotion has printed."""
+    return datetime.fromisoformat(re.search(r"had confirmed before (\S+)", told)[1]).timestamp()
 
 
 def force_without_a_cut(site):

@@ -50,12 +50,6 @@ impl Cluster {
         self.commit_under(Warrant { term: self.term(), cut: None }, &moved).await
     }
 
-    /// Takes the commits that lie beyond the ends of these sealed partitions back to those, so that no new record is skipped.
-    pub(crate) async fn take_groups_back(&self, keys: &[Key], ends: &[Offset]) -> Result<()> {
-        let back = commits::taken_back(&self.groups().await?, &ends_of(keys, ends.iter().copied()));
-        self.commit_under(Warrant { term: self.term(), cut: None }, &back).await
-    }
-
     /// After a restore or a forced promotion, offsets beyond the `copied` ends are given out anew. A consumer that kept its
     /// place from the lost history would skip the new records before it. So these partitions take no write until this has returned.
     ///

@@ -65,7 +65,6 @@ pub async fn promote_by_force(
             ForcedStep::RewindGroups => target.rewind_groups(&keys).await?,
             ForcedStep::AwaitNewConsumers => {
                 let ends = target.ends(&keys).await?;
-                target.take_groups_back(&keys, &ends).await?;
                 target.await_new_consumers(&keys, &ends, &confirm).await?;
             }
             ForcedStep::Promote => {
