@@ -120,7 +120,10 @@ def backup_of_a_forced_tier_keeps_an_abort(cluster):
     """M4. Likewise, but the record is aborted, and is the last of its log."""
     lose_a_marker(cluster, commits=False)
     do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
-    do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t"), put_lines(cluster, "t", ["later"])
+    (
+        do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t"),
+        put_lines(cluster, "t", ["later"]),
+    )
     until(20, lambda: committed_values(cluster, "t"))
     return (read := committed_values(cluster, "t")) != ["later"] and f"the restored topic has {read}"
 
