@@ -36,3 +36,4 @@ See [the brokers' side](../mirror-terms.md). Every forced promotion and restore 
 | `standby-of-version-10-tears-a-transaction-in-silence`, `old-standby-keeps-an-outdated-commit`, `mirror-of-the-last-release-goes-on`, `early-promotion-has-no-noted-end` | The old release makes the standby, and the new commands come after the raise. | They refuse a cluster version below 12. |
 | `standby-aborts-a-committed-tombstone` | The standby is of this release. | Likewise |
 | The storm's lost site | Stricter: it checks the printed time, whole transactions, and that no commit or deletion is there without earlier work of any worker. | That is the promise of a cut. |
+| `committed_values` | It assigns the log's start, and no longer asks for the commit of a group that has none. | That question waits at a standby without a mirror. |

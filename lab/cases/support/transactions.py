@@ -7,7 +7,7 @@ import threading
 import time
 from contextlib import contextmanager
 
-from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import NewTopic
 from shoal_rig import client
 from shoal_rig.codec import TRANSACTIONAL, about, batch_of, blob, compact_string, pack, string, unsigned
@@ -148,7 +148,7 @@ def committed_values(cluster, topic, **settings):
         "enable.auto.commit": False,
     }
     consumer, values = Consumer({**servers(cluster), **usual, **settings}), []
-    consumer.assign([TopicPartition(topic, 0)])
+    consumer.assign([TopicPartition(topic, 0, OFFSET_BEGINNING)])
     while (message := consumer.poll(10)) is not None and not (
         message.error() and message.error().name() == "_PARTITION_EOF"
     ):
