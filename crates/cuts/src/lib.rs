@@ -16,6 +16,8 @@ mod forced;
 mod planned;
 mod rivals;
 mod rounds;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::collections::BTreeMap;
