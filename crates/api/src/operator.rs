@@ -4,7 +4,7 @@
 //! brokers. So it needs no port, login or client of its own. With an error code, the bytes are a sentence.
 
 use serde::Serialize;
-use shoal_base::{BrokerId, PartitionId};
+use shoal_base::{BrokerId, PartitionId, Version};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
 use shoal_metadata::{Absence, Admin, CopyNote, Image, Mirror, MirrorChange, Operation, QuorumStatus};
@@ -108,6 +108,12 @@ impl Handler for EnvelopeRequest {
                 refuse(absence_has_ended())
             }
             Ok(Question::RetireAddress { ip }) => return change(api, call, vec![Admin::RetireAddress(ip)]),
+            Ok(Question::ClaimStore { timeline, location }) => match timeline.parse() {
+                Ok(timeline) if image.version >= Version::V12 => {
+                    return change(api, call, vec![Admin::ClaimStore { timeline, location }]);
+                }
+                _ => refuse(Failure::new(ErrorCode::InvalidRequest, "There is no such timeline; see `shoal store`.")),
+            },
             Ok(Question::AcknowledgeLosses { through }) => {
                 return change(api, call, vec![Admin::AcknowledgeLosses(through)]);
             }

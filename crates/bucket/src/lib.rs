@@ -44,6 +44,7 @@ pub struct Bucket {
     /// `None` for a cloud.
     root: Option<PathBuf>,
     url: String,
+    location: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +54,11 @@ pub struct Entry {
 }
 
 impl Bucket {
+    /// Its URL in full, and its endpoint if the environment gives one. Two with the same are meant to be one store.
+    pub fn location(&self) -> &str {
+        &self.location
+    }
+
     /// For callers with a runtime of their own. Its calls have no time limit.
     pub fn store(&self) -> Arc<dyn ObjectStore> {
         Arc::clone(&self.store)
@@ -173,6 +179,10 @@ async fn beside_connection<T: Send + 'static>(call: impl Future<Output = T> + Se
 fn in_words(error: object_store::Error) -> io::Error {
     let kind = match error {
         object_store::Error::NotFound { .. } => io::ErrorKind::NotFound,
+        // Azure refuses an archived object with a conflict. No call here is conditional.
+        object_store::Error::PermissionDenied { .. } | object_store::Error::AlreadyExists { .. } => {
+            io::ErrorKind::PermissionDenied
+        }
         _ => io::ErrorKind::Other,
     };
     let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());

@@ -33,11 +33,13 @@ macro_rules! cloud {
         // A machine without certificate authorities can still reach a server that has no TLS.
         let key = |name: &str| name.parse().expect("every cloud has the client's options");
         let allows_http = builder.get_config_value(&key("allow_http")).is_some_and(|it| it != "false");
+        // These say which server or account has the bucket.
+        let values = ["endpoint", "account_name", "base_url"].map(|it| builder.get_config_value(&it.parse().ok()?));
         let without_authorities = builder.clone().with_config(key("disable_system_certificates"), "true");
         let built = builder
             .build()
             .or_else(|error| if allows_http { without_authorities.build() } else { Err(error) });
-        Box::new(built.map_err(io::Error::other)?)
+        (Box::new(built.map_err(io::Error::other)?), values.into_iter().flatten().collect())
     }};
 }
 
@@ -55,8 +57,8 @@ impl Bucket {
         let (given, url) = (url.trim(), parse(url.trim())?);
         // It fails only if there is one already.
         _ = Arc::unwrap_or_clone(shoal_tls::provider()).install_default();
-        let store: Box<dyn ObjectStore> = match (url.scheme(), url.host_str()) {
-            ("file", None) => Box::new(LocalFileSystem::new().with_fsync(true)),
+        let (store, places): (Box<dyn ObjectStore>, Vec<String>) = match (url.scheme(), url.host_str()) {
+            ("file", None) => (Box::new(LocalFileSystem::new().with_fsync(true)), Vec::new()),
             // The client panics if the answer to a bulk deletion names a key that it has not sent.
             ("s3", Some(_)) => {
                 cloud!(AmazonS3Builder::new().with_disable_bulk_delete(true), url, variables, "AWS_")
@@ -67,7 +69,9 @@ impl Bucket {
         };
         let prefix = Path::from_url_path(url.path()).map_err(io::Error::other)?;
         let store = Arc::new(PrefixStore::new(store, prefix));
+        let parts = std::iter::once(url.as_str()).chain(places.iter().map(String::as_str));
         Ok(Self {
+            location: Vec::from_iter(parts.map(|it| it.trim_end_matches('/'))).join(" at "),
             store,
             root: url.to_file_path().ok().filter(|_| url.scheme() == "file"),
             url: given.to_owned(),

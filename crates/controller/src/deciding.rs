@@ -72,6 +72,7 @@ impl Parts {
         self.frames.record_before(draft, &requests);
         self.floating.hear(draft, &mut requests);
         brokers::change_duties(draft, &requests);
+        self.timelines.review(draft, &mut self.rng);
         clocks::record(draft, &requests);
         let mut deletions = Vec::new();
         for (from, request) in requests {
@@ -187,6 +188,7 @@ impl Parts {
         }
         self.frames.record(draft);
         self.tiers.record(draft);
+        self.timelines.review(draft, &mut self.rng);
         self.refill_at = budget::refill(draft);
     }
 }

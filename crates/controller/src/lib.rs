@@ -35,6 +35,7 @@ mod repair;
 mod resignation;
 mod routine;
 mod tiers;
+mod timelines;
 mod voters;
 mod witnesses;
 
@@ -61,6 +62,7 @@ pub use crate::repair::LoadMoves;
 use crate::repair::Repair;
 use crate::resignation::Resignations;
 use crate::tiers::TierRequests;
+use crate::timelines::Timelines;
 use crate::witnesses::Witnesses;
 
 #[derive(Debug, Default)]
@@ -88,6 +90,7 @@ struct Parts {
     frames: Frames,
     witnesses: Witnesses,
     tiers: TierRequests,
+    timelines: Timelines,
     health: Health,
     resignations: Resignations,
     repair: Repair,
@@ -111,6 +114,7 @@ impl Controller {
             frames: Frames::default(),
             witnesses: Witnesses::default(),
             tiers: TierRequests::default(),
+            timelines: Timelines::default(),
             health: Health::new(now.at),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
@@ -133,6 +137,7 @@ impl Controller {
     /// To be called before each decision, with whether the log rests on the disks of restarted voters, and with the
     /// [unheard](Image::unheard) brokers that have since said what they know.
     pub fn handle_witnesses(&mut self, may_have_gone_back: bool, heard: Vec<BrokerId>) {
+        self.parts.timelines.hear(may_have_gone_back);
         self.parts.witnesses.hear(may_have_gone_back, heard);
     }
 

@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Moment, PartitionId, Sender, Version, mark};
+use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId, Sender, Version, mark};
 use shoal_metadata::{
-    BadObject, Floor, Image, Record, Refusal, RefusalKind, Settings, StoreTrouble, TierChange, TierProposal,
+    BadObject, Floor, Image, Record, Refusal, RefusalKind, Relation, Settings, StoreTrouble, Tier, TierChange, TierEpochs, TierProposal,
     TierRequest, Tiers, Topic, TopicConfig, words,
 };
 
 use crate::draft::{Draft, RECORDS_WORTH_A_COMMIT};
+use crate::timelines;
 
 const REST_PER_PARTITION: Duration = Duration::from_micros(25);
 const SHORTEST_REST: Duration = Duration::from_millis(50);
@@ -24,19 +25,21 @@ const MOST_OTHERS: usize = 10_000;
 #[derive(Default)]
 pub struct TierRequests {
     /// A proposal that is repeated is kept once, so the partitions bound this.
-    proposals: BTreeMap<PartitionId, (Sender, TierProposal)>,
+    proposals: BTreeMap<PartitionId, (Sender, TierProposal, TierEpochs)>,
     others: Vec<(Sender, TierRequest)>,
     rest_until: Moment,
 }
 
 impl TierRequests {
     pub fn add(&mut self, from: Sender, request: TierRequest) {
-        let TierRequest::Move(proposals) = request else {
-            return self.others.extend((self.others.len() < MOST_OTHERS).then_some((from, request)));
+        let proposals = match request {
+            TierRequest::Move(proposals) => proposals.into_iter().map(|it| (it, [].into())).collect(),
+            TierRequest::MoveWithEpochs(proposals) => proposals,
+            _ => return self.others.extend((self.others.len() < MOST_OTHERS).then_some((from, request))),
         };
-        for proposal in proposals {
-            if self.proposals.get(&proposal.partition).is_none_or(|(_, kept)| kept.epoch <= proposal.epoch) {
-                self.proposals.insert(proposal.partition, (from, proposal));
+        for (proposal, epochs) in proposals {
+            if self.proposals.get(&proposal.partition).is_none_or(|(_, kept, _)| kept.epoch <= proposal.epoch) {
+                self.proposals.insert(proposal.partition, (from, proposal, epochs));
             }
         }
     }
@@ -49,18 +52,16 @@ impl TierRequests {
         if self.deadline().is_none_or(|due| draft.now() < due) {
             return;
         }
-        let may_ask = |image: &Image, from: Sender| {
-            image.version >= Version::V10 && image.is_current(from.id, from.incarnation)
-        };
+        let may_ask = |image: &Image, from: Sender| image.is_current(from.id, from.incarnation);
         for (from, request) in mem::take(&mut self.others) {
             if may_ask(draft.image(), from) {
                 hear(draft, from, request);
             }
         }
         let taken = self.proposals.extract_if(.., |_, _| true).take(RECORDS_WORTH_A_COMMIT.get());
-        for (_, (from, proposal)) in taken {
+        for (_, (from, proposal, epochs)) in taken {
             if may_ask(draft.image(), from) {
-                hear_proposal(draft, from, proposal);
+                hear_proposal(draft, from, proposal, epochs);
             }
         }
         let rest =
@@ -69,12 +70,12 @@ impl TierRequests {
     }
 }
 
-fn push(draft: &mut Draft, change: TierChange) {
+pub fn push(draft: &mut Draft, change: TierChange) {
     draft.push(Record::Tiering(Box::new(change)));
 }
 
 fn hear(draft: &mut Draft, from: Sender, request: TierRequest) {
-    let tiers = &draft.image().tiers;
+    let (tiers, has_timelines) = (&draft.image().tiers, draft.image().version >= Version::V12);
     match request {
         TierRequest::MarkStore(store) if tiers.store.is_none() => {
             push(draft, TierChange::StoreMarked(store));
@@ -93,37 +94,66 @@ fn hear(draft: &mut Draft, from: Sender, request: TierRequest) {
                 }
             }
         }
-        TierRequest::BranchFrom(lineage)
-            if lineage == draft.image().lineage() && draft.image().version >= Version::V11 =>
-        {
-            push(draft, TierChange::Branched(draft.unix_ms().max(lineage.unix_ms.max(0) + 1)));
-            draft.note_trouble(format!(
-                "broker {} has found that another copy of this cluster is running, and has the object store",
-                from.id
-            ));
+        TierRequest::Announce(uploads) if has_timelines => {
+            for (id, epoch, until) in uploads {
+                if leads(draft.image(), from, id, epoch) {
+                    announce(draft, id, until);
+                }
+            }
         }
+        TierRequest::OfTimeline(timeline, report) => timelines::hear(draft, from.id, timeline, report),
         _ => {}
     }
 }
 
-fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal) {
+fn leads(image: &Image, from: Sender, id: PartitionId, epoch: LeaderEpoch) -> bool {
+    let leads = image.partition(id).is_some_and(|it| it.leader == Some(from.id) && it.epoch == epoch);
+    mark!("controller: a deposed leader's upload is ignored", if !leads);
+    leads && image.is_tiered(id.topic)
+}
+
+fn announce(draft: &mut Draft, id: PartitionId, until: Offset) {
+    let mut announced = draft.image().tiers.announced(id);
+    if mem::replace(&mut announced.until, until) < until {
+        // A topic's deletion finds what to forget by the tiers.
+        record_tier(draft, id, draft.image().tiers.get(id).unwrap_or_default());
+        push(draft, TierChange::Announced(id, announced));
+    }
+}
+
+/// Every change of a tier goes through here, so that its start passes no unannounced offset unnoticed.
+pub fn record_tier(draft: &mut Draft, id: PartitionId, after: Tier) {
+    let (before, mut announced) = (draft.image().tiers.get(id), draft.image().tiers.announced(id));
+    if before != Some(after) {
+        push(draft, TierChange::Moved(id, after));
+    }
+    announced.pass(before.unwrap_or_default(), after.start);
+    if draft.image().version >= Version::V12 && announced != draft.image().tiers.announced(id) {
+        push(draft, TierChange::Announced(id, announced));
+    }
+}
+
+fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal, epochs: TierEpochs) {
     if proposal == TierProposal::of_untiered(proposal.partition) {
         let alarm = Tiers::alarm_for_objects_of(draft.image(), proposal.partition.topic);
         return alarm.into_iter().for_each(|text| draft.raise_loss(text));
     }
     let (image, TierProposal { partition: id, epoch, tier, mut bad_objects }) = (draft.image(), proposal);
-    let leads = image.partition(id).is_some_and(|it| it.leader == Some(from.id) && it.epoch == epoch);
-    mark!("controller: a deposed leader's upload is ignored", if !leads);
-    if !leads || !image.is_tiered(id.topic) || tier.start > tier.end {
+    if !leads(image, from, id, epoch) || tier.start > tier.end {
         return;
     }
-    let before = image.tiers.get(id);
-    let after = before.unwrap_or_default().merged(tier);
+    let before = image.tiers.get(id).unwrap_or_default();
+    let after = before.merged(tier);
     bad_objects.retain(|bad| after.start < bad.offsets.end);
     bad_objects.truncate(BadObject::MOST);
     let known = image.tiers.bad_objects_of(id).to_vec();
-    if before != Some(after) {
-        push(draft, TierChange::Moved(id, after));
+    if before.bytes < after.bytes && image.tiers.ownership.is_moving() {
+        timelines::fail_claim(draft, format!("broker {} has uploaded meanwhile", from.id));
+    }
+    record_tier(draft, id, after);
+    let reach_the_end = after.last.is_some() && epochs.last().map(|it| (it.0, it.1)) == after.last;
+    if reach_the_end && draft.image().version >= Version::V12 && draft.image().tiers.epochs_of(id) != Some(&epochs) {
+        push(draft, TierChange::EpochsRecorded(id, epochs));
     }
     if known != bad_objects {
         note_setting_aside(draft, id, &known, &bad_objects);
@@ -144,8 +174,13 @@ fn note_setting_aside(draft: &mut Draft, id: PartitionId, before: &[BadObject], 
         words::partitions(image, &[id]),
         format!("{}/set-aside/{}/{}", image.cluster.0, topic.uuid, id.index),
     );
+    let is_unknown = |it: &shoal_metadata::Timeline| it.relation == Relation::Unknown;
+    let cause = match image.tiers.ownership.timelines.values().any(is_unknown) {
+        true => ": a drill has uploaded them, or the cluster has forgotten them",
+        false => "",
+    };
     let alarm = format!(
-        "{name} lacks committed records that the object store has; they are being set aside there, in the folder {folder}"
+        "{name} lacks committed records that the object store has{cause}. They are set aside there, in the folder {folder}, once the cluster owns them; see `shoal store`"
     );
     match after {
         Some(_) if image.losses().texts().any(|open| *open == alarm) => {}
@@ -164,7 +199,7 @@ pub fn delete_records(draft: &mut Draft, id: PartitionId, floor: Floor) -> Resul
     }
     let before = draft.image().tiers.get(id).unwrap_or_default();
     if before.start < floor.offset {
-        push(draft, TierChange::Moved(id, before.starting_at(floor.offset)));
+        record_tier(draft, id, before.starting_at(floor.offset));
     }
     Ok(())
 }

@@ -139,6 +139,7 @@ fn modes(page: &mut Page, modes: &Modes) {
     page.counter("shoal_uploaded_bytes_total", "Bytes of the records in those.", modes.bytes_uploaded);
     page.gauge("shoal_not_uploaded_bytes", "What the tiered partitions that it leads have yet to upload.", modes.bytes_not_uploaded);
     page.counter("shoal_downloaded_bytes_total", "Bytes of records that it has read from the object store.", modes.bytes_downloaded);
+    page.gauge("shoal_object_deletions_waiting", "Whether it has found objects that are due to go, and that the cluster does not own.", u8::from(modes.has_due_objects));
     page.counter("shoal_object_store_failures_total", "Jobs that the object store has failed.", modes.object_store_failures);
 }
 

@@ -18,7 +18,7 @@ use crate::page::PAGE;
 use crate::{
     Access, Broker, BrokerHealth, Budget, ClockState, CopyNote, DeletedNames, Delta, ElectionHistory, Event,
     Fences, FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals, ReplicaState,
-    Settings, TierChange, Tiers, Topic,
+    Settings, Tiers, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -351,6 +351,7 @@ impl Image {
             self.next_topic = TopicId(self.next_topic.0.max(by_date).saturating_add(LEAP));
         }
         self.tiers.branched_ms = (self.version >= Version::V11).then_some(unix_ms);
+        Arc::make_mut(&mut self.tiers.ownership).end_timeline();
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = partition.epoch.leap(LEAP, unix_ms);
             let version = partition.version.wrapping_add(LEAP);
@@ -452,6 +453,7 @@ impl Image {
                 it.registration.disk.iter_mut().for_each(|disk| disk.is_contradicted = true)
             }),
             Record::DisksMoved => {
+                Arc::make_mut(&mut self.tiers.ownership).end_timeline();
                 for id in Vec::from_iter(self.brokers.keys().copied()) {
                     self.edit_broker(id, |it| {
                         it.registration.disk.iter_mut().for_each(LogDisk::take_for_moved)
@@ -609,7 +611,7 @@ impl Image {
                 self.events.add(event);
             }
             Record::Tiering(change) => {
-                if let TierChange::Moved(id, _) | TierChange::BadObjectsFound(id, _) = *change {
+                if let Some(id) = change.partition() {
                     let Some(partition) = self.partition(id) else { return };
                     let is_held = delta.holder.is_none_or(|holder| partition.replica(holder).is_some());
                     delta.partitions.extend(is_held.then_some(id));

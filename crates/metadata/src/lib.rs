@@ -33,6 +33,7 @@ mod record;
 mod request;
 mod subjects;
 mod tiers;
+mod timelines;
 mod topic;
 mod usage;
 mod waiting;
@@ -71,7 +72,8 @@ pub use request::{
 pub use shoal_base::Skip;
 pub use subjects::{Subjects, subject_of_config};
 pub use tiers::{
-    BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierProposal, TierRequest, Tiers,
+    Announced, BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierEpochs, TierProposal, TierRequest, Tiers,
 };
+pub use timelines::{Ownership, Relation, StoreClaim, Timeline, TimelineId, TimelineReport};
 pub use topic::{Floor, Topic};
 pub use usage::{DiskUsage, Usage, UsageReport};

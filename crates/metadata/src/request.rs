@@ -302,6 +302,11 @@ pub enum Admin {
         since: Duration,
     },
     Mirror(Box<crate::MirrorChange>),
+    /// From cluster version 12: gives this timeline the objects of all earlier ones, in the store at this location.
+    ClaimStore {
+        timeline: crate::TimelineId,
+        location: String,
+    },
 }
 
 /// The items are separated by commas.

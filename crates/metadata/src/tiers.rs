@@ -2,13 +2,14 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId, Version};
 use uuid::Uuid;
 
-use crate::{Floor, Image};
+use crate::{Floor, Image, Ownership, TimelineId, TimelineReport};
 
 /// The part of one partition that is in the object store. Its offsets only rise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +61,38 @@ impl Tier {
     }
 }
 
+/// Who wrote a tier's records: each leader epoch with its broker's incarnation and its first offset, oldest first.
+pub type TierEpochs = Arc<[(LeaderEpoch, Option<Incarnation>, Offset)]>;
+
+/// The offsets at which a partition's objects may end. A leader has each upload announced here before it puts the object, so
+/// an object that ends anywhere else is from a past that the cluster has forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announced {
+    /// Uploads may end up to here. It means nothing once the tier's end has passed it.
+    pub until: Offset,
+    /// The latest offsets that the start has passed before they were announced, oldest first.
+    pub skipped: Vec<Range<Offset>>,
+}
+
+impl Announced {
+    const MOST_SKIPPED: usize = 16;
+
+    /// For a tier whose start is about to move.
+    pub fn pass(&mut self, tier: Tier, start: Offset) {
+        let skipped = self.until.max(tier.end)..start;
+        match self.skipped.last_mut() {
+            _ if skipped.is_empty() => {}
+            Some(last) if last.end == skipped.start => last.end = start,
+            _ => self.skipped.push(skipped),
+        }
+        self.skipped.drain(..self.skipped.len().saturating_sub(Self::MOST_SKIPPED));
+    }
+
+    pub fn excludes(&self, end: Offset) -> bool {
+        self.skipped.iter().any(|it| it.contains(&(end - 1)))
+    }
+}
+
 /// Offsets that only the store should have, and that it cannot give.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BadObject {
@@ -83,7 +116,7 @@ impl BadObject {
 
 impl fmt::Display for BadObject {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let what = if self.is_missing { "missing" } else { "corrupt" };
+        let what = if self.is_missing { "missing" } else { "corrupt or refused" };
         write!(f, "offsets {} to {} are {what}", self.offsets.start, self.offsets.end - 1)
     }
 }
@@ -95,23 +128,14 @@ pub enum StoreTrouble {
     /// Its store answers, but lacks the cluster's marker.
     OtherStore,
     Away(String),
-    /// Its store has the marker, but belongs to another copy of the cluster.
+    /// Below cluster version 12: its store has the marker, but may belong to another copy of the cluster.
     NotOwned,
     /// Its store has the marker, but lacks what other brokers have just written to theirs.
     Unshared,
-    /// For long it has not been able to rule out that another copy of the cluster is using its store.
+    /// Only release 0.4.0 reports this.
     Doubted,
-}
-
-impl StoreTrouble {
-    /// Below cluster version 11, the later troubles are on record as [`Self::Away`] with their words.
-    pub fn as_meant(&self) -> &Self {
-        match self {
-            Self::Away(why) if *why == Self::NotOwned.to_string() => &Self::NotOwned,
-            Self::Away(why) if *why == Self::Doubted.to_string() => &Self::Doubted,
-            _ => self,
-        }
-    }
+    /// Its store has the marker, but is at this location, which is not the one on record.
+    Elsewhere(String),
 }
 
 impl fmt::Display for StoreTrouble {
@@ -124,6 +148,7 @@ impl fmt::Display for StoreTrouble {
             Self::Doubted => f.write_str(
                 "uploads wait until no other copy of this cluster is seen to use the object store",
             ),
+            Self::Elsewhere(location) => write!(f, "the object store is {location}, which is not on record"),
             Self::Away(why) => write!(f, "the object store is away or slow ({why})"),
         }
     }
@@ -139,8 +164,7 @@ impl StoreId {
     }
 }
 
-/// Tells apart the clusters that have gone on from copies of one. It changes with each take-over, each adoption of backups, and when a
-/// clone finds that its original is running.
+/// Tells apart the clusters that have gone on from copies of one. It changes with each take-over, and each adoption of backups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lineage {
     pub leaps: u32,
@@ -150,21 +174,11 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    /// The name, in the folder `CLUSTER/owner`, of the object by which an operator gives it the store.
-    pub fn deed(self) -> String {
-        format!("given-to-{}-{}", self.leaps, self.unix_ms.unsigned_abs())
-    }
-
     pub fn has_branched(self) -> bool {
         self.leaps > 0 || self.unix_ms != 0
     }
 
-    /// Then all that went on from the same backups were alike at first.
-    pub fn began_undated(self) -> bool {
-        self.unix_ms <= 0
-    }
-
-    /// What sets it apart from those, when the cluster version is raised to 11.
+    /// What sets it apart from all that went on from the same backups, when the cluster version is raised to 11.
     pub fn dating(self, unix_ms: i64) -> Option<TierChange> {
         (self.leaps > 0).then_some(TierChange::Branched(-unix_ms.max(1)))
     }
@@ -180,14 +194,31 @@ pub enum TierChange {
     Emptying(Uuid, bool),
     /// The date of the cluster's [`Lineage`].
     Branched(i64),
+    OwnershipChanged(Ownership),
+    EpochsRecorded(PartitionId, TierEpochs),
+    Announced(PartitionId, Announced),
 }
 
 impl TierChange {
     pub(crate) fn since(&self) -> Version {
         match self {
+            Self::OwnershipChanged(_)
+            | Self::EpochsRecorded(..)
+            | Self::Announced(..)
+            | Self::TroubleReported(_, Some(StoreTrouble::Elsewhere(_))) => Version::V12,
             Self::Branched(_)
             | Self::TroubleReported(_, Some(StoreTrouble::NotOwned | StoreTrouble::Unshared)) => Version::V11,
             _ => Version::V10,
+        }
+    }
+
+    pub(crate) fn partition(&self) -> Option<PartitionId> {
+        match *self {
+            Self::Moved(id, _)
+            | Self::BadObjectsFound(id, _)
+            | Self::EpochsRecorded(id, _)
+            | Self::Announced(id, _) => Some(id),
+            _ => None,
         }
     }
 }
@@ -200,10 +231,16 @@ pub enum TierRequest {
     /// The sender leads these in these epochs.
     Move(Vec<TierProposal>),
     ReportEmptied(Uuid),
-    /// From cluster version 11: another cluster of this lineage holds the store.
+    /// Only release 0.4.0 sends this, and it is ignored.
     BranchFrom(Lineage),
-    /// From cluster version 11: the sender follows these in these epochs, and their starts were once on record.
+    /// The sender follows these in these epochs, and their starts were once on record.
     RecallStarts(Vec<(PartitionId, Floor)>),
+    /// From cluster version 12, in place of [`Self::Move`]. Each comes with the epochs of its tier.
+    MoveWithEpochs(Vec<(TierProposal, TierEpochs)>),
+    /// From cluster version 12: the sender leads these in these epochs, and wants to upload up to these offsets.
+    Announce(Vec<(PartitionId, LeaderEpoch, Offset)>),
+    /// From cluster version 12.
+    OfTimeline(TimelineId, TimelineReport),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,12 +268,25 @@ pub struct Tiers {
     pub troubles: OrdMap<BrokerId, StoreTrouble>,
     pub deleted_topics: OrdSet<Uuid>,
     pub(crate) branched_ms: Option<i64>,
+    pub ownership: Arc<Ownership>,
+    epochs: OrdMap<PartitionId, TierEpochs>,
+    announced: OrdMap<PartitionId, Announced>,
 }
 
 impl Tiers {
     /// A tiered partition without one has the default.
     pub fn get(&self, id: PartitionId) -> Option<Tier> {
         self.partitions.get(&id).copied()
+    }
+
+    /// `None` unless they reach the tier's end. They do not until a leader has proposed them, at cluster version 12.
+    pub fn epochs_of(&self, id: PartitionId) -> Option<&TierEpochs> {
+        let last = self.get(id)?.last?;
+        self.epochs.get(&id).filter(|it| it.last().is_some_and(|it| (it.0, it.1) == last))
+    }
+
+    pub fn announced(&self, id: PartitionId) -> Announced {
+        self.announced.get(&id).cloned().unwrap_or_default()
     }
 
     pub fn of_topic(&self, topic: TopicId) -> impl Iterator<Item = (PartitionId, Tier)> {
@@ -267,6 +317,9 @@ impl Tiers {
             TierChange::BadObjectsFound(id, bad) if bad.is_empty() => _ = self.bad_objects.remove(&id),
             TierChange::BadObjectsFound(id, bad) => _ = self.bad_objects.insert(id, bad),
             TierChange::Branched(unix_ms) => self.branched_ms = Some(unix_ms),
+            TierChange::OwnershipChanged(ownership) => self.ownership = ownership.into(),
+            TierChange::EpochsRecorded(id, epochs) => _ = self.epochs.insert(id, epochs),
+            TierChange::Announced(id, announced) => _ = self.announced.insert(id, announced),
             TierChange::Emptying(uuid, true) => _ = self.deleted_topics.insert(uuid),
             TierChange::Emptying(uuid, false) => _ = self.deleted_topics.remove(&uuid),
         }
@@ -276,6 +329,8 @@ impl Tiers {
         for (id, _) in self.clone().of_topic(topic) {
             self.partitions.remove(&id);
             self.bad_objects.remove(&id);
+            self.epochs.remove(&id);
+            self.announced.remove(&id);
         }
     }
 
@@ -283,11 +338,15 @@ impl Tiers {
     pub(crate) fn changes(&self) -> impl Iterator<Item = TierChange> {
         let troubles =
             self.troubles.iter().map(|(&id, it)| TierChange::TroubleReported(id, Some(it.clone())));
+        let ownership = Some(Ownership::clone(&self.ownership)).filter(|it| *it != Ownership::default());
         (self.store.map(TierChange::StoreMarked).into_iter())
             .chain(troubles)
             .chain(self.branched_ms.map(TierChange::Branched))
             .chain(self.partitions.iter().map(|(&id, &tier)| TierChange::Moved(id, tier)))
             .chain(self.bad_objects.iter().map(|(&id, bad)| TierChange::BadObjectsFound(id, bad.clone())))
             .chain(self.deleted_topics.iter().map(|&uuid| TierChange::Emptying(uuid, true)))
+            .chain(ownership.map(TierChange::OwnershipChanged))
+            .chain(self.epochs.iter().map(|(&id, it)| TierChange::EpochsRecorded(id, it.clone())))
+            .chain(self.announced.iter().map(|(&id, it)| TierChange::Announced(id, it.clone())))
     }
 }

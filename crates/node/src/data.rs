@@ -136,8 +136,8 @@ impl DataPlane {
         })
     }
 
-    pub fn use_object_store(&mut self) {
-        self.replicas.use_object_store();
+    pub fn use_object_store(&mut self, location: String) {
+        self.replicas.use_object_store(location);
     }
 
     pub fn handle(&mut self, now: Now, input: DataInput) {
@@ -223,6 +223,7 @@ impl DataPlane {
                     bytes_not_uploaded: tiering.bytes_not_uploaded,
                     bytes_downloaded: tiering.bytes_read,
                     object_store_failures: tiering.failures,
+                    has_due_objects: tiering.has_due_objects,
                     bytes_transferred: replicas.store().bytes_transferred(),
                     bytes_written_once: replicas.store().bytes_written_once(),
                     cold_reads: replicas.store().cold_reads(),

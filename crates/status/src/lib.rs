@@ -21,7 +21,7 @@ pub use deleted_topics::DeletedTopics;
 pub use leaderless::Leaderless;
 pub use losses::{Losses, SetAside};
 pub use mirrors::{MirroredTopic, Standstill, Standstills};
-pub use object_store::ObjectStore;
+pub use object_store::{ObjectStore, TimelineStatus};
 pub use question::{DID_NOTHING, Question, UNLISTED_TAG};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling, TransactionTally};
 pub use shoal_metadata::MIRROR_TAG;

@@ -34,6 +34,11 @@ pub enum Question {
     RetireAddress {
         ip: std::net::IpAddr,
     },
+    /// Begins to give the current timeline the objects of all earlier ones. The [status](crate::ObjectStore) tells the outcome.
+    ClaimStore {
+        timeline: String,
+        location: String,
+    },
     /// Go on without this broker. It is refused with a retriable error for as long as the broker serves on record.
     Gone {
         broker: i32,

@@ -169,6 +169,7 @@ pub struct Modes {
     pub bytes_not_uploaded: u64,
     pub bytes_downloaded: u64,
     pub object_store_failures: u64,
+    pub has_due_objects: bool,
 }
 
 impl Sample {

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use shoal_base::{Batch, Batches, LeaderEpoch, Offset};
+use shoal_metadata::TimelineId;
 use shoal_records::retain;
 use shoal_storage::History;
 
@@ -36,6 +37,9 @@ impl Place<'_> {
         let is_due = |name: &Name| name.end <= end && page.cut_by(start).any(|it| it.is_form_of(name));
         let mut due = Vec::from_iter(names().filter(is_due));
         due.sort_by_key(|it| Reverse(it.rank()));
+        if !due.iter().all(|it| self.may_rewrite(it)) {
+            return Ok(Outcome::Finished);
+        }
         for &old in &due {
             // The one that counts goes last.
             let forms = || due.iter().rev().filter(|it| it.is_form_of(&old));
@@ -43,35 +47,36 @@ impl Place<'_> {
             let newest = forms().max_by_key(|it| it.rewrite).expect("it is a form of itself");
             if forms().count() > 1 && self.is_sound(newest)? {
                 for other in forms().filter(|&it| it != newest) {
-                    self.store.delete(&[other.key(self.folder)])?;
+                    self.delete(&[other.key(self.folder)])?;
                 }
                 return Ok(Outcome::Unfinished);
             }
-            let Some(object) = self.get_if_there(&old.key(self.folder), None)? else { continue };
+            let Some(object) = self.get_object(&old, None)? else { continue };
             if let Some(contents) = contents_from(start, &old, object) {
                 self.upload(Name { base: start, rewrite: Some(attempt), ..old }, contents)?;
                 for other in due.iter().filter(|&&it| it.is_form_of(&old) && it != old) {
-                    self.store.delete(&[other.key(self.folder)])?;
+                    self.delete(&[other.key(self.folder)])?;
                 }
             } else if page.holder_of(start).is_none_or(|it| due.contains(&it.name) || it.until < old.end) {
                 // It waits to be put back.
                 continue;
             }
-            self.store.delete(&[old.key(self.folder)])?;
+            self.delete(&[old.key(self.folder)])?;
             return Ok(Outcome::Unfinished);
         }
         Ok(Outcome::Finished)
     }
 
     /// The objects that are named by the start, though their first batch may have records before it. One that tells its
-    /// past, or that an erasure has made, was [thinned](thin).
+    /// past, that has a timeline, or that an erasure has made, was [thinned](thin).
     pub fn overhanging(&self, page: &Listing, start: Offset) -> io::Result<Vec<Name>> {
         let mut found = Vec::new();
         for name in page.having(start).filter(|it| start > 0 && it.has_its_size).map(|it| it.name) {
             if name.base == start
                 && name.rewrite.is_none()
+                && name.timeline == TimelineId::LEGACY
                 && let Some(first) =
-                    self.get_if_there(&name.key(self.folder), Some(0..size_of::<Offset>() as u64))?
+                    self.read(&name, 0..size_of::<Offset>() as u64)?
                 && first.first_chunk().is_some_and(|&it| Offset::from_be_bytes(it) < start)
                 && matches!(self.read_past(&name)?, Past::Untold)
             {
@@ -83,7 +88,7 @@ impl Place<'_> {
 
     fn is_sound(&self, name: &Name) -> Result<bool, Failure> {
         self.find_marker()?;
-        let object = self.get_if_there(&name.key(self.folder), None)?;
+        let object = self.get_object(name, None)?;
         Ok(object.is_some_and(|it| open(name, it).all(|(_, batches)| batches.is_some())))
     }
 

@@ -1,37 +1,40 @@
 //! Work for the object store, as it is handed out and comes back. All that is done for each byte is done here, off the deciding thread.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_base::{Batches, LeaderEpoch, Offset, mark};
-use shoal_metadata::BadObject;
+use shoal_base::{Batches, BrokerId, LeaderEpoch, Offset, mark};
+use shoal_metadata::{BadObject, StoreTrouble, TimelineId};
 use shoal_storage::History;
 
+use crate::access::{Access, Sightings};
+use crate::deletion::Emptied;
 use crate::erasure::thin;
-use crate::leading::Step;
+use crate::leading::{Step, Upload};
 use crate::listing::{Listed, Listing, PAGE, Past};
 use crate::name::{Name, key_after};
 use crate::object::{Block, Contents, Index, open, past_in, seal};
-use crate::owner::{Rights, Roll, RollCall};
-use crate::pulse::Beat;
 use crate::reads::Finding;
 use crate::set_aside::Memory;
-use crate::{leading, owner, pulse, reads, upkeep};
+use crate::sharing::RollCall;
+use crate::timelines::Register;
+use crate::{leading, reads, sharing, timelines, upkeep};
 
 /// No more are ever under way at once.
 pub const MOST_JOBS: usize =
-    reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS + owner::MOST_JOBS + pulse::MOST_JOBS;
+    reads::MOST_LOADS + leading::MOST_JOBS + upkeep::MOST_JOBS + sharing::MOST_JOBS + timelines::MOST_JOBS;
 /// Stores list and delete no more in one request.
 pub const MOST_KEYS: usize = 1000;
-/// For one job. Each takes a request, and a job that takes long makes the store count as away.
-const MOST_DELETIONS: usize = 100;
+const LONGEST_MESSAGE: usize = 300;
 const MARKER_TEXT: &str =
     "This object tells a Shoal cluster that its tiered topics are kept here. Do not delete it.\n";
 
-/// Every call blocks. One that fails may have taken effect, or may yet. Only an object that is not there is `NotFound`.
+/// Every call blocks. One that fails may have taken effect, or may yet. Only an object that is not there is `NotFound`, and
+/// one that the store refuses to give is `PermissionDenied`.
 pub trait ObjectStore {
     fn put(&self, key: &str, bytes: Bytes) -> io::Result<()>;
     /// All of it, or a range.
@@ -39,15 +42,15 @@ pub trait ObjectStore {
     /// The first keys in the folder that sort behind `after`, in order, each with its size.
     fn list(&self, folder: &str, after: &str, most: usize) -> io::Result<Vec<(String, u64)>>;
     fn delete(&self, keys: &[String]) -> io::Result<()>;
-    /// Removes what puts have left that never ended, and that no listing shows, for keys in the folder that sort before this.
-    fn discard_unfinished(&self, _folder: &str, _before: Option<&str>) -> io::Result<()> {
+    /// Removes what puts have left that never ended, and that no listing shows, if it is meant. Its name is `KEY#NUMBER`.
+    fn discard_unfinished(&self, _folder: &str, _is_meant: &dyn Fn(&str) -> bool) -> io::Result<()> {
         Ok(())
     }
 }
 
 pub struct Job {
     pub(crate) number: u64,
-    pub(crate) marker: Arc<str>,
+    pub(crate) access: Arc<Access>,
     pub(crate) folder: Arc<str>,
     pub(crate) work: Work,
 }
@@ -56,9 +59,15 @@ pub(crate) enum Work {
     PutMarker,
     FindMarker,
     RollCall(Box<RollCall>),
-    Beat(Beat),
-    FeelPulse,
-    Upload(Box<Name>, Contents, History),
+    /// Puts the timeline under this key, once the store has listed a folder in order.
+    Open {
+        key: String,
+        probe: String,
+    },
+    End(TimelineId),
+    /// Looks for the objects of the first of these offsets.
+    Verify(History, Range<Offset>),
+    Upload(Box<Upload>),
     /// With a time, it may skip objects that have nothing as late, among those before `before`.
     List {
         history: History,
@@ -69,10 +78,11 @@ pub(crate) enum Work {
     Index(Box<Name>),
     /// Neighbours, without the batches that end after the offset.
     Blocks(Box<Name>, Vec<Block>, Offset),
-    /// Deletes the objects that end by `start`, and lists the next.
+    /// Deletes the objects behind a key that end by `start`, and lists the next.
     Sweep {
         history: History,
         memory: Memory,
+        after: String,
         start: Offset,
     },
     /// With the offsets on record, and what tells this attempt from others.
@@ -90,23 +100,14 @@ pub(crate) enum Work {
     Scrub(History, Step),
     /// Looks whether a folder that should be empty is.
     Peek,
-    /// Deletes a page of the folder's keys, behind this one.
-    Empty(String),
-}
-
-impl Work {
-    pub fn rights(&self) -> Rights {
-        let replaces = matches!(self, Self::Displace(_) | Self::Erase(..));
-        Rights {
-            delete: replaces || matches!(self, Self::Sweep { .. } | Self::Empty(_)),
-            upload: replaces || matches!(self, Self::Upload(..) | Self::Survey { may_copy: true, .. }),
-        }
-    }
+    /// Deletes some more of a deleted topic's objects.
+    Empty(Emptied),
 }
 
 pub struct Done {
     pub(crate) number: u64,
     pub(crate) outcome: Result<Outcome, Failure>,
+    pub(crate) sightings: Sightings,
 }
 
 pub(crate) enum Outcome {
@@ -114,9 +115,17 @@ pub(crate) enum Outcome {
     /// The same job is to be handed out again.
     Unfinished,
     Listing(Listing),
-    Roll(Roll),
-    /// `None` if there has never been one.
-    Pulse(Option<Bytes>),
+    /// Of this broker's cards. `None` if the store may be another cluster's.
+    Authors(Option<BTreeSet<BrokerId>>),
+    Opened(Register),
+    /// The objects up to this offset are there. They may have added to the history.
+    Verified(Offset, Option<History>),
+    Absent(BadObject),
+    /// Nothing was put, and the upload waits for the metadata. Uploads may be announced up to this offset.
+    Unannounced(Box<Upload>, Offset),
+    /// The job lacks a right that it needs.
+    Held,
+    Emptied(Emptied),
     /// Nothing is left to set aside, or to delete, up to this key.
     Surveyed(String),
     /// The log lacks an object that begins at this offset, and that has not been set aside.
@@ -141,6 +150,15 @@ pub(crate) enum Failure {
     OtherStore,
 }
 
+impl Failure {
+    pub fn trouble(&self) -> StoreTrouble {
+        match self {
+            Self::OtherStore => StoreTrouble::OtherStore,
+            Self::Away(error) => StoreTrouble::Away(error.to_string().chars().take(LONGEST_MESSAGE).collect()),
+        }
+    }
+}
+
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
         Self::Away(error)
@@ -149,8 +167,9 @@ impl From<io::Error> for Failure {
 
 pub(crate) struct Place<'a> {
     pub store: &'a dyn ObjectStore,
-    marker: &'a str,
+    pub access: &'a Access,
     pub folder: &'a str,
+    pub sightings: RefCell<Sightings>,
 }
 
 impl Job {
@@ -158,7 +177,7 @@ impl Job {
     pub fn kind(&self) -> &'static str {
         match self.work {
             Work::RollCall(_) => "tier: roll calls",
-            Work::Beat(_) | Work::FeelPulse => "tier: jobs for the pulse",
+            Work::Open { .. } | Work::End(_) | Work::Verify(..) => "tier: jobs for timelines",
             Work::Scrub(..) => "tier: steps of the scrub",
             _ => "tier: jobs",
         }
@@ -166,14 +185,13 @@ impl Job {
 
     /// Blocks.
     pub fn run(self, store: &dyn ObjectStore) -> Done {
-        let place = Place { store, marker: &self.marker, folder: &self.folder };
+        let place = Place { store, access: &self.access, folder: &self.folder, sightings: RefCell::default() };
         let outcome = match self.work {
             // These look for the marker themselves: readers only when something is amiss.
             Work::PutMarker
             | Work::FindMarker
             | Work::RollCall(_)
-            | Work::Beat(_)
-            | Work::FeelPulse
+            | Work::Verify(..)
             | Work::Upload(..)
             | Work::List { .. }
             | Work::Scrub(..)
@@ -181,25 +199,20 @@ impl Job {
             | Work::Blocks(..) => place.run(self.work),
             work => place.with_marker(|| place.run(work)),
         };
-        Done { number: self.number, outcome }
+        Done { number: self.number, outcome, sightings: place.sightings.take() }
     }
 }
 
 impl Place<'_> {
     fn run(&self, work: Work) -> Result<Outcome, Failure> {
         match work {
-            Work::PutMarker => self.store.put(self.marker, MARKER_TEXT.into())?,
+            Work::PutMarker => self.store.put(&self.access.marker, MARKER_TEXT.into())?,
             Work::FindMarker => self.find_marker()?,
-            Work::RollCall(call) => return self.call_roll(&call).map(Outcome::Roll),
-            Work::Beat(beat) => self.beat(&beat)?,
-            Work::FeelPulse => return self.doubting(|| self.feel_pulse()),
-            Work::Upload(name, contents, history) => {
-                self.find_marker()?;
-                match self.rivals_of(&name, &contents.pieces, &history)? {
-                    rivals if rivals.is_empty() => self.upload(*name, contents)?,
-                    rivals => return Ok(Outcome::Rivals(rivals)),
-                }
-            }
+            Work::RollCall(call) => return self.call_roll(&call).map(Outcome::Authors),
+            Work::Open { key, probe } => return self.open_timeline(&key, &probe).map(Outcome::Opened),
+            Work::End(timeline) => self.end_timeline(timeline)?,
+            Work::Verify(history, offsets) => return self.doubting(|| self.verify(&history, offsets.clone())),
+            Work::Upload(upload) => return self.look_and_upload(upload),
             Work::List { history, after, before, time } => {
                 return self.doubting(|| self.search(&history, after, before, time).map(Outcome::Listing));
             }
@@ -207,30 +220,25 @@ impl Place<'_> {
             Work::Blocks(name, blocks, until) => {
                 return self.doubting(|| self.read_blocks(&name, &blocks, until));
             }
-            Work::Sweep { history, memory, start } => return self.sweep(&history, &memory, start),
+            Work::Sweep { history, memory, after, start } => return self.sweep(&history, &memory, &after, start),
             Work::Erase(history, recorded, attempt) => return self.erase(&history, recorded, attempt),
             Work::Survey { memory, after, may_copy } => return self.survey(&memory, &after, may_copy),
             Work::Scrub(history, step) => return self.doubting(|| self.scrub(&history, &step)),
-            Work::Displace(rivals) => self.displace(&rivals)?,
+            Work::Displace(rivals) => return self.displace(&rivals),
             Work::Count(history, offsets) => return self.count(&history, offsets).map(Outcome::Bytes),
-            Work::Peek if self.store.list(self.folder, "", 1)?.is_empty() => {}
-            Work::Peek => return Ok(Outcome::Lacking(0)),
-            Work::Empty(after) => {
-                let found = self.store.list(self.folder, &after, MOST_DELETIONS)?;
-                let keys = Vec::from_iter(found.into_iter().map(|(key, _)| key));
-                if let Some(last) = keys.last() {
-                    self.store.delete(&keys)?;
-                    return Ok(Outcome::Surveyed(last.clone()));
+            Work::Peek => {
+                if self.store.list(self.folder, "", 1)?.iter().any(|(key, _)| self.see(key).is_some()) {
+                    return Ok(Outcome::Lacking(0));
                 }
-                self.store.discard_unfinished(self.folder, None)?;
             }
+            Work::Empty(emptied) => return self.empty(emptied),
         }
         Ok(Outcome::Finished)
     }
 
     /// A wrong bucket, or a folder that is not mounted, takes uploads and lacks objects as readily as the right one.
     pub fn find_marker(&self) -> Result<(), Failure> {
-        match self.store.get(self.marker, None) {
+        match self.store.get(&self.access.marker, None) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Failure::OtherStore),
             found => Ok(found.map(drop)?),
         }
@@ -240,7 +248,7 @@ impl Place<'_> {
     pub fn with_marker<T>(&self, work: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
         let check = || {
             self.find_marker()?;
-            match self.store.get(&format!("{}.absent", self.marker), None) {
+            match self.store.get(&format!("{}.absent", self.access.marker), None) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
                 Err(error) => Err(Failure::Away(error)),
                 Ok(_) => {
@@ -261,7 +269,7 @@ impl Place<'_> {
             Outcome::Listing(page) => page.holder_of(page.after).is_none(),
             Outcome::Blocks(blocks) => blocks.iter().any(Option::is_none),
             Outcome::Scrubbed(_, findings) => findings.iter().any(|it| matches!(it, Finding::Bad(_))),
-            outcome => matches!(outcome, Outcome::Bad { .. } | Outcome::Pulse(None)),
+            outcome => matches!(outcome, Outcome::Bad { .. } | Outcome::Absent(_)),
         };
         if is_bad { self.with_marker(read) } else { Ok(outcome) }
     }
@@ -269,10 +277,11 @@ impl Place<'_> {
     /// It checks the object the way that a reader will come to it. The marker is found between two sights of the object, so
     /// the two are in one store even if a folder was unmounted or mounted meanwhile.
     pub fn upload(&self, mut name: Name, mut contents: Contents) -> Result<(), Failure> {
+        name.timeline = self.timeline();
         thin(&mut name, &mut contents.pieces);
         let object = seal(&mut name, contents);
         let key = name.key(self.folder);
-        self.store.put(&key, object.clone())?;
+        self.put(&key, object.clone())?;
         let listed = self.store.list(self.folder, &key[..key.len() - 1], 1)?;
         self.find_marker()?;
         if listed != [(key.clone(), object.len() as u64)] || self.store.get(&key, None)? != object {
@@ -289,9 +298,34 @@ impl Place<'_> {
         }
     }
 
-    /// `None` if the object is missing.
-    fn read(&self, name: &Name, range: Range<u64>) -> io::Result<Option<Bytes>> {
-        self.get_if_there(&name.key(self.folder), Some(range))
+    pub fn read(&self, name: &Name, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        self.get_object(name, Some(range))
+    }
+
+    /// `None` if the object is missing. One that the store refuses, as it does an archived one, is as bad as a corrupt one.
+    pub fn get_object(&self, name: &Name, range: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
+        match self.get_if_there(&name.key(self.folder), range) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(Some(Bytes::new())),
+            found => found,
+        }
+    }
+
+    /// [Sees](Self::see) only the objects that lie directly in the job's folder.
+    pub fn see_here(&self, key: &str) -> Option<Name> {
+        self.see(key).filter(|_| key.rsplit_once('/').is_some_and(|it| it.0 == self.folder))
+    }
+
+    /// All of a folder that has few.
+    pub fn keys(&self) -> Result<Vec<String>, Failure> {
+        let mut keys = Vec::new();
+        loop {
+            let found = self.store.list(self.folder, keys.last().map_or("", String::as_str), MOST_KEYS)?;
+            let is_last = found.len() < MOST_KEYS;
+            keys.extend(found.into_iter().map(|(key, _)| key));
+            if is_last {
+                return Ok(keys);
+            }
+        }
     }
 
     fn bytes_of_index(&self, name: &Name) -> io::Result<Option<Bytes>> {
@@ -357,7 +391,7 @@ impl Place<'_> {
     ) -> io::Result<Option<String>> {
         let mut found = self.store.list(self.folder, after, most)?;
         for (key, bytes) in &found {
-            if let Some(name) = Name::parse(self.folder, key) {
+            if let Some(name) = self.see_here(key) {
                 each(name, name.bytes.checked_add(name.index_bytes.into()) == Some(*bytes));
             }
         }
@@ -418,26 +452,6 @@ impl Place<'_> {
             })?;
         }
         Ok(bytes_until.into_values().max().unwrap_or(0))
-    }
-
-    fn sweep(&self, history: &History, memory: &Memory, start: Offset) -> Result<Outcome, Failure> {
-        let mut page = self.list(history, 0, PAGE.get())?;
-        let dead = page.objects.drain(..page.objects.partition_point(|it| it.name.end <= start));
-        if let Some(name) = self.first_to_set_aside(memory, dead.as_slice().iter().map(|it| it.name))? {
-            return Ok(Outcome::Lacking(name.base));
-        }
-        let dead = Vec::from_iter(dead.map(|it| it.name.key(self.folder)));
-        if !dead.is_empty() {
-            mark!("tier: objects are deleted");
-            self.store.delete(&dead)?;
-        }
-        self.store.discard_unfinished(self.folder, Some(&key_after(self.folder, start)))?;
-        if !page.is_enough_for(PAGE.get()) {
-            return Ok(Outcome::Unfinished);
-        }
-        // An object that cannot be read must still expire. The next sweep looks again.
-        let overhanging = self.overhanging(&page, start).unwrap_or_default();
-        Ok(Outcome::Listing(Listing { after: start, overhanging, ..page }))
     }
 }
 

@@ -10,15 +10,13 @@ use std::time::Duration;
 use shoal_base::{Moment, earliest, mark};
 use shoal_metadata::StoreTrouble;
 
-use crate::job::{Failure, Job, Work};
-use crate::owner::Rights;
-use crate::pulse;
+use crate::access::Access;
+use crate::job::{Failure, Job, Outcome, Work};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 const OVERDUE: Duration = Duration::from_secs(10);
-const LONGEST_MESSAGE: usize = 300;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
@@ -28,17 +26,14 @@ pub enum Lane {
     Sweeps,
     /// The marker, and deleted topics.
     Upkeep,
-    /// The cards that say who may change the store.
-    Owner,
-    /// Its failures are not reported. Uploads that wait for it are.
-    Pulse,
+    Cards,
+    Timelines,
     Scrubs,
 }
 
 #[derive(Default)]
 pub struct Lanes {
-    pub marker: Arc<str>,
-    pub rights: Rights,
+    pub access: Arc<Access>,
     pub jobs: Vec<Job>,
     handed_out: u64,
     /// By their numbers, so the oldest is the first.
@@ -51,7 +46,6 @@ struct Failing {
     trouble: StoreTrouble,
     in_a_row: u32,
     last: Moment,
-    longest_pause: Duration,
 }
 
 impl Lanes {
@@ -61,11 +55,10 @@ impl Lanes {
 
     /// Returns the job's number.
     pub fn begin(&mut self, now: Moment, lane: Lane, folder: &Arc<str>, work: Work) -> u64 {
-        assert!(self.rights.cover(work.rights()), "only the owner of a shared store changes it");
         self.handed_out += 1;
-        let (number, marker, folder) = (self.handed_out, Arc::clone(&self.marker), Arc::clone(folder));
+        let (number, access, folder) = (self.handed_out, Arc::clone(&self.access), Arc::clone(folder));
         self.under_way.insert(number, (lane, now));
-        self.jobs.push(Job { number, marker, folder, work });
+        self.jobs.push(Job { number, access, folder, work });
         number
     }
 
@@ -82,25 +75,20 @@ impl Lanes {
         self.count(lane) < self.width(now, lane, most)
     }
 
-    pub fn finish(&mut self, now: Moment, number: u64, failure: Option<&Failure>) -> Lane {
+    pub fn finish(&mut self, now: Moment, number: u64, outcome: &Result<Outcome, Failure>) -> Lane {
         let (lane, _) = self.under_way.remove(&number).expect("each job is done once");
         let failing = &mut self.failing[lane as usize];
-        let before = failing.take();
-        let Some(failure) = failure else { return lane };
-        mark!("tier: a job fails");
-        self.failures += 1;
-        let trouble = match failure {
-            Failure::OtherStore => StoreTrouble::OtherStore,
-            Failure::Away(error) => {
-                StoreTrouble::Away(error.to_string().chars().take(LONGEST_MESSAGE).collect())
+        match outcome {
+            // It has not tried what may be failing.
+            Ok(Outcome::Unannounced(..)) => {}
+            Ok(_) => *failing = None,
+            Err(failure) => {
+                mark!("tier: a job fails");
+                self.failures += 1;
+                let in_a_row = failing.as_ref().map_or(1, |it| it.in_a_row.saturating_add(1));
+                *failing = Some(Failing { trouble: failure.trouble(), in_a_row, last: now });
             }
-        };
-        *failing = Some(Failing {
-            trouble,
-            in_a_row: before.map_or(1, |it| it.in_a_row.saturating_add(1)),
-            last: now,
-            longest_pause: if lane == Lane::Pulse { pulse::RETRY } else { LONGEST_PAUSE },
-        });
+        }
         lane
     }
 
@@ -110,8 +98,7 @@ impl Lanes {
             failing.take_if(|it| it.last + FORGOTTEN_AFTER <= now);
         }
         let is_news = |it: &&Failing| it.in_a_row > 1 || it.trouble == StoreTrouble::OtherStore;
-        let reported = self.failing.iter().enumerate().filter(|it| it.0 != Lane::Pulse as usize);
-        let failed = reported.flat_map(|it| it.1).find(is_news).map(|it| it.trouble.clone());
+        let failed = self.failing.iter().flatten().find(is_news).map(|it| it.trouble.clone());
         let is_overdue = self.overdue_at().is_some_and(|at| at <= now);
         failed.or_else(|| {
             is_overdue.then(|| StoreTrouble::Away(format!("a request has taken over {OVERDUE:?}")))
@@ -119,7 +106,7 @@ impl Lanes {
     }
 
     fn overdue_at(&self) -> Option<Moment> {
-        self.under_way.values().find(|it| it.0 != Lane::Pulse).map(|&(_, began)| began + OVERDUE)
+        self.under_way.values().next().map(|&(_, began)| began + OVERDUE)
     }
 
     pub fn deadline(&self, now: Moment) -> Option<Moment> {
@@ -131,6 +118,6 @@ impl Lanes {
 
 impl Failing {
     fn pauses_until(&self) -> Moment {
-        self.last + (FIRST_PAUSE * (1 << (self.in_a_row - 1).min(16))).min(self.longest_pause)
+        self.last + (FIRST_PAUSE * (1 << (self.in_a_row - 1).min(16))).min(LONGEST_PAUSE)
     }
 }

@@ -8,8 +8,13 @@
 //! the index. What a deposed leader or a lost answer has left there is harmless, and goes with the records around it.
 //! `testing/model/src/tiers.rs` shows that each rule is needed.
 //!
+//! A clone of the cluster may have the same store. So each name has a [timeline](shoal_metadata::Ownership), and a cluster deletes
+//! only the objects of those that it owns (`access.rs`).
+//!
 //! [`Tiering`] never touches the store. It hands out [`Job`]s, and hears how they went. No write waits for one.
 
+mod access;
+mod deletion;
 mod erasure;
 mod job;
 mod lanes;
@@ -17,11 +22,11 @@ mod leading;
 mod listing;
 mod name;
 mod object;
-mod owner;
-mod pulse;
 mod reads;
 mod set_aside;
+mod sharing;
 mod tiering;
+mod timelines;
 mod upkeep;
 
 pub use job::{Done, Job, MOST_JOBS, ObjectStore};

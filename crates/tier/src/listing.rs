@@ -2,9 +2,10 @@
 //!
 //! Several may hold it: a deposed leader's upload may have arrived, and one that failed is made again. They differ only if
 //! the one is garbled, and then the right one was begun later, or if it is of records that the partition has since lost.
-//! So an object counts only as far as it is known to be of the log's history. What the log has forgotten of that is traced
-//! back through the objects, each of which names the reigns before it. One from before version 11 has only its name, which tells
-//! how the object before it ended.
+//! So an object counts only as far as it is known to be of the log's history, which the metadata keeps too.
+//!
+//! A partition that lost every disk before cluster version 12 knows only its last reign from then. The earlier ones are traced
+//! back through the objects. One of version 11 names the reigns before it, and an older one's name tells how the object before it ended.
 
 use std::io;
 
@@ -36,6 +37,8 @@ pub struct Listing {
     pub traced: Option<History>,
     /// Those that were found to have records before their base, as release 0.3.0 uploaded them.
     pub overhanging: Vec<Name>,
+    /// Of a sweep: whether the cluster may write the objects again that the start has cut.
+    pub is_erasable: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -1,12 +1,15 @@
-//! An object's key: `CLUSTER/TOPIC-UUID/PARTITION/END-BASE.DETAILS`. The end has twenty digits, so that keys sort by it.
+//! An object's key: `CLUSTER/TOPIC-UUID/PARTITION/END-BASE.TIMELINE.DETAILS`. The end has twenty digits, so that keys sort by it.
+//! A key from before cluster version 12 has no timeline, and repeats its offsets in the details.
 
 use shoal_base::{
     ClusterId, LeaderEpoch, Offset, crc32c_of_pieces, decode, decode_next, encode, encode_onto,
 };
+use shoal_metadata::TimelineId;
 use shoal_storage::{History, Reign, Vintage};
 use uuid::Uuid;
 
-const FORMAT: u8 = 1;
+const LEGACY_FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// All that can be known of an object without reading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +32,8 @@ pub struct Name {
     pub max_timestamp_before: i64,
     /// Like `upload`, of the [erasure](crate::erasure) that has made it. Since version 11, and behind the rest in a key.
     pub rewrite: Option<(LeaderEpoch, u64)>,
+    /// Of the cluster that has put it, at that time.
+    pub timeline: TimelineId,
 }
 
 shoal_base::stored_form! {
@@ -44,7 +49,7 @@ shoal_base::stored_form! {
         bytes_before: u64,
         max_timestamp_before: i64,
     }
-    without rewrite
+    without rewrite, timeline
 }
 
 impl Name {
@@ -77,20 +82,35 @@ impl Name {
     }
 
     pub fn key(&self, folder: &str) -> String {
-        let mut details = encode(&(FORMAT, self));
+        let head = format!("{folder}/{:020}-{}", self.end, self.base);
+        // A file's name has at most 255 bytes, so the timeline takes the room of the repeated offsets.
+        let (head, mut details, is_legacy) = match self.timeline {
+            TimelineId::LEGACY => (head, encode(&(LEGACY_FORMAT, self)), true),
+            timeline => (format!("{head}.{timeline}"), encode(&(FORMAT, Self { base: 0, end: 0, ..*self })), false),
+        };
         self.rewrite.iter().for_each(|it| encode_onto(&mut details, it));
-        let checksum = crc32c_of_pieces([folder.as_bytes(), &details].into_iter());
-        format!("{folder}/{:020}-{}.{}{checksum:08x}", self.end, self.base, hex::encode(details))
+        let checked = if is_legacy { folder } else { &head };
+        let checksum = crc32c_of_pieces([checked.as_bytes(), &details].into_iter());
+        format!("{head}.{}{checksum:08x}", hex::encode(details))
     }
 
-    /// `None` for whatever else somebody has put in the folder, and for an object of another one.
-    pub fn parse(folder: &str, key: &str) -> Option<Self> {
-        let details = hex::decode(key.rsplit_once('.')?.1).ok()?;
+    /// `None` for whatever else somebody has put in the store, and for an object that was moved to another folder.
+    pub fn of_key(key: &str) -> Option<Self> {
+        let (folder, file) = key.rsplit_once('/')?;
+        let (head, details) = file.rsplit_once('.')?;
+        let (offsets, timeline) = head.split_once('.').unwrap_or((head, "0"));
+        let (end, base) = offsets.split_once('-')?;
+        let details = hex::decode(details).ok()?;
         let mut details = details.split_last_chunk::<4>()?.0;
         let (_, name): (u8, Self) = decode_next(&mut details).ok()?;
-        let name = Self { rewrite: decode(details).ok(), ..name };
+        let (base, end, timeline) = (base.parse().ok()?, end.parse().ok()?, timeline.parse().ok()?);
+        let name = Self { base, end, timeline, rewrite: decode(details).ok(), ..name };
         (name.key(folder) == key && (0..name.end).contains(&name.base)).then_some(name)
     }
+}
+
+pub fn partition_folder(cluster: ClusterId, topic: Uuid, index: u32) -> String {
+    format!("{}/{index}", topic_folder(cluster, topic))
 }
 
 pub fn topic_folder(cluster: ClusterId, topic: Uuid) -> String {
@@ -100,4 +120,38 @@ pub fn topic_folder(cluster: ClusterId, topic: Uuid) -> String {
 /// It sorts behind every object that ends by this offset, and before all others.
 pub fn key_after(folder: &str, offset: Offset) -> String {
     format!("{folder}/{offset:020}.")
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{ClusterTime, Incarnation};
+
+    use super::*;
+
+    #[test]
+    fn a_key_of_either_format_gives_its_name_back_and_fits_the_name_of_a_file() {
+        let (epoch, unix_ms) = (LeaderEpoch(i32::MAX), 4_000_000_000_000);
+        let arrived = ClusterTime { unix_ms, uptime_ms: unix_ms };
+        for timeline in [TimelineId::LEGACY, TimelineId(u64::MAX)] {
+            let name = Name {
+                base: 1 << 48,
+                end: 1 << 49,
+                upload: (epoch, 1 << 34),
+                last: Some(Reign { epoch, writer: Some(Incarnation(u64::MAX)) }),
+                bytes: 1 << 27,
+                index_bytes: 1 << 20,
+                index_checksum: u32::MAX,
+                vintage: Vintage { timestamp: i64::MAX, has_undated: true, arrived },
+                bytes_before: 1 << 55,
+                max_timestamp_before: i64::MAX,
+                rewrite: Some((epoch, 1 << 34)),
+                timeline,
+            };
+            let key = name.key("cluster/topic/0");
+            assert_eq!(Name::of_key(&key), Some(name));
+            assert!(key.rsplit_once('/').unwrap().1.len() + "#999".len() <= 255, "{key}");
+            assert_eq!(Name::of_key(&key.replace("/0/", "/1/")), None);
+            assert_eq!(Name::of_key(&key.replacen("-2", "-3", 1)), None);
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! What an object holds: batches as Kafka has them, and then an index. Since version 11 that ends with the object's *past*,
+//! What an object holds: batches as Kafka has them, and then an index. At cluster version 11 that ends with the object's *past*,
 //! which is the last reigns of its log.
 //!
 //! The name has the index's checksum, and the index has those of the *blocks*, into which it divides the batches. So nothing

@@ -5,72 +5,100 @@
 //! receipt in the topic's folder says so. An operator may therefore remove the copy at any time.
 
 use std::io;
-use std::ops::Range;
 
 use bytes::Bytes;
-use shoal_base::{Batches, LeaderEpoch, Offset, mark};
+use shoal_base::{Batches, mark};
+use shoal_metadata::{Announced, TimelineId};
 use shoal_storage::{Fingerprint, History};
 
 use crate::job::{Failure, MOST_KEYS, Outcome, Place};
+use crate::leading::Upload;
 use crate::listing::PAGE;
 use crate::name::{Name, key_after};
 use crate::object::open;
 
+/// What the folder of a partition's receipts adds to the name of that of its objects.
+pub const RECEIPTS: &str = ".copied";
 const RECEIPT_TEXT: &str = "The object of this name has been copied to the folder set-aside.\n";
 
 /// What shows a leader that its log lacks an object.
 pub struct Memory {
     /// Without the reigns that only objects have shown, which are too rough. Its last reign goes on beyond its end.
     pub history: History,
-    pub epoch: LeaderEpoch,
-    /// The start has passed these before this leader sent any. So only a past from which it was reverted can have done that.
-    pub unsent: Vec<Range<Offset>>,
+    pub announced: Announced,
+    /// The metadata says that the partition has objects to set aside, and they wait for a claim.
+    pub is_on_record: bool,
 }
 
 impl Memory {
     fn lacks(&self, name: &Name) -> bool {
-        is_excluded(&self.history, name)
-            || self.epoch <= name.upload.0 && self.unsent.iter().any(|it| it.contains(&(name.end - 1)))
+        let is_unannounced = name.timeline != TimelineId::LEGACY && self.announced.excludes(name.end);
+        is_excluded(&self.history, name) || is_unannounced
     }
 }
 
 impl Place<'_> {
-    /// Looks at the page of keys behind `after`, and copies one object at most.
+    /// Looks at the page of keys behind `after`, and copies one object at most. It passes over those that it may not copy.
     pub fn survey(&self, memory: &Memory, after: &str, may_copy: bool) -> Result<Outcome, Failure> {
         let mut found = self.store.list(self.folder, after, PAGE.get())?;
-        let names = found.iter().filter_map(|(key, _)| Name::parse(self.folder, key));
-        Ok(match self.first_to_set_aside(memory, names)? {
-            Some(name) if may_copy => {
+        for name in found.iter().filter_map(|(key, _)| self.see_here(key)) {
+            if !self.must_set_aside(memory, &name)? {
+                continue;
+            } else if !may_copy {
+                return Ok(Outcome::Lacking(name.base));
+            } else if self.may_set_aside(&name) {
                 self.set_aside(&name)?;
-                Outcome::Surveyed(name.key(self.folder))
+                return Ok(Outcome::Surveyed(name.key(self.folder)));
             }
-            Some(name) => Outcome::Lacking(name.base),
-            None if found.len() < PAGE.get() => self.find_marker().map(|()| Outcome::Finished)?,
-            None => Outcome::Surveyed(found.pop().expect("the page is full").0),
+        }
+        Ok(match found.len() < PAGE.get() {
+            true => Outcome::Finished,
+            false => Outcome::Surveyed(found.pop().expect("the page is full").0),
         })
     }
 
-    pub fn first_to_set_aside(
-        &self,
-        memory: &Memory,
-        names: impl Iterator<Item = Name>,
-    ) -> io::Result<Option<Name>> {
-        for name in names.filter(|name| memory.lacks(name)) {
-            if self.get_if_there(&self.receipt_of(&name), None)?.is_none() {
-                return Ok(Some(name));
-            }
-        }
-        Ok(None)
+    pub fn must_set_aside(&self, memory: &Memory, name: &Name) -> io::Result<bool> {
+        // Without a right to copy it, a receipt matters only until one object is known to have none.
+        let waits = memory.is_on_record && !self.access.ownership.owns(name.timeline);
+        Ok(memory.lacks(name) && (waits || self.get_if_there(&self.receipt_of(name), None)?.is_none()))
     }
 
-    /// A run that is reverted with its memory writes its offsets again in the same reign, so only the contents can tell.
-    pub fn rivals_of(&self, ours: &Name, pieces: &[Batches], history: &History) -> io::Result<Vec<Name>> {
-        let (mut later, mut rivals, mut last_key) =
-            (Vec::new(), Vec::new(), Some(key_after(self.folder, ours.base)));
-        while let Some(key) = last_key {
-            last_key = self.list_once(&key, MOST_KEYS, |name, _| later.push(name))?;
+    /// An upload looks for rivals, then has its end announced, and then puts. An announcement before the look could cover a
+    /// forgotten object, which a sweep would then delete.
+    pub fn look_and_upload(&self, mut upload: Box<Upload>) -> Result<Outcome, Failure> {
+        self.find_marker()?;
+        let ours = upload.name;
+        if let Some(look) = &upload.look {
+            let (mut later, mut last_key) = (Vec::new(), Some(key_after(self.folder, ours.base.min(look.announced))));
+            while let Some(key) = last_key {
+                last_key = self.list_once(&key, MOST_KEYS, |name, _| later.push(name))?;
+            }
+            later.retain(|it| !is_excluded(&look.history, it));
+            let rivals = self.rivals_among(&later, &ours, &upload.contents.pieces)?;
+            if !rivals.is_empty() {
+                return Ok(Outcome::Rivals(rivals));
+            }
+            if look.announced < ours.end {
+                let until = if later.iter().all(|it| it.end <= look.announced) {
+                    // Whatever is uploaded up to there from now on, in any past, has the records that the log has now.
+                    look.stable.max(ours.end)
+                } else if ours.base <= look.announced {
+                    ours.end
+                } else {
+                    // The upload before it has yet to compare its part.
+                    look.announced
+                };
+                upload.look.take_if(|_| ours.end <= until);
+                return Ok(Outcome::Unannounced(upload, until));
+            }
         }
-        for name in later.into_iter().filter(|it| it.base < ours.end && !is_excluded(history, it)) {
+        self.upload(ours, upload.contents).map(|()| Outcome::Finished)
+    }
+
+    /// A broker that is reverted with its memory writes its offsets again in the same reign, so only the contents can tell.
+    fn rivals_among(&self, others: &[Name], ours: &Name, pieces: &[Batches]) -> io::Result<Vec<Name>> {
+        let mut rivals = Vec::new();
+        for &name in others.iter().filter(|it| it.base < ours.end && ours.base < it.end) {
             let theirs = sound_fingerprints(&name, self.store.get(&name.key(self.folder), None)?);
             let differs = |our: Fingerprint| {
                 let their = theirs.get(theirs.partition_point(|it| it.end <= our.base));
@@ -81,27 +109,33 @@ impl Place<'_> {
         Ok(rivals)
     }
 
-    pub fn displace(&self, rivals: &[Name]) -> io::Result<()> {
-        rivals.iter().try_for_each(|name| match self.set_aside(name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            copied => copied.and_then(|()| self.store.delete(&[name.key(self.folder)])),
-        })
+    pub fn displace(&self, rivals: &[Name]) -> Result<Outcome, Failure> {
+        if !rivals.iter().all(|it| self.may_rewrite(it)) {
+            return Ok(Outcome::Held);
+        }
+        for name in rivals {
+            match self.set_aside(name) {
+                Err(Failure::Away(error)) if error.kind() == io::ErrorKind::NotFound => {}
+                copied => copied.and_then(|()| self.delete(&[name.key(self.folder)]))?,
+            }
+        }
+        Ok(Outcome::Finished)
     }
 
-    fn set_aside(&self, name: &Name) -> io::Result<()> {
+    fn set_aside(&self, name: &Name) -> Result<(), Failure> {
         let key = name.key(self.folder);
         let (copy, mut batches) = (key.replacen('/', "/set-aside/", 1), self.store.get(&key, None)?);
         batches.truncate(name.bytes as usize);
-        self.store.put(&copy, batches.clone())?;
+        self.put(&copy, batches.clone())?;
         if self.store.get(&copy, None)? != batches {
-            return Err(io::Error::other("a copy was not read back as it was written"));
+            return Err(io::Error::other("a copy was not read back as it was written").into());
         }
         mark!("tier: an object that the log lacks is set aside");
-        self.store.put(&self.receipt_of(name), RECEIPT_TEXT.into())
+        Ok(self.store.put(&self.receipt_of(name), RECEIPT_TEXT.into())?)
     }
 
     fn receipt_of(&self, name: &Name) -> String {
-        name.key(&format!("{}.copied", self.folder))
+        name.key(&format!("{}{RECEIPTS}", self.folder))
     }
 }
 

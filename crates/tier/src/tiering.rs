@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem::{self, discriminant};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -10,11 +11,13 @@ use shoal_base::{BrokerId, ClusterTime, Moment, Now, Offset, PartitionId, Sender
 use shoal_metadata::{Floor, Image, StoreId, StoreTrouble, Tier, TierRequest};
 use shoal_storage::{Lsn, Pick, Query, Reader, Store};
 
+use crate::access::{Access, Rights};
 use crate::job::{Done, Job, Outcome};
 use crate::lanes::{Lane, Lanes};
 use crate::leading::{Clock, Leading};
-use crate::owner::Owner;
 use crate::reads::{Place, Reads, Remote};
+use crate::sharing::{self, Sharing};
+use crate::timelines::Timelines;
 use crate::upkeep::Upkeep;
 
 /// News for the controller waits so long for company, and is repeated after so long.
@@ -41,17 +44,21 @@ pub struct Counts {
     pub failures: u64,
     /// Of the partitions that it leads now.
     pub bytes_not_uploaded: u64,
+    /// It has found objects that are due to go, and that the cluster does not own yet.
+    pub has_due_objects: bool,
 }
 
 pub struct Tiering {
     me: Sender,
-    has_store: bool,
+    /// Of this broker's store, if it has one.
+    location: Option<String>,
     is_controller: bool,
     lanes: Lanes,
     leading: Leading,
     reads: Reads,
     upkeep: Upkeep,
-    owner: Owner,
+    sharing: Sharing,
+    timelines: Timelines,
     /// Followers keep time too, so that a change of leader loses none.
     clocks: FxHashMap<PartitionId, Clock>,
     /// The starts that followers remember and the metadata has forgotten.
@@ -69,17 +76,18 @@ pub struct Tiering {
 impl Tiering {
     pub fn new(me: Sender) -> Self {
         let (lanes, leading, reads, upkeep, clocks, written, counts) = Default::default();
-        let (has_store, is_controller, is_stirred) = (false, false, false);
+        let (location, is_controller, is_stirred) = (None, false, false);
         let (trouble, stir_at, ask_at, test_at) = (None, None, None, None);
         Self {
             me,
-            has_store,
+            location,
             is_controller,
             lanes,
             leading,
             reads,
             upkeep,
-            owner: Owner::default(),
+            sharing: Sharing::default(),
+            timelines: Timelines::default(),
             clocks,
             forgotten_starts: BTreeMap::new(),
             trouble,
@@ -93,12 +101,12 @@ impl Tiering {
     }
 
     /// From now on its driver runs jobs.
-    pub fn use_store(&mut self) {
-        self.has_store = true;
+    pub fn use_store(&mut self, location: String) {
+        self.location = Some(location);
     }
 
     pub fn has_store(&self) -> bool {
-        self.has_store
+        self.location.is_some()
     }
 
     pub fn handle_controller(&mut self, controller: Option<BrokerId>) {
@@ -172,7 +180,7 @@ impl Tiering {
             {
                 Remote::Passed
             }
-            (Some((led, log)), _) if self.has_store => {
+            (Some((led, log)), _) if self.has_store() => {
                 self.reads.look_up(&Place { now, id: query.id, led, log }, query)
             }
             _ => Remote::Unavailable,
@@ -187,7 +195,7 @@ impl Tiering {
         id: PartitionId,
         time: i64,
     ) -> Result<Option<i64>, Remote> {
-        match self.leading.led.get(&id).zip(store.log(id)).filter(|_| self.has_store) {
+        match self.leading.led.get(&id).zip(store.log(id)).filter(|_| self.has_store()) {
             Some((led, log)) => self.reads.max_timestamp_before(&Place { now, id, led, log }, time),
             None => Ok(None),
         }
@@ -195,7 +203,7 @@ impl Tiering {
 
     /// Begins what a look-up is about to need, if the store has time. Returns whether that is here or on its way.
     pub fn load_ahead(&mut self, now: Moment, store: &Store, query: &Query) -> bool {
-        let led = self.leading.led.get(&query.id).zip(store.log(query.id)).filter(|_| self.has_store);
+        let led = self.leading.led.get(&query.id).zip(store.log(query.id)).filter(|_| self.has_store());
         led.filter(|(led, _)| query.pick.time_and_bytes().0 <= Some(led.wanted.max_timestamp))
             .is_some_and(|(led, log)| self.reads.load_ahead(&Place { now, id: query.id, led, log }, query))
     }
@@ -216,15 +224,19 @@ impl Tiering {
         self.reads.forget_reader(reader);
     }
 
-    pub fn handle_done(&mut self, now: Now, store: &Store, Done { number, outcome }: Done) {
-        let lane = self.lanes.finish(now.at, number, outcome.as_ref().err());
+    pub fn handle_done(&mut self, now: Now, image: &Image, store: &Store, done: Done) {
+        let Done { number, outcome, sightings } = done;
+        let lane = self.lanes.finish(now.at, number, &outcome);
+        let held = sightings.held;
+        self.is_stirred |= !sightings.met.is_empty();
+        self.timelines.note(sightings);
         self.is_stirred |= lane != Lane::Reads || outcome.is_err() || self.trouble.is_some();
         match lane {
             Lane::Reads => self.reads.handle_done(now.at, number, outcome.ok()),
-            Lane::Upkeep => self.upkeep.handle_done(now.at, outcome.ok()),
-            Lane::Owner => self.owner.handle_done(now.at, outcome.ok()),
-            Lane::Pulse => self.owner.handle_pulse(now.at, outcome.ok()),
-            Lane::Sweeps => self.leading.handle_listing(now, number, outcome.ok(), store),
+            Lane::Upkeep => self.upkeep.handle_done(now.at, outcome.ok(), held),
+            Lane::Cards => self.sharing.handle_done(now.at, outcome.ok()),
+            Lane::Timelines => self.timelines.handle_done(now.at, image, number, outcome),
+            Lane::Sweeps => self.leading.handle_listing(now, number, outcome.ok(), held, store),
             Lane::Scrubs => {
                 for (id, finding) in self.leading.handle_scrub(now.at, number, outcome.ok()) {
                     self.reads.handle_scrubbed(id, finding);
@@ -252,23 +264,17 @@ impl Tiering {
     }
 
     pub fn poll(&mut self, now: Now, image: &Image, store: &mut Store, mut output: impl FnMut(Output)) {
-        if image.index == 0 || !self.has_store && image.tiers.store.is_none() {
+        if image.version < Version::V11 || !self.has_store() && image.tiers.store.is_none() {
             return;
         }
         if mem::replace(&mut self.written, store.written()) != store.written() {
             self.leading.review_soon(now.at);
         }
         let is_stirred = mem::take(&mut self.is_stirred) | self.stir_at.take_if(|at| *at <= now.at).is_some();
-        if is_stirred && self.has_store {
-            let own = StoreId(self.me.incarnation.0);
-            self.lanes.marker = image.tiers.store.unwrap_or(own).marker(image.cluster).into();
-            self.owner.poll(now.at, image, self.me, &mut self.lanes);
-            if mem::replace(&mut self.lanes.rights, self.owner.rights(image)) != self.lanes.rights {
-                self.leading.review_soon(now.at);
-            }
-            self.upkeep.poll(now.at, image, own, self.is_controller, &mut self.lanes);
+        if is_stirred && self.has_store() {
+            self.poll_store(now.at, image);
         }
-        self.leading.poll(now, image, store, self.has_store.then_some(&mut self.lanes));
+        self.leading.poll(now, image, store, self.location.is_some().then_some(&mut self.lanes));
         if self.test_at.take_if(|at| *at <= now.at).is_some() {
             self.test_bad_objects(now.at, store);
         }
@@ -279,7 +285,7 @@ impl Tiering {
         }
         if is_stirred || !self.lanes.jobs.is_empty() {
             self.stir_at =
-                earliest([self.lanes.deadline(now.at), self.upkeep.deadline(now.at), self.owner.deadline()]);
+                earliest([self.lanes.deadline(now.at), self.upkeep.deadline(now.at), self.sharing.look_at]);
         }
         if mem::take(&mut self.leading.has_news) || is_stirred && self.requests(image).next().is_some() {
             // Tiered topics are refused until the store is on record.
@@ -287,8 +293,7 @@ impl Tiering {
             self.ask_at = earliest([self.ask_at, Some(now.at + gather)]);
         }
         if self.ask_at.take_if(|at| *at <= now.at).is_some() {
-            let proposals = self.leading.proposals(image);
-            let moves = (!proposals.is_empty()).then_some(TierRequest::Move(proposals));
+            let moves = self.leading.requests(image, store);
             for request in Vec::from_iter(self.requests(image).chain(moves)) {
                 self.ask_at = Some(now.at + ASK_AGAIN);
                 output(Output::Ask(request));
@@ -299,6 +304,53 @@ impl Tiering {
         }
         self.lanes.jobs.drain(..).map(Output::Job).for_each(&mut output);
         self.reads.loads.woken.drain(..).map(Output::Readable).for_each(output);
+    }
+
+    /// This broker's location, if another is on record.
+    fn elsewhere(&self, image: &Image) -> Option<&String> {
+        self.location.as_ref().filter(|&ours| image.tiers.ownership.location.as_ref().is_some_and(|it| it != ours))
+    }
+
+    /// Works out what this broker may do in the store, and hands out the jobs that are of no partition.
+    fn poll_store(&mut self, now: Moment, image: &Image) {
+        let (own, ownership) = (StoreId(self.me.incarnation.0), &image.tiers.ownership);
+        self.timelines.forget_settled(ownership);
+        // Until it shows this incarnation, the metadata may be from before an adoption.
+        let is_known = image.tiers.store.is_some() && image.is_current(self.me.id, self.me.incarnation);
+        let is_between_timelines = image.version >= Version::V12 && ownership.current().is_none();
+        let is_in_place = is_known && !is_between_timelines && self.elsewhere(image).is_none();
+        // The job for the cards needs the new metadata, and the rights need the cards' new state.
+        self.grant(now, image, own, self.lanes.access.rights);
+        match is_in_place {
+            true => self.sharing.poll(now, image, self.me, &mut self.lanes),
+            false => (self.sharing.look_at, self.sharing.trouble) = (None, None),
+        }
+        let may_change = is_in_place && !sharing::is_in_dispute(image);
+        let is_shared = may_change && self.sharing.is_shared();
+        let rights = Rights {
+            delete: may_change && ownership.location.is_some(),
+            upload: is_shared && (ownership.is_open || image.version < Version::V12),
+        };
+        self.grant(now, image, own, rights);
+        if is_shared && sharing::is_among_first(image, self.me.id) {
+            self.timelines.open(now, image, self.me.id, &mut self.lanes);
+        }
+        let of_controller = self.location.as_deref().filter(|_| self.is_controller);
+        self.timelines.claim(now, image, self.me.id, of_controller, &mut self.lanes);
+        self.upkeep.poll(now, image, own, self.is_controller, &mut self.lanes);
+    }
+
+    fn grant(&mut self, now: Moment, image: &Image, own: StoreId, rights: Rights) {
+        let (before, ownership) = (&self.lanes.access, Arc::clone(&image.tiers.ownership));
+        let has_gained = ownership.timelines.keys().any(|&it| ownership.owns(it) && !before.ownership.owns(it));
+        let has_changed = has_gained || rights != before.rights;
+        let generation = before.generation + u64::from(has_changed);
+        let marker = image.tiers.store.unwrap_or(own).marker(image.cluster);
+        let timelines = format!("{}/timelines", image.cluster.0);
+        self.lanes.access = Access { marker, timelines, ownership, rights, generation }.into();
+        if has_changed {
+            self.leading.review_soon(now);
+        }
     }
 
     fn note_findings(&mut self, now: Now, store: &Store) {
@@ -313,7 +365,7 @@ impl Tiering {
     }
 
     fn test_bad_objects(&mut self, now: Moment, store: &Store) {
-        for (&id, led) in self.leading.led.iter().filter(|_| self.has_store) {
+        for (&id, led) in self.leading.led.iter().filter(|_| self.location.is_some()) {
             let log = store.log(id).expect("a leader's log is open");
             for bad in &led.bad_objects {
                 self.reads.test(&Place { now, id, led, log }, bad.offsets.start.max(led.wanted.start));
@@ -324,14 +376,11 @@ impl Tiering {
 
     /// An error's words may differ each time, so those on record stay for as long as the trouble does.
     fn review_trouble(&mut self, now: Moment, image: &Image) {
-        let of_owner = self.owner.trouble.clone().map(|it| match image.version < Version::V11 {
-            true => StoreTrouble::Away(it.to_string()),
-            false => it,
-        });
-        let trouble = if self.has_store {
-            self.lanes.trouble(now).or(of_owner)
-        } else {
-            Some(StoreTrouble::NotConfigured)
+        let trouble = match (self.lanes.trouble(now), self.elsewhere(image)) {
+            _ if !self.has_store() => Some(StoreTrouble::NotConfigured),
+            (Some(StoreTrouble::OtherStore), _) => Some(StoreTrouble::OtherStore),
+            (_, Some(location)) => Some(StoreTrouble::Elsewhere(location.clone())),
+            (failure, None) => failure.or_else(|| self.sharing.trouble.clone()),
         };
         if trouble.as_ref().map(discriminant) != self.trouble.as_ref().map(discriminant) {
             match &trouble {
@@ -347,12 +396,14 @@ impl Tiering {
         let trouble = is_news.then(|| TierRequest::ReportTrouble(self.trouble.clone()));
         let starts = Vec::from_iter(self.forgotten_starts.iter().map(|(&id, &start)| (id, start)));
         let starts = (!starts.is_empty()).then_some(TierRequest::RecallStarts(starts));
-        self.upkeep.requests(image).chain(self.owner.request(image)).chain(trouble).chain(starts)
+        let of_timelines = self.timelines.requests(&image.tiers.ownership, self.location.as_deref().unwrap_or_default());
+        self.upkeep.requests(image).chain(of_timelines).chain(trouble).chain(starts)
     }
 
     pub fn counts(&self) -> Counts {
         let (bytes_read, failures) = (self.reads.loads.bytes_read, self.lanes.failures);
-        Counts { bytes_read, failures, bytes_not_uploaded: self.leading.bytes_not_uploaded, ..self.counts }
+        let (bytes_not_uploaded, has_due_objects) = (self.leading.bytes_not_uploaded, self.timelines.has_due_objects());
+        Counts { bytes_read, failures, bytes_not_uploaded, has_due_objects, ..self.counts }
     }
 
     pub fn deadline(&self) -> Option<Moment> {

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_base::{Moment, PartitionId, Threshold, TopicId, Version, mark, threshold};
+use shoal_base::{Moment, PartitionId, Threshold, TopicId, mark, threshold};
 use shoal_metadata::{Image, StoreId, TierProposal, TierRequest, Tiers};
 use uuid::Uuid;
 
+use crate::deletion::Emptied;
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
 use crate::name::topic_folder;
@@ -24,8 +25,10 @@ pub struct Upkeep {
     found: Option<StoreId>,
     /// Only the controller's broker empties topics, and a new one begins again.
     emptying: BTreeMap<Uuid, Pass>,
-    /// The topic that had the last turn, and the key behind which it goes on if that turn does.
-    emptied: Option<(Uuid, Option<String>)>,
+    /// Those with objects that it may not delete, and the generation of access that has found so. Their passes do not count.
+    held: BTreeMap<Uuid, u64>,
+    /// The topic that had the last turn, and where it goes on if that turn does.
+    emptied: Option<(Uuid, Option<Emptied>)>,
     /// The topics that were not tiered in this run's first metadata. It looks at each one's folder once, if it is the controller.
     untiered: Option<Vec<TopicId>>,
     /// Those that have objects, until the metadata shows the alarm.
@@ -37,6 +40,8 @@ pub struct Upkeep {
 enum Pass {
     First,
     Second(Moment),
+    /// A pass has left objects.
+    Held,
     Over,
 }
 
@@ -55,12 +60,19 @@ impl Upkeep {
             .iter()
             .filter(|_| is_controller)
             .for_each(|&it| _ = self.emptying.entry(it).or_insert(Pass::First));
+        self.held.retain(|uuid, &mut generation| match self.emptying.get_mut(uuid) {
+            Some(pass @ Pass::Held) if generation < lanes.access.generation => {
+                *pass = Pass::First;
+                false
+            }
+            pass => pass.is_some(),
+        });
         let untiered = self.untiered.get_or_insert_with(|| {
             image.topics().filter(|it| !it.config.tiering.is_enabled).map(|it| it.id).collect()
         });
         self.forgotten.retain(|&id| Tiers::alarm_for_objects_of(image, id).is_some());
         let store = image.tiers.store.unwrap_or(own);
-        if image.version < Version::V10 || !lanes.has_room(now, Lane::Upkeep, MOST_JOBS) {
+        if !lanes.has_room(now, Lane::Upkeep, MOST_JOBS) {
             return;
         }
         let is_due = |pass| pass == Pass::First || matches!(pass, Pass::Second(at) if at <= now);
@@ -74,7 +86,7 @@ impl Upkeep {
             let work = if image.tiers.store.is_some() { Work::FindMarker } else { Work::PutMarker };
             lanes.begin(now, Lane::Upkeep, &Arc::default(), work);
             self.under_way = Some(Task::Marker(store));
-        } else if let Some(uuid) = next.filter(|_| lanes.rights.delete) {
+        } else if let Some(uuid) = next {
             let after = self.emptied.take().filter(|it| it.0 == uuid).and_then(|it| it.1).unwrap_or_default();
             lanes.begin(now, Lane::Upkeep, &topic_folder(image.cluster, uuid).into(), Work::Empty(after));
             self.under_way = Some(Task::Empty(uuid));
@@ -86,8 +98,15 @@ impl Upkeep {
         }
     }
 
-    pub fn handle_done(&mut self, now: Moment, outcome: Option<Outcome>) {
-        match (self.under_way.take().expect("the lane has one job"), outcome) {
+    pub fn handle_done(&mut self, now: Moment, outcome: Option<Outcome>, held: Option<u64>) {
+        let task = self.under_way.take().expect("the lane has one job");
+        if let (Task::Empty(uuid), Some(generation)) = (&task, held) {
+            self.held.entry(*uuid).or_insert(generation);
+        }
+        match (task, outcome) {
+            (Task::Empty(uuid), Some(Outcome::Finished)) if self.held.contains_key(&uuid) => {
+                self.emptying.entry(uuid).and_modify(|it| *it = Pass::Held);
+            }
             (Task::Marker(store), Some(_)) => self.found = Some(store),
             (Task::Empty(uuid), Some(Outcome::Finished)) => {
                 mark!("tier: a deleted topic's objects are deleted");
@@ -96,7 +115,7 @@ impl Upkeep {
                     .entry(uuid)
                     .and_modify(|it| *it = if *it == Pass::First { second } else { Pass::Over });
             }
-            (Task::Empty(uuid), Some(Outcome::Surveyed(key))) => self.emptied = Some((uuid, Some(key))),
+            (Task::Empty(uuid), Some(Outcome::Emptied(part))) => self.emptied = Some((uuid, Some(part))),
             (Task::Empty(uuid), None) => self.emptied = Some((uuid, None)),
             (Task::Peek(id), Some(Outcome::Lacking(_))) => self.forgotten.push(id),
             (Task::Peek(id), None) => self.untiered.get_or_insert_default().push(id),

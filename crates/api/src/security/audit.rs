@@ -145,6 +145,7 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
             format!("give {entity} {}", Vec::from_iter(rates).join(" and "))
         }
         Admin::AcknowledgeLosses(through) => format!("acknowledge loss alarms up to number {through}"),
+        Admin::ClaimStore { .. } => "claim the object store".to_owned(),
         Admin::RetireAddress(ip) => format!("retire the address {ip}"),
         Admin::Mirror(change) => {
             let named =

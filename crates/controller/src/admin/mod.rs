@@ -151,6 +151,7 @@ impl<'a> Desk<'a> {
             Admin::Drain { broker, cancel } => drain(draft, broker, cancel),
             Admin::Gone { broker, since } => absentees::give_up_on_request(draft, broker, since),
             Admin::RaiseVersion(to) => versions::raise(draft, to),
+            Admin::ClaimStore { timeline, location } => crate::timelines::claim(draft, timeline, location),
             Admin::RetireAddress(ip) => retire_address(draft, ip),
             Admin::SetCredential { user, hash, credential } => {
                 access::set_credential(draft, user, hash, credential)

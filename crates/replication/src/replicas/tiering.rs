@@ -11,13 +11,13 @@ use crate::role::Role;
 
 impl Replicas {
     /// From now on, jobs for the object store are among the outputs.
-    pub fn use_object_store(&mut self) {
-        self.cx.tiering.use_store();
+    pub fn use_object_store(&mut self, location: String) {
+        self.cx.tiering.use_store(location);
     }
 
     pub fn handle_object_store(&mut self, now: Now, done: Done) {
         self.set_time(now);
-        self.cx.tiering.handle_done(now, &self.cx.store, done);
+        self.cx.tiering.handle_done(now, &self.cx.image, &self.cx.store, done);
     }
 
     pub fn tiering_counts(&self) -> Counts {
@@ -38,8 +38,8 @@ impl Replicas {
         {
             cx.notices.push_back(Notice::Readable(id));
         }
-        let shortfall =
-            tier.filter(|_| partition.leader == Some(cx.me.id)).and_then(|it| Shortfall::of(cx.log(id), it));
+        let leads = partition.leader == Some(cx.me.id);
+        let shortfall = leads.then(|| Shortfall::of(cx.log(id), &cx.image.tiers, id)).flatten();
         match (shortfall, self.roles.get(&id)) {
             (Some(shortfall), None) => return shortfall.make_up(&mut cx.store, id),
             // It has forgotten records that it had uploaded itself.

@@ -136,7 +136,7 @@ impl DataLoop {
 
     pub fn with_object_store(mut self, bucket: Option<shoal_bucket::Bucket>) -> Self {
         if let Some(bucket) = bucket {
-            self.plane.use_object_store();
+            self.plane.use_object_store(bucket.location().to_owned());
             self.object_store = Some(ObjectStoreLane::new(bucket, self.reactor.mailbox()));
         }
         self

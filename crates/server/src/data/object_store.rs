@@ -53,7 +53,7 @@ impl ObjectStore for Store {
         self.0.delete(keys)
     }
 
-    fn discard_unfinished(&self, folder: &str, before: Option<&str>) -> io::Result<()> {
-        self.0.discard_unfinished(folder, before)
+    fn discard_unfinished(&self, folder: &str, is_meant: &dyn Fn(&str) -> bool) -> io::Result<()> {
+        self.0.discard_unfinished_if(folder, is_meant)
     }
 }

@@ -23,6 +23,7 @@ mod retire_address;
 mod seeds;
 mod settings;
 mod status;
+mod store;
 mod topic;
 mod transaction;
 mod unheard;
@@ -70,6 +71,8 @@ pub enum Command {
     Quota(quota::Args),
     /// Show and change the cluster's settings
     Settings(settings::Args),
+    /// Show whose objects the object store has, and claim those from before a blackout or a move
+    Store(store::Args),
     /// Move everything off a broker, so that it can be stopped for good
     Drain(drain::Args),
     /// Go on without brokers that have not returned, where restarted ones wait for them
@@ -126,6 +129,7 @@ impl Command {
             Self::Acl(args) => acl::run(args),
             Self::Quota(args) => quota::run(args),
             Self::Settings(args) => settings::run(args),
+            Self::Store(args) => store::run(args),
             Self::Drain(args) => drain::run(args),
             Self::Gone(args) => gone::run(args),
             Self::RaiseVersion(args) => raise_version::run(args),

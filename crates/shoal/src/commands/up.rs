@@ -36,6 +36,10 @@ pub fn run(Args { brokers, racks, data_dir, listen, object_store }: Args) -> Res
     let mut cluster = LocalCluster::start_locked(layout, Locks { environment, ..Locks::default() })?;
     if object_store.is_some() {
         cluster.await_object_store()?;
+        // Nobody is expected to clone a cluster that runs on one machine.
+        if let Err(why) = cluster.ask(async |client| super::store::claim_unasked(&client).await) {
+            println!("Old objects will not be deleted: {why:#}");
+        }
     }
     let interrupt = Interrupt::catch()?;
     introduce(cluster.layout())?;

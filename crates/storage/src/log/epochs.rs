@@ -189,9 +189,10 @@ impl History {
         Self { beginnings: vec![Beginning { reign, from: end, first_batch: end }], end }
     }
 
-    /// Of a log that knows only who wrote its last record.
-    pub fn ending_with(reign: Reign, end: Offset) -> Self {
-        Self { beginnings: vec![Beginning { reign, from: end - 1, first_batch: end - 1 }], end }
+    /// Of a log that ends here, and knows who wrote its records from each of these offsets on.
+    pub fn of(reigns: impl IntoIterator<Item = (Reign, Offset)>, end: Offset) -> Self {
+        let beginning = |(reign, from)| Beginning { reign, from, first_batch: from };
+        Self { beginnings: reigns.into_iter().map(beginning).collect(), end }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -213,6 +214,12 @@ impl Log {
     /// Known of deleted records too.
     pub fn reign_at(&self, offset: Offset) -> Option<Reign> {
         Some(before(self.reached(), (offset < self.end()).then(|| offset + 1)?).last()?.reign)
+    }
+
+    /// Those of these offsets and of the one before, each with its first offset.
+    pub fn reigns_within(&self, offsets: Range<Offset>) -> impl Iterator<Item = (Reign, Offset)> {
+        let reached = before(self.reached(), offsets.end);
+        reached[deleted(reached, offsets.start)..].iter().map(|it| (it.reign, it.from))
     }
 
     /// The largest epoch up to `epoch` that has records, and where they end.

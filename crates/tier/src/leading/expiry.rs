@@ -26,10 +26,10 @@ type Count = (Offset, u64);
 
 #[derive(Default)]
 pub struct Expiry {
-    /// The offsets on record when the last sweep began. No object before them is left.
+    /// The offsets on record when the last sweep began. No object before them is left that may be deleted.
     swept: (Offset, Offset),
-    /// One has only listed, since this run may not delete.
-    pub owes_sweep: bool,
+    /// Sweeps begin behind this key. The objects up to it stay, since the cluster does not own them.
+    pub kept_until: String,
     /// When a sweep last followed the start. An upload that was given up, or a deposed leader's, may land after it.
     passed: Option<(Offset, Option<ClusterTime>)>,
     oldest: Option<Listed>,
@@ -57,13 +57,7 @@ impl Expiry {
     }
 
     pub fn sweep_again(&mut self) {
-        self.swept.0 = 0;
-    }
-
-    pub fn make_up_sweep(&mut self) {
-        if std::mem::take(&mut self.owes_sweep) {
-            self.sweep_again();
-        }
+        (self.swept.0, self.kept_until) = (0, String::new());
     }
 
     /// Returns how long it is until the last sweep is repeated.
@@ -77,7 +71,7 @@ impl Expiry {
     }
 
     /// Returns how long it is until the cut object is erased, or looked at again.
-    pub fn review_erasure(&mut self, time: ClusterTime, delay: Option<Duration>) -> Option<Duration> {
+    pub fn review_erasure(&mut self, time: ClusterTime, delay: Duration) -> Option<Duration> {
         let Some((since, is_due)) = &mut self.cut else {
             let (_, at) = self.erased.as_mut()?;
             let time_left = ERASURE_SETTLES.saturating_sub(time.since((*at)?));
@@ -86,7 +80,7 @@ impl Expiry {
             }
             return Some(time_left);
         };
-        let time_left = delay?.saturating_sub(time.since(*since));
+        let time_left = delay.saturating_sub(time.since(*since));
         *is_due = time_left.is_zero();
         (!*is_due).then_some(time_left)
     }
@@ -192,8 +186,8 @@ impl Led {
         if self.expiry.passed.map_or(0, |it| it.0) < recorded.start {
             self.expiry.passed = Some((recorded.start, Some(time)));
         }
-        self.expiry.cut =
-            listing.cut_by(recorded.start).next().map(|_| self.expiry.cut.unwrap_or((time, false)));
+        let cut = listing.cut_by(recorded.start).next().filter(|_| listing.is_erasable);
+        self.expiry.cut = cut.map(|_| self.expiry.cut.unwrap_or((time, false)));
         let erased = listing.holder_of(recorded.start).and_then(|it| it.name.rewrite);
         if erased != self.expiry.erased.map(|it| it.0) {
             self.expiry.erased = erased.map(|it| (it, Some(time)));

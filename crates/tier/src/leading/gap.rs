@@ -7,7 +7,7 @@
 //! are not lost, so the log goes on behind them.
 
 use shoal_base::{Offset, PartitionId, mark};
-use shoal_metadata::{BadObject, Tier};
+use shoal_metadata::{BadObject, Tier, Tiers};
 use shoal_storage::{Certainty, History, Log, PastProducers, Reign, Store};
 
 use super::Led;
@@ -44,16 +44,24 @@ impl Led {
     }
 }
 
+/// Who wrote a tier's records, as far as the metadata knows. Before cluster version 12 it knows that only of the last.
+pub fn recorded_history(tiers: &Tiers, id: PartitionId) -> History {
+    let Tier { end, last, .. } = tiers.get(id).unwrap_or_default();
+    let last = Vec::from_iter(last.map(|(epoch, writer)| (epoch, writer, end - 1)));
+    let epochs = tiers.epochs_of(id).map_or(&last[..], |it| it);
+    History::of(epochs.iter().map(|&(epoch, writer, from)| (Reign { epoch, writer }, from)), end)
+}
+
 /// A log that lacks the last record of its tier.
 pub struct Shortfall {
-    end: Offset,
-    last: Option<Reign>,
+    history: History,
     /// Whether its own records may exist nowhere else.
     doubt: Option<Certainty>,
 }
 
 impl Shortfall {
-    pub fn of(log: &Log, tier: Tier) -> Option<Self> {
+    pub fn of(log: &Log, tiers: &Tiers, id: PartitionId) -> Option<Self> {
+        let tier = tiers.get(id)?;
         let last = tier.last.map(|(epoch, writer)| Reign { epoch, writer });
         let is_of_last = |offset| last.zip(log.reign_at(offset)).map(|(last, ours)| last.may_be(ours));
         let doubt = if log.end() < tier.end {
@@ -63,7 +71,7 @@ impl Shortfall {
         } else {
             return None;
         };
-        Some(Self { end: tier.end, last, doubt })
+        Some(Self { history: recorded_history(tiers, id), doubt })
     }
 
     /// Makes the log an empty one at the tier's end. Returns `false` while its records are being set aside.
@@ -74,10 +82,10 @@ impl Shortfall {
         mark!("tier: a leader goes on behind the uploaded records that its log lacks");
         tracing::warn!(
             "the log of {id} lacks records that are in the object store, and goes on at offset {}",
-            self.end
+            self.history.end
         );
-        store.restart_at(id, self.end, PastProducers::default());
-        self.last.into_iter().for_each(|last| store.expect(id, History::ending_with(last, self.end)));
+        store.restart_at(id, self.history.end, PastProducers::default());
+        store.expect(id, self.history);
         true
     }
 }

@@ -14,19 +14,20 @@ use shoal_base::{
     ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Threshold, Version, earliest,
     threshold,
 };
-use shoal_metadata::{BadObject, Image, Tier, TierProposal, Topic};
+use shoal_metadata::{Announced, BadObject, Image, Tier, TierEpochs, TierProposal, TierRequest, Topic};
 use shoal_storage::{History, Log, Store};
 
 use self::expiry::Expiry;
-pub use self::gap::Shortfall;
+pub use self::gap::{Shortfall, recorded_history};
 use self::scrub::Scrub;
 pub use self::scrub::Step;
 use self::survey::Survey;
+pub use self::uploads::Upload;
 use self::uploads::{Progress, Uploads};
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
 use crate::listing::Listing;
-use crate::name::topic_folder;
+use crate::name::partition_folder;
 use crate::reads::Finding;
 
 const MOST_SWEEPS: usize = 4;
@@ -45,6 +46,7 @@ pub struct Led {
     tenure: u64,
     pub folder: Arc<str>,
     recorded: Tier,
+    announced: Announced,
     /// What has been checked or decided. It is never behind `recorded`.
     pub wanted: Tier,
     pub bad_objects: Vec<BadObject>,
@@ -55,6 +57,8 @@ pub struct Led {
     survey: Survey,
     scrub: Scrub,
     is_listing: bool,
+    /// The generation of access in which a job has first left work undone for want of a right.
+    held: Option<u64>,
     /// It is queued for a step of the scrub, or that is under way.
     is_scrubbing: bool,
     /// What objects have shown of the reigns that the log has forgotten.
@@ -79,8 +83,7 @@ pub struct Leading {
     to_list: BTreeSet<PartitionId>,
     last_listed: Option<PartitionId>,
     scrub_period: Duration,
-    /// `None` while it may erase nothing.
-    erasure_delay: Option<Duration>,
+    erasure_delay: Duration,
     to_scrub: VecDeque<(PartitionId, u64)>,
     scrubs: BTreeMap<u64, (PartitionId, u64)>,
     listings: BTreeMap<u64, (PartitionId, u64, Purpose)>,
@@ -125,23 +128,28 @@ impl Led {
 
     fn next_listing(&mut self, log: &Log, lanes: &Lanes) -> Option<(Purpose, Work)> {
         let history = self.history(log);
-        if self.has_gap(log) && !self.survey.holds_up_uploads() {
+        if self.has_gap(log) && !matches!(self.survey, Survey::Looking(_)) {
             let work = Work::List { history, after: self.wanted.end, before: 0, time: None };
             Some((Purpose::Gap(log.start()), work))
-        } else if !matches!(self.survey, Survey::Over) {
+        } else if !self.survey.is_at_rest() {
             Some((Purpose::Survey, self.survey.work(self.memory(log))?))
         } else if let Some(from) = self.offset_to_count_from(log).filter(|_| !self.needs_sweep()) {
             Some((Purpose::Count(from, self.wanted.bytes), Work::Count(history, from..self.wanted.end)))
         } else if self.expiry.needs_erasure() && !self.needs_sweep() {
             let attempt = (self.epoch, lanes.next_number());
             Some((Purpose::Erasure, Work::Erase(history, self.recorded.offsets(), attempt)))
-        } else if !lanes.rights.delete {
-            self.expiry.owes_sweep = true;
-            let work = Work::List { history, after: self.recorded.start, before: 0, time: None };
-            Some((Purpose::Sweep(self.recorded), work))
         } else {
-            let work = Work::Sweep { history, memory: self.memory(log), start: self.recorded.start };
+            let after = self.expiry.kept_until.clone();
+            let work = Work::Sweep { history, memory: self.memory(log), after, start: self.recorded.start };
             Some((Purpose::Sweep(self.recorded), work))
+        }
+    }
+
+    /// Takes up what was held back, if the broker's access has changed since.
+    fn resume(&mut self, generation: u64) {
+        if self.held.take_if(|it| *it < generation).is_some() {
+            self.expiry.sweep_again();
+            self.survey.resume(&self.folder);
         }
     }
 
@@ -186,6 +194,12 @@ impl Led {
     }
 }
 
+/// Whether the metadata could know who wrote the partition's objects, and does not.
+fn lacks_epochs(image: &Image, id: PartitionId) -> bool {
+    let has_objects = image.tiers.get(id).is_some_and(|it| !it.is_empty() && it.last.is_some());
+    image.version >= Version::V12 && has_objects && image.tiers.epochs_of(id).is_none()
+}
+
 impl Leading {
     /// For a partition that this broker leads, whenever its metadata may have changed.
     pub fn handle_metadata(
@@ -203,7 +217,7 @@ impl Leading {
         let led = self.led.entry(id).or_insert_with(|| {
             self.tenures += 1;
             let epoch = topic.partitions[id.index as usize].epoch;
-            let folder = format!("{}/{}", topic_folder(image.cluster, topic.uuid), id.index);
+            let folder = partition_folder(image.cluster, topic.uuid, id.index);
             let is_surveyed = clock.first_bytes < recorded.bytes || epoch == image.first_epochs.of(id.topic);
             Led {
                 epoch,
@@ -211,23 +225,23 @@ impl Leading {
                 survey: Survey::new(&folder, found, (!is_surveyed).then_some(recorded.end)),
                 folder: folder.into(),
                 recorded,
+                announced: Announced::default(),
                 wanted: recorded,
                 bad_objects: reported.iter().filter(|it| it.set_aside_from().is_none()).cloned().collect(),
                 clock,
                 retention,
-                uploads: Progress::after(recorded.end),
+                uploads: Progress::default(),
                 expiry: Expiry::default(),
                 scrub: Scrub::beginning_with(
                     recorded.offsets().next_back().filter(|_| clock.first_bytes == recorded.bytes),
                 ),
                 is_listing: false,
+                held: None,
                 is_scrubbing: false,
                 traced: None,
             }
         });
-        if led.wanted.bytes < recorded.bytes {
-            led.uploads.sent_until = led.uploads.sent_until.max(recorded.end);
-        }
+        (led.announced, self.uploads.is_stirred) = (image.tiers.announced(id), true);
         if led.retention != retention {
             led.expiry.call_off();
         }
@@ -235,7 +249,7 @@ impl Leading {
         led.bad_objects.retain(|it| recorded.start < it.offsets.end);
         led.uploads.configure(config);
         // A proposal that was on its way may have raised an alarm that is over.
-        if led.to_report() != reported {
+        if led.to_report() != reported || lacks_epochs(image, id) {
             self.unrecorded.insert(id);
             self.has_news = true;
         }
@@ -247,6 +261,7 @@ impl Leading {
     }
 
     pub fn stop(&mut self, id: PartitionId) -> bool {
+        self.uploads.is_stirred = true;
         self.led.remove(&id).is_some()
     }
 
@@ -264,17 +279,14 @@ impl Leading {
         if std::mem::replace(&mut self.scrub_period, image.settings().scrub_period) != self.scrub_period {
             self.review_soon(now.at);
         }
-        let may_erase = lanes.as_ref().is_some_and(|it| it.rights.delete && it.rights.upload);
-        let erasure_delay = (may_erase && image.version >= Version::V11).then(|| {
-            Duration::from_millis(LONGEST_ERASURE_DELAY_MS.get()).min(image.settings().erasure_deadline / 3)
-        });
+        let erasure_delay =
+            Duration::from_millis(LONGEST_ERASURE_DELAY_MS.get()).min(image.settings().erasure_deadline / 3);
         if std::mem::replace(&mut self.erasure_delay, erasure_delay) != erasure_delay {
             self.review_soon(now.at);
         }
         if self.review_at.take_if(|at| *at <= now.at).is_some() {
-            if lanes.as_ref().is_some_and(|it| it.rights.delete) {
-                self.led.values_mut().filter(|it| !it.is_listing).for_each(|it| it.expiry.make_up_sweep());
-            }
+            let generation = lanes.as_ref().map_or(0, |it| it.access.generation);
+            self.led.values_mut().filter(|it| !it.is_listing).for_each(|it| it.resume(generation));
             self.review(now.at, time, image, store);
         }
         let Some(lanes) = lanes else { return };
@@ -290,9 +302,6 @@ impl Leading {
                 continue;
             };
             let Some((purpose, work)) = led.next_listing(log, lanes) else { continue };
-            if !lanes.rights.cover(work.rights()) {
-                continue;
-            }
             led.is_listing = true;
             self.listings
                 .insert(lanes.begin(now.at, Lane::Sweeps, &led.folder, work), (id, led.tenure, purpose));
@@ -330,7 +339,6 @@ impl Leading {
                     self.unconfirmed.extend(led.expiry.is_found().then_some(id));
                 }
                 if log.is_newly_tiered()
-                    && image.version >= Version::V11
                     && led.wanted.untiered_start().is_some_and(|it| it < log.start())
                 {
                     led.wanted.local_before = log.start();
@@ -357,6 +365,11 @@ impl Leading {
     }
 
     pub fn handle_upload(&mut self, now: Now, number: u64, outcome: Option<Outcome>, store: &Store) -> u64 {
+        if let Some(Outcome::Unannounced(upload, until)) = outcome {
+            self.uploads.park(number, upload, until);
+            self.has_news = true;
+            return 0;
+        }
         let is_checked = matches!(outcome, Some(Outcome::Finished));
         let has_found = match (outcome, self.uploads.sender_of(number, &mut self.led)) {
             (Some(Outcome::Rivals(rivals)), Some(led)) => led.survey.handle_rivals(rivals),
@@ -370,14 +383,14 @@ impl Leading {
         bytes
     }
 
-    pub fn handle_listing(&mut self, now: Now, number: u64, outcome: Option<Outcome>, store: &Store) {
+    pub fn handle_listing(&mut self, now: Now, number: u64, outcome: Option<Outcome>, held: Option<u64>, store: &Store) {
         let (id, tenure, purpose) = self.listings.remove(&number).expect("the job is of this lane");
         let Some((led, log)) = self.led.get_mut(&id).filter(|it| it.tenure == tenure).zip(store.log(id))
         else {
             return;
         };
         let time = store.timekeeper().time(now);
-        led.is_listing = false;
+        (led.is_listing, led.held) = (false, led.held.or(held));
         if let Some(Outcome::Listing(Listing { traced: Some(history), .. })) = &outcome {
             led.note(Finding::Traced(history.clone()));
         }
@@ -386,6 +399,10 @@ impl Leading {
                 led.handle_sweep(log, time, recorded, &listing);
                 self.unconfirmed.extend(led.expiry.is_found().then_some(id));
                 self.to_list.extend(led.offset_to_count_from(log).map(|_| id));
+            }
+            (Purpose::Sweep(_), Some(Outcome::Surveyed(key))) => {
+                led.expiry.kept_until = key;
+                self.to_list.insert(id);
             }
             (Purpose::Count(from, total), Some(Outcome::Bytes(bytes))) => {
                 led.handle_count(log, (from, total.saturating_sub(bytes)));
@@ -403,7 +420,7 @@ impl Leading {
             }
             (Purpose::Survey, Some(outcome)) | (_, Some(outcome @ Outcome::Lacking(_))) => {
                 let before = led.to_report();
-                led.survey.handle_outcome(outcome);
+                led.survey.handle_outcome(&led.folder, outcome, led.held.is_some());
                 self.to_list.extend(led.needs_listing(log).then_some(id));
                 if led.to_report() != before {
                     self.note_change(id, time);
@@ -443,21 +460,30 @@ impl Leading {
     }
 
     /// Those that the metadata does not show yet.
-    pub fn proposals(&mut self, image: &Image) -> Vec<TierProposal> {
+    pub fn requests(&mut self, image: &Image, store: &Store) -> impl Iterator<Item = TierRequest> + use<> {
         let mut proposals = Vec::new();
         self.unrecorded.retain(|&partition| {
-            let Some(led) = self.led.get(&partition) else {
+            let Some((led, log)) = self.led.get(&partition).zip(store.log(partition)) else {
                 return false;
             };
+            let reigns = log.reigns_within(led.wanted.offsets());
+            let epochs = TierEpochs::from_iter(reigns.map(|(it, from)| (it.epoch, it.writer, from)));
+            let has_epochs = epochs.last().map(|it| (it.0, it.1)) == led.wanted.last;
             let is_shown = led.recorded.merged(led.wanted) == led.recorded
-                && led.to_report() == image.tiers.bad_objects_of(partition);
+                && led.to_report() == image.tiers.bad_objects_of(partition)
+                && !(has_epochs && lacks_epochs(image, partition));
             if !is_shown {
                 let (epoch, tier, bad_objects) = (led.epoch, led.wanted, led.to_report());
-                proposals.push(TierProposal { partition, epoch, tier, bad_objects });
+                proposals.push((TierProposal { partition, epoch, tier, bad_objects }, epochs));
             }
             !is_shown
         });
-        proposals
+        let moves = (!proposals.is_empty()).then(|| match image.version < Version::V12 {
+            true => TierRequest::Move(proposals.into_iter().map(|it| it.0).collect()),
+            false => TierRequest::MoveWithEpochs(proposals),
+        });
+        let announcements = Some(self.uploads.announcements(&self.led)).filter(|it| !it.is_empty());
+        moves.into_iter().chain(announcements.map(TierRequest::Announce))
     }
 
     pub fn deadline(&self) -> Option<Moment> {

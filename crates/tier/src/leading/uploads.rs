@@ -1,26 +1,25 @@
 //! Gathers a partition's stable records into objects. Several may be on their way, and they count in their order.
 //!
 //! An object is begun once there is enough for one, or once its first record has waited long enough. It is gathered a
-//! little in each turn, and no faster than writers can bear.
+//! little in each turn, and no faster than writers can bear. It is then parked until the metadata shows its end as
+//! [announced](shoal_metadata::Announced). One announcement serves a whole backlog.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
-use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 use shoal_base::{
-    Batches, ClusterTime, Moment, Now, Offset, PartitionId, Skip, Threshold, Version, mark, threshold,
+    Batches, ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Skip, Threshold, Version, mark, threshold,
 };
-use shoal_metadata::{Image, Tier, TopicConfig};
-use shoal_storage::{Log, Lookup, Pick, Query, Reader, Store, Vintage};
+use shoal_metadata::{Image, Tier, TimelineId, TopicConfig};
+use shoal_storage::{History, Log, Lookup, Pick, Query, Reader, Store, Vintage};
 
 use super::Led;
 use crate::job::Work;
 use crate::lanes::{Lane, Lanes};
 use crate::name::Name;
 use crate::object::Contents;
-use crate::set_aside::Memory;
 
 /// Stores charge for each request. With these, 40,000 slow partitions make about a dozen uploads a second.
 const OBJECT_BYTES: Threshold<u64> = threshold!("tier: bytes of an object", 32 << 20, 256);
@@ -29,9 +28,9 @@ const LONGEST_WAIT: Duration = Duration::from_hours(1);
 pub const MOST: usize = 16;
 /// Of all uploads together. Each is in memory twice while it is checked.
 const MOST_BYTES: u64 = 128 << 20;
-/// So many reigns an object names. It so proves the objects before it even if all of the other reigns' are lost.
+/// So many reigns an object of cluster version 11 names. It so proves the objects before it even if all of the other reigns' are lost.
 const REIGNS_TOLD: usize = 32;
-const MOST_UNSENT: usize = 16;
+const MOST_PARKED: usize = 1024;
 const MOST_GATHERING: usize = 2;
 const BYTES_A_TURN: usize = 512 << 10;
 /// At the disk, uploads take turns with the clients.
@@ -48,9 +47,6 @@ pub struct Progress {
     waiting_since: Option<Moment>,
     /// It is queued, or being gathered.
     is_due: bool,
-    /// How far any object reaches that is on record or that this leader has sent, and what it has left out before that.
-    pub sent_until: Offset,
-    unsent: VecDeque<Range<Offset>>,
 }
 
 #[derive(Default)]
@@ -59,11 +55,36 @@ pub struct Uploads {
     gathering: Vec<Gathering>,
     /// Each with its size.
     under_way: BTreeMap<u64, (PartitionId, u64)>,
+    parked: VecDeque<Parked>,
+    /// Some parked upload may be ready to go on.
+    pub is_stirred: bool,
     pub go_on_at: Option<Moment>,
     /// Nothing is gathered before then, for the sake of the broker's writers.
     pub rests_until: Option<Moment>,
     /// Since they were last reported.
     pub bytes_gathered: u64,
+}
+
+pub struct Upload {
+    pub name: Name,
+    pub contents: Contents,
+    /// `None` once it has looked for rivals.
+    pub look: Option<Look>,
+}
+
+pub struct Look {
+    pub history: History,
+    /// How far uploads were announced when the job was handed out, and how far the log was stable.
+    pub announced: Offset,
+    pub stable: Offset,
+}
+
+struct Parked {
+    id: PartitionId,
+    /// Of the job that has parked it.
+    number: u64,
+    upload: Box<Upload>,
+    to_announce: Offset,
 }
 
 struct Gathering {
@@ -86,14 +107,14 @@ enum Gathered {
 }
 
 impl Progress {
-    pub fn after(recorded_end: Offset) -> Self {
-        Self { sent_until: recorded_end, ..Self::default() }
+    fn position_of(&self, number: u64) -> Option<usize> {
+        self.sent.iter().position(|it| it.0 == number)
     }
 
-    fn note_sent(&mut self, offsets: Range<Offset>) {
-        self.unsent.extend(Some(self.sent_until..offsets.start).filter(|it| !it.is_empty()));
-        self.unsent.drain(..self.unsent.len().saturating_sub(MOST_UNSENT));
-        self.sent_until = self.sent_until.max(offsets.end);
+    /// Those behind it are sent again too, so that whatever it has left is outranked at every offset.
+    fn give_up(&mut self, at: usize) {
+        self.sent.truncate(at);
+        self.waiting_since = Some(Moment::START);
     }
 
     pub fn configure(&mut self, config: &TopicConfig) {
@@ -106,10 +127,8 @@ impl Progress {
 }
 
 impl Led {
-    pub(super) fn memory(&self, log: &Log) -> Memory {
-        let unsent =
-            self.uploads.unsent.iter().cloned().chain(Some(self.uploads.sent_until..self.recorded.start));
-        Memory { history: log.history_for(None), epoch: self.epoch, unsent: unsent.collect() }
+    fn announced_until(&self) -> Offset {
+        self.announced.until.max(self.recorded.end)
     }
 
     /// The tier as it will be once all that has been sent is checked.
@@ -164,9 +183,10 @@ impl Uploads {
         store: &mut Store,
         lanes: &mut Lanes,
     ) {
-        if !lanes.rights.upload {
+        if !lanes.access.rights.upload {
             return self.go_on_at = None;
         }
+        self.unpark(now.at, led, lanes);
         self.go_on_at = self.rests_until.filter(|_| !self.due.is_empty() || !self.gathering.is_empty());
         if self.go_on_at.is_some() {
             return;
@@ -210,9 +230,51 @@ impl Uploads {
 
     fn has_room(&self, now: Moment, lanes: &Lanes) -> bool {
         let coming = self.gathering.len() as u64 * OBJECT_BYTES.get();
+        let parked = self.parked.iter().map(|it| it.upload.name.bytes);
         self.gathering.len() < MOST_GATHERING
             && self.gathering.len() + self.under_way.len() < lanes.width(now, Lane::Uploads, MOST)
-            && self.under_way.values().map(|it| it.1).sum::<u64>() + coming < MOST_BYTES
+            && self.parked.len() < MOST_PARKED
+            && self.under_way.values().map(|it| it.1).chain(parked).sum::<u64>() + coming < MOST_BYTES
+    }
+
+    pub fn park(&mut self, number: u64, upload: Box<Upload>, to_announce: Offset) {
+        let (id, _) = self.under_way.remove(&number).expect("the job is of this lane");
+        self.parked.push_back(Parked { id, number, upload, to_announce });
+        self.is_stirred = true;
+    }
+
+    /// Those that the metadata does not show yet.
+    pub fn announcements(&self, led: &BTreeMap<PartitionId, Led>) -> Vec<(PartitionId, LeaderEpoch, Offset)> {
+        let announcement = |it: &Parked| {
+            let led = led.get(&it.id).filter(|led| led.uploads.position_of(it.number).is_some())?;
+            (led.announced_until() < it.to_announce).then_some((it.id, led.epoch, it.to_announce))
+        };
+        self.parked.iter().filter_map(announcement).collect()
+    }
+
+    fn unpark(&mut self, now: Moment, led: &mut BTreeMap<PartitionId, Led>, lanes: &mut Lanes) {
+        if !self.is_stirred || !lanes.has_room(now, Lane::Uploads, MOST) {
+            return;
+        }
+        self.is_stirred = false;
+        for mut parked in std::mem::take(&mut self.parked) {
+            let Some(led) = led.get_mut(&parked.id) else { continue };
+            let Some(at) = led.uploads.position_of(parked.number) else { continue };
+            let (name, announced) = (parked.upload.name, led.announced_until());
+            let is_ready = announced >= if parked.upload.look.is_some() { name.base } else { name.end };
+            if name.end <= led.recorded.start {
+                // The start may have passed it before its announcement.
+                led.uploads.give_up(at);
+            } else if is_ready && lanes.has_room(now, Lane::Uploads, MOST) {
+                parked.upload.look.iter_mut().for_each(|it| it.announced = announced);
+                let number = lanes.begin(now, Lane::Uploads, &led.folder, Work::Upload(parked.upload));
+                self.under_way.insert(number, (parked.id, name.bytes));
+                led.uploads.sent[at].0 = number;
+            } else {
+                self.is_stirred |= is_ready;
+                self.parked.push_back(parked);
+            }
+        }
     }
 
     fn send(
@@ -244,14 +306,15 @@ impl Uploads {
             bytes_before: before.bytes,
             max_timestamp_before: before.max_timestamp,
             rewrite: None,
+            timeline: TimelineId::LEGACY,
         };
         let aborted = log.aborted_within(base..end).copied().collect();
         let history = log.history_for(None);
-        let past = (image.version >= Version::V11).then(|| history.leading_up_to(end, REIGNS_TOLD));
+        let past = (image.version < Version::V12).then(|| history.leading_up_to(end, REIGNS_TOLD));
         let contents = Contents { pieces: gathered.pieces, aborted, past };
-        led.uploads.note_sent(base..end);
-        let number =
-            lanes.begin(now.at, Lane::Uploads, &led.folder, Work::Upload(name.into(), contents, history));
+        let announced = if image.version < Version::V12 { Offset::MAX } else { led.announced_until() };
+        let upload = Upload { name, contents, look: Some(Look { history, announced, stable: log.last_stable() }) };
+        let number = lanes.begin(now.at, Lane::Uploads, &led.folder, Work::Upload(upload.into()));
         self.under_way.insert(number, (id, bytes));
         mark!("tier: an upload is sent behind another", if !led.uploads.sent.is_empty());
         led.uploads.sent.push_back((number, name, false));
@@ -265,7 +328,7 @@ impl Uploads {
 
     /// Unless it no longer waits for that upload.
     pub fn sender_of<'a>(&self, number: u64, led: &'a mut BTreeMap<PartitionId, Led>) -> Option<&'a mut Led> {
-        led.get_mut(&self.under_way[&number].0).filter(|led| led.uploads.sent.iter().any(|it| it.0 == number))
+        led.get_mut(&self.under_way[&number].0).filter(|led| led.uploads.position_of(number).is_some())
     }
 
     /// Returns the partition, and by how many bytes its tier has grown.
@@ -278,15 +341,14 @@ impl Uploads {
     ) -> (PartitionId, u64) {
         let (id, _) = self.under_way.remove(&number).expect("the job is of this lane");
         let Some((led, log)) = led.get_mut(&id).zip(store.log(id)) else { return (id, 0) };
-        let at = led.uploads.sent.iter().position(|it| it.0 == number);
+        let at = led.uploads.position_of(number);
         if at.is_none_or(|at| led.uploads.sent[at].1.base < led.wanted.start) {
             led.expiry.sweep_again();
         }
         let Some(at) = at else { return (id, 0) };
         if !is_checked {
-            // Those behind it are sent again too, so that whatever it has left is outranked at every offset.
-            led.uploads.sent.truncate(at);
-            led.uploads.waiting_since = Some(Moment::START);
+            led.uploads.give_up(at);
+            self.is_stirred = true;
             return (id, 0);
         }
         led.uploads.sent[at].2 = true;

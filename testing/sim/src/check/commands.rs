@@ -68,6 +68,7 @@ pub fn note_command(admin: &Admin) {
         Admin::AcknowledgeLosses(_) => mark!("operator: acknowledges losses"),
         Admin::ChangeQuotas { .. } => mark!("operator: changes a quota"),
         Admin::RaiseVersion(_) => mark!("operator: raises the cluster version"),
+        Admin::ClaimStore { .. } => mark!("operator: claims the object store"),
         Admin::RetireAddress(_) => mark!("operator: retires a floating address"),
         Admin::CreateAcl(_) => mark!("operator: grants a right"),
         Admin::Mirror(change) => match **change {

@@ -1,0 +1,189 @@
+//! Shows that the brokers have one store. The marker is copied along with a store, and one folder's name can hide two mounts.
+//!
+//! A few *sponsors* each put a *card* into their store for every live broker's incarnation. A broker uploads once it sees
+//! those of its own, which no earlier copy of the store can have.
+//!
+//! From cluster version 12 each timeline has a folder of cards. Below it they lie in `CLUSTER/owner`, where brokers of 0.4.0
+//! write and await them too. They are then also all that keeps an adopted backup from uploading to its original's store.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender, decode, encode};
+use shoal_metadata::{Broker, Image, Lineage, StoreTrouble};
+
+use crate::job::{Failure, MOST_KEYS, Outcome, Place, Work};
+use crate::lanes::{Lane, Lanes};
+
+pub const MOST_JOBS: usize = 1;
+const SPONSORS: usize = 3;
+/// A broker that lacks a card looks again after a quarter of the time that it has waited, within these bounds.
+const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(4));
+/// Then it reports trouble.
+const CARD_TIMEOUT: Duration = Duration::from_secs(12);
+const CARD_TEXT: &str = "This folder shows that a Shoal cluster's brokers share this store.\n";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Card {
+    broker: BrokerId,
+    ordinal: u32,
+    run: Incarnation,
+    author: BrokerId,
+    lineage: Lineage,
+}
+
+/// What one job is to write and to look for.
+#[derive(Clone, PartialEq)]
+pub struct RollCall {
+    me: Sender,
+    lineage: Lineage,
+    folder: Arc<str>,
+    /// Each broker's newest incarnation, with its ordinal, and whether to give it a card.
+    runs: Vec<(BrokerId, u32, Incarnation, bool)>,
+}
+
+#[derive(Default)]
+pub struct Sharing {
+    under_way: Option<RollCall>,
+    /// The last job that ended well, and when.
+    last: Option<(RollCall, Moment)>,
+    /// Those whose card for this incarnation it has seen. `None` while the store may be another cluster's.
+    authors: Option<BTreeSet<BrokerId>>,
+    has_cards: bool,
+    waiting_since: Option<Moment>,
+    pub look_at: Option<Moment>,
+    pub trouble: Option<StoreTrouble>,
+}
+
+/// The live brokers that may reach the cluster's store. Any other changes no store.
+fn users(image: &Image) -> impl Iterator<Item = BrokerId> {
+    let may_reach =
+        |id: &BrokerId| matches!(image.tiers.troubles.get(id), None | Some(StoreTrouble::Unshared));
+    image.brokers().filter(|it| it.is_live()).map(Broker::id).filter(may_reach)
+}
+
+/// Whether the broker is a sponsor, or would be without its trouble.
+pub fn is_among_first(image: &Image, me: BrokerId) -> bool {
+    users(image).nth(SPONSORS - 1).is_none_or(|last| me <= last)
+}
+
+/// While two brokers have different stores, nothing tells which is the right one.
+pub fn is_in_dispute(image: &Image) -> bool {
+    image.tiers.troubles.iter().any(|(&id, it)| *it == StoreTrouble::Unshared && image.is_live(id))
+}
+
+impl Sharing {
+    pub fn is_shared(&self) -> bool {
+        self.has_cards && self.authors.is_some()
+    }
+
+    pub fn poll(&mut self, now: Moment, image: &Image, me: Sender, lanes: &mut Lanes) {
+        let timeline = image.tiers.ownership.current();
+        if timeline.is_none() && self.last.as_ref().is_some_and(|it| it.0.lineage != image.lineage()) {
+            self.authors = None;
+        }
+        let sponsors = Vec::from_iter(users(image).take(SPONSORS));
+        // The first broker that returns from a blackout is the only sponsor. Those that a take-over left behind may never return.
+        let expected = image.brokers().filter(|it| !image.has_leapt_since(it));
+        let fewest = if expected.count() < SPONSORS { 1 } else { 2 };
+        let is_enough = |it: &BTreeSet<_>| it.len() >= fewest && sponsors.iter().all(|id| it.contains(id));
+        self.has_cards |= self.authors.as_ref().is_some_and(is_enough);
+        let lack = match self.authors {
+            Some(_) => (!self.has_cards).then_some(StoreTrouble::Unshared),
+            None => Some(StoreTrouble::NotOwned),
+        };
+        let looked = self.last.as_ref().map(|it| it.1);
+        self.waiting_since = self.waiting_since.or(looked.map(|_| now)).filter(|_| lack.is_some());
+        let waited = self.waiting_since.zip(looked).map(|(since, at)| at.max(since) - since);
+        self.trouble = lack.filter(|_| waited >= Some(CARD_TIMEOUT));
+
+        let gets_card = |it: &Broker| it.id() == me.id || it.is_live() && sponsors.contains(&me.id);
+        let runs = image.brokers().map(|it| (it.id(), it.ordinal, it.incarnation(), gets_card(it)));
+        let folder = timeline.map_or("owner".to_owned(), |it| format!("cards/{it}"));
+        let folder = format!("{}/{folder}", image.cluster.0).into();
+        let call = RollCall { me, lineage: image.lineage(), folder, runs: runs.collect() };
+        let is_awaited = sponsors.contains(&me.id) && is_in_dispute(image);
+        let pause = waited.map(|it| (it / 4).clamp(LOOK_AGAIN.0, LOOK_AGAIN.1));
+        let due = match &self.last {
+            Some((last, at)) if last.writes_as(&call) => {
+                pause.or(is_awaited.then_some(LOOK_AGAIN.1)).map(|pause| *at + pause)
+            }
+            _ => Some(now),
+        };
+        self.look_at = due.filter(|&at| now < at);
+        if due.is_some_and(|at| at <= now) && lanes.has_room(now, Lane::Cards, MOST_JOBS) {
+            lanes.begin(now, Lane::Cards, &call.folder, Work::RollCall(call.clone().into()));
+            self.under_way = Some(call);
+        }
+    }
+
+    pub fn handle_done(&mut self, now: Moment, outcome: Option<Outcome>) {
+        let call = self.under_way.take().expect("the lane has one job");
+        let Some(Outcome::Authors(authors)) = outcome else {
+            // The sponsors may have failed too, and get their time again.
+            return self.waiting_since = None;
+        };
+        let known = self.authors.take();
+        self.waiting_since.take_if(|_| known.is_some() != authors.is_some());
+        self.authors = authors.map(|it| &it | &known.unwrap_or_default());
+        self.last = Some((call, now));
+    }
+}
+
+impl RollCall {
+    fn to_write(&self) -> impl Iterator<Item = (BrokerId, u32, Incarnation)> {
+        self.runs.iter().filter(|it| it.3).map(|it| (it.0, it.1, it.2))
+    }
+
+    fn writes_as(&self, other: &Self) -> bool {
+        (self.lineage, &self.folder) == (other.lineage, &other.folder) && self.to_write().eq(other.to_write())
+    }
+
+    /// A card that is later than this broker's metadata is not.
+    fn is_outdated(&self, card: &Card) -> bool {
+        let of_broker = self.runs.iter().find(|it| it.0 == card.broker).map(|it| it.1);
+        Some(card.ordinal) < of_broker.or_else(|| self.runs.iter().map(|it| it.1).max())
+    }
+}
+
+impl Card {
+    fn key(&self, folder: &str) -> String {
+        format!("{folder}/{}.{}", self.broker, hex::encode(encode(self)))
+    }
+
+    fn parse(folder: &str, key: &str) -> Option<Self> {
+        let card: Self = decode(&hex::decode(key.rsplit_once('.')?.1).ok()?).ok()?;
+        (card.key(folder) == key).then_some(card)
+    }
+}
+
+impl Place<'_> {
+    /// Returns the authors of this incarnation's cards, or `None` if the store may be another cluster's.
+    pub fn call_roll(&self, call: &RollCall) -> Result<Option<BTreeSet<BrokerId>>, Failure> {
+        let &RollCall { me, lineage, .. } = call;
+        let keys = self.with_marker(|| self.keys())?;
+        let mut cards = BTreeSet::from_iter(keys.iter().filter_map(|key| Card::parse(self.folder, key)));
+        let has_timeline = self.access.ownership.current().is_some();
+        let is_first = cards.is_empty() && !lineage.has_branched();
+        if !has_timeline && !is_first && cards.iter().all(|it| it.lineage != lineage) {
+            return Ok(None);
+        }
+        for (broker, ordinal, run) in call.to_write() {
+            let card = Card { broker, ordinal, run, author: me.id, lineage };
+            if cards.insert(card) {
+                self.store.put(&card.key(self.folder), CARD_TEXT.into())?;
+            }
+        }
+        self.find_marker()?;
+        let outdated = cards.iter().filter(|it| has_timeline && call.is_outdated(it));
+        let outdated = Vec::from_iter(outdated.map(|it| it.key(self.folder)));
+        outdated.chunks(MOST_KEYS).try_for_each(|keys| self.store.delete(keys))?;
+        let own = cards.iter().filter(|it| (it.broker, it.run) == (me.id, me.incarnation));
+        Ok(Some(own.map(|it| it.author).collect()))
+    }
+}
+
+#[cfg(test)]
+shoal_golden::pin!("tier-owner": Card);
