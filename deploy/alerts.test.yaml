@@ -129,6 +129,18 @@ tests:
           - exp_labels: { job: shoal, severity: warning }
             exp_annotations: { summary: "3 brokers cannot use the object store. Writes go on until their disks are full." }
 
+  - name: objects that wait for a claim are told at once
+    interval: 1m
+    input_series:
+      - { series: 'shoal_object_deletions_waiting{job="shoal",instance="a"}', values: 0 1x9 }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: ShoalStoreUnclaimed }
+      - eval_time: 1m
+        alertname: ShoalStoreUnclaimed
+        exp_alerts:
+          - exp_labels: { job: shoal, severity: warning }
+            exp_annotations: { summary: "Deleted records stay in the object store. Run `shoal store claim` before the erasure deadline." }
+
   - name: a lasting lack of room to lose a broker is told
     interval: 1m
     input_series:

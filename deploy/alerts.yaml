@@ -54,6 +54,12 @@ groups:
         annotations:
           summary: "{{ $value }} brokers cannot use the object store. Writes go on until their disks are full."
 
+      - alert: ShoalStoreUnclaimed
+        expr: max by (job) (shoal_object_deletions_waiting) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Deleted records stay in the object store. Run `shoal store claim` before the erasure deadline."
+
       - alert: ShoalNoController
         expr: max by (job) (shoal_has_controller) == 0
         for: 30s

@@ -27,7 +27,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [tiered-speed](tiered-speed.md): many readers of a store, and writers beside its backlog.
 - [objects-set-aside](objects-set-aside.md): objects that a log lacks raise an alarm, and are copied before any sweep.
 - [object-scrub](object-scrub.md): leaders read their objects by the tier's clock, so that a change of leader skips none.
-- [store-owner](store-owner.md): cards in the object store show which copy of a cluster may change it, and that its brokers share it.
+- [store-owner](store-owner.md): cards and a pulse guessed which copy of a cluster may change its store. Only the cards are left.
+- [timelines](timelines.md): a cluster deletes only what it has uploaded since its last blackout, and what an operator has claimed.
+- [announced-uploads](announced-uploads.md): the metadata has a tier's epochs, and the offsets at which its objects may end.
 - [syncs-first](syncs-first.md): old data stands back for a sync, at a fixed depth; and why a follower returns slowly on a busy disk.
 - [backlog-table](backlog-table.md): every row of old data beside Kafka, how it ran, and what bounds the rows that miss their goals.
 - [read-barrier](read-barrier.md): one way to make sure that a broker has missed nothing.

@@ -1,5 +1,7 @@
 # The object store has an owner
 
+[Timelines](timelines.md) have replaced the deeds and the pulse. Cards now show only that brokers share a store.
+
 ## The problem
 
 A marker told the cluster's store from any other. But a marker is copied with the store, and its name with the cluster's folders. So [a drill deleted production's objects](bugs/drill-deletes-production-objects.md),

@@ -1,12 +1,6 @@
 # clone-at-the-same-addresses-uploads-at-first
 
-**Status:** open, tried. **Kind:** B.
-
-**What is left:** A clone with its original's addresses can upload to the original's store for its first 8 s. The original then raises a false loss alarm.
-
-**Met:** in rare faults.
-
-**Test:** `clone-at-the-same-addresses-uploads-at-first`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** reading [the fix for other addresses](clone-uploads-into-productions-store.md).
 
@@ -16,4 +10,6 @@
 
 **What was tried.** Uploads waited until the run held the store, as deletions do. The case then held. But [one cut-off broker stopped all uploads](cut-off-broker-stops-all-uploads.md) of a restarted cluster, which is worse than a false alarm, so that is undone.
 
-**A fix to try:** The same, once a run that has long had no controller stops beating, or says so in its beat.
+**The fix.** The clone uploads under [a timeline of its own](../timelines.md), and the running original ignores those objects. If the original has a blackout before it meets one, [the alarm stays](unmet-drill-passes-for-a-forgotten-past.md).
+
+**The tests.** The case, and `a_running_cluster_neither_reads_nor_deletes_nor_is_alarmed_by_the_objects_of_a_clone`.

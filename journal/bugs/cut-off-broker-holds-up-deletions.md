@@ -1,12 +1,6 @@
 # cut-off-broker-holds-up-deletions
 
-**Status:** open, no time. **Kind:** E.
-
-**What is left:** If one of the first three brokers is cut off from its peers but reaches the object store, and the others restart together, they delete no object. Stop that broker, or mend its link.
-
-**Met:** in rare faults.
-
-**Test:** `a_restarted_cluster_deletes_beside_a_cut_off_broker`, `cut-off-broker-stops-all-deletions`.
+**Status:** fixed. **Kind:** E.
 
 **Found by:** an independent check, by reading.
 
@@ -15,4 +9,6 @@
 **The cause.** The cut-off broker is live by its own old metadata, and goes on beating [the pulse](../store-owner.md) with the old runs. So the pulse neither names a new run nor stands still, and no new run holds the store.
 By the code, retention in the store and erasure wait too.
 
-**A fix to try.** A run that has had no controller for some beats stops beating. But a clone could then pass for an original that has only lost its quorum, and delete its objects.
+**The fix.** [There is no pulse any more](../timelines.md). A restart of the processes keeps the timeline, so the others delete at once.
+
+**The tests.** `a_restarted_cluster_deletes_beside_a_cut_off_broker` and `cut-off-broker-stops-all-deletions`, which both failed before.

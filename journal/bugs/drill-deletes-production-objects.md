@@ -1,12 +1,6 @@
 # drill-deletes-production-objects
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** A clone of a cluster's volumes can delete the original's objects if it starts while the original is down, cannot write to the store, or is below version 11. So can a copy that is wrongly adopted with `--moved`. Give those a copy of the store.
-
-**Met:** in rare faults.
-
-**Test:** `clone-that-starts-first-deletes-production-objects`
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -18,7 +12,11 @@ In `drill-deletes-production-objects`, backups are adopted on other machines wit
 
 **The tests.** That case, `unadopted-copy-deletes-production-objects`, `drill-before-the-raise-deletes-production-objects`, and the scripts of `store_owner.rs`.
 
-**Why the rest stays.** While the original is silent, its clone sees exactly what a cluster sees that returns from a blackout, and that must need no operator.
-
 **Cost.** After a real recovery or a take-over, uploads wait until an operator puts the object that the status names. A cluster that had one under 0.3.0 needs that object once, when it is upgraded.
 After a restart of all brokers, objects are deleted 15 to 30 s later.
+
+## The second fix
+
+A clone that started while its original was silent still passed for it, since it sees just what a cluster sees that returns from a blackout. So both now begin [a timeline](../timelines.md), and neither deletes older objects until an operator claims them.
+That has replaced the deed and the pulse. `clone-that-starts-first-deletes-production-objects` failed before, and `after_a_blackout_a_cluster_deletes_only_its_new_objects_until_the_store_is_claimed` is its script.
+[A clone with its voters' memory](clone-with-its-memory-is-the-original.md) is a limit.

@@ -10,4 +10,4 @@
 
 **The fix.** The raise to 11 dates a lineage that has leaps. The date is negated, by which such a cluster knows to keep a store without cards, or one that it was given before the raise. It deletes deeds without a date once it has written its cards.
 
-**The tests.** The case, and `deed-from-before-the-raise-serves-only-the-owner`.
+**The tests.** The case. [Timelines](../timelines.md) have since replaced the deed.

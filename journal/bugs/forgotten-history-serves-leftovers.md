@@ -1,12 +1,6 @@
 # forgotten-history-serves-leftovers
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** If a tiered partition has lost every disk, and the store also loses all objects of its last leader, the older objects are called missing until one is put back. Among objects from before cluster version 11, one lost object at a change of leader is enough. If an earlier override gave up an upload with that object's very end, total size and greatest timestamp, that upload is served for it.
-
-**Met:** in rare faults.
-
-**Test:** `a_log_without_its_history_finds_the_objects_before_a_lost_last_one`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** reading, while mending [leftovers-hide-an-object](leftovers-hide-an-object.md).
 
@@ -41,3 +35,8 @@ A log without its history reads that from the first sound object of a reign that
 
 The predecessor's checksum in each name would also have told the twins apart. But it bridges no lost object, and a name is already near the 255 bytes of a file's.
 The metadata names only the last reign, so one object of that must be left.
+
+## The metadata has every epoch
+
+From cluster version 12 [it records the epochs of all of a tier's offsets](../announced-uploads.md), and a log that has lost everything is given those. So no object is needed to find another.
+`a_log_without_its_history_finds_the_objects_before_a_lost_last_one` failed before. [A history that was lost before that version](history-lost-before-version-12.md) is still traced.

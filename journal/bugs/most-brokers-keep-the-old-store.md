@@ -1,12 +1,6 @@
 # most-brokers-keep-the-old-store
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** After a store has been copied, brokers that start with the old URL still upload there if none with the new URL is up yet, or if the cluster is below version 11. Those records go with the old store, if that is removed although the status calls them missing.
-
-**Met:** in rare faults.
-
-**Test:** `most-brokers-keep-the-old-store`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** a review of the fix for [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md).
 
@@ -19,3 +13,8 @@
 **The tests.** `stale-copy-of-the-store-is-called-healthy`.
 
 **The cost.** One more listing for each such partition.
+
+## The second fix
+
+[The metadata records the store's URL](../timelines.md). Nothing is uploaded to a new store, and nothing calls it moved, until `shoal store claim` has found every recorded object there, and every live broker has it.
+The tests are the case, which now obeys the claim, and `a_store_has_moved_only_once_every_broker_has_the_new_one_and_that_has_every_object`. [To remove the store on record all the same](store-on-record-is-removed-all-the-same.md) is a limit.

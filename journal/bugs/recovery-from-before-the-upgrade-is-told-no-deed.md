@@ -10,4 +10,4 @@
 
 **The fix.** The status reads it as it was meant.
 
-**The tests.** The case, and `deed-from-before-the-raise-serves-only-the-owner`.
+**The tests.** The case. [Timelines](../timelines.md) have since replaced the deed.

@@ -1,12 +1,6 @@
 # reverted-cluster-misses-its-objects
 
-**Status:** partly fixed. **Kind:** A.
-
-**What is left:** If every machine goes back with its memory, and the leader then changes, forgotten objects that the start passes before any upload are deleted with no alarm.
-
-**Met:** in rare faults.
-
-**Test:** `the_next_leader_of_a_reverted_cluster_sets_them_aside_too`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.3.0, by reading.
 
@@ -19,3 +13,8 @@
 A later leader cannot tell such an object from an upload of its predecessor that was never recorded, and the records to compare it with are gone. To set those aside too would raise false alarms after plain failovers, and keep deleted records.
 
 **The tests.** `a_reverted_cluster_sets_its_forgotten_objects_aside_although_it_uploads_nothing`.
+
+## The second fix
+
+[Each upload is announced in the metadata](../announced-uploads.md) before it is put. So every later leader knows at which offsets no object of this past can end, and sets those aside that do.
+`the_next_leader_of_a_reverted_cluster_sets_them_aside_too` failed before.

@@ -88,7 +88,17 @@ def transaction_jobs(run: Namespace) -> list[Job]:
 def tiering_jobs(run: Namespace) -> list[Job]:
     for topic in record.KEPT, record.TRIMMED, record.SIZED:
         create(run, topic, record.COLD_PARTITIONS, cold.settings(topic))
-    return [partial(cold.write, run)]
+    return [partial(cold.write, run), partial(claim_store, run)]
+
+
+def claim_store(run: Namespace) -> None:
+    """Whenever the status asks for that, as it does after a blackout."""
+    shoal = ["timeout", "20", run.shoal]
+    while time.time() < run.end:
+        status = subprocess.run([*shoal, "status", "--bootstrap", run.bootstrap], capture_output=True)
+        if b"shoal store claim" in status.stdout:
+            subprocess.run([*shoal, "store", "claim", "--yes", "--bootstrap", run.bootstrap], capture_output=True)
+        time.sleep(3)
 
 
 def use(run: Namespace) -> None:

@@ -27,7 +27,6 @@ class Drills:
     def __init__(self, nemesis, operator, clients):
         self.nemesis, self.operator, self.clients = nemesis, operator, clients
         self.cluster, self.brokers, self.dice = nemesis.cluster, nemesis.brokers, nemesis.dice
-        self.lost_store = None
 
     def run(self, name):
         start, self.nemesis.victims = now(), self.brokers
@@ -64,7 +63,6 @@ class Drills:
         self.cluster.flags[heir] = f"--take-over {term}"
         self.cluster.stop(heir), self.cluster.start(heir)
         assert until(60, self.cluster.controller), "the survivor did not take over"
-        self.lost_store = self.cluster.environment.get("SHOAL_OBJECT_STORE")
         until(15, lambda: self.offline(heir)), self.cluster.flags.clear()
 
     def say_gone(self, survivor: int, dead: list[int]) -> list[int]:
@@ -127,11 +125,6 @@ class Drills:
             return up and not any(status["partitions"][what] for what in ("offline", "short")) and status
 
         assert (status := until(90, whole)), "the copies were not rebuilt in 90 s"
-        if self.lost_store:
-            deed = until(60, lambda: re.search(r"\S+/owner/given-to-[\d-]+", self.cluster.cli("status").stdout))
-            assert deed, "the status does not say how to hand the store over"
-            Path(self.lost_store, deed[0]).touch()
-            self.lost_store = None
         self.cluster.cli("losses acknowledge")
         return (status["health"] == "healthy" or not status["losses"]["open"]) and "no alarm stood after the override"
 

@@ -95,6 +95,9 @@ const SAME_BYTES: [(&str, &str); 2] = [
     ("namesake_deleted_at: u64", r#"grave_index: u64 serde(rename="namesake_deleted_at")"#),
 ];
 
+/// Types that the last release stores, and that nothing reads or writes any more.
+const NEVER_READ_AGAIN: [&str; 1] = ["tier::Beat"];
+
 /// The test above only makes a change visible. This one forbids it, for what a release stores or sends.
 #[test]
 fn what_the_last_release_stores_and_sends_only_grows_at_its_end() {
@@ -104,7 +107,7 @@ fn what_the_last_release_stores_and_sends_only_grows_at_its_end() {
     let released = SAME_BYTES.iter().fold(released, |text, (was, is)| text.replace(was, is));
     let (released, present) = (encoded_parts(&released), encoded_parts(include_str!("layouts.txt")));
     assert!(!released.is_empty(), "the last release is not in this repository's history");
-    for (name, parts) in released {
+    for (name, parts) in released.into_iter().filter(|it| !NEVER_READ_AGAIN.contains(&it.0)) {
         let is_kept = present.iter().any(|(same, now)| *same == name && now.starts_with(&parts));
         assert!(is_kept, "{name} had {parts:#?}");
     }

@@ -112,7 +112,10 @@ impl Handler for EnvelopeRequest {
                 Ok(timeline) if image.version >= Version::V12 => {
                     return change(api, call, vec![Admin::ClaimStore { timeline, location }]);
                 }
-                _ => refuse(Failure::new(ErrorCode::InvalidRequest, "There is no such timeline; see `shoal store`.")),
+                _ => refuse(Failure::new(
+                    ErrorCode::InvalidRequest,
+                    "There is no such timeline; see `shoal store`.",
+                )),
             },
             Ok(Question::AcknowledgeLosses { through }) => {
                 return change(api, call, vec![Admin::AcknowledgeLosses(through)]);

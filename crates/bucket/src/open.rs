@@ -34,7 +34,8 @@ macro_rules! cloud {
         let key = |name: &str| name.parse().expect("every cloud has the client's options");
         let allows_http = builder.get_config_value(&key("allow_http")).is_some_and(|it| it != "false");
         // These say which server or account has the bucket.
-        let values = ["endpoint", "account_name", "base_url"].map(|it| builder.get_config_value(&it.parse().ok()?));
+        let values =
+            ["endpoint", "account_name", "base_url"].map(|it| builder.get_config_value(&it.parse().ok()?));
         let without_authorities = builder.clone().with_config(key("disable_system_certificates"), "true");
         let built = builder
             .build()

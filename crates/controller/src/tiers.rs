@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId, Sender, Version, mark};
 use shoal_metadata::{
-    BadObject, Floor, Image, Record, Refusal, RefusalKind, Relation, Settings, StoreTrouble, Tier, TierChange, TierEpochs, TierProposal,
-    TierRequest, Tiers, Topic, TopicConfig, words,
+    BadObject, Floor, Image, Record, Refusal, RefusalKind, Relation, Settings, StoreTrouble, Tier,
+    TierChange, TierEpochs, TierProposal, TierRequest, Tiers, Topic, TopicConfig, words,
 };
 
 use crate::draft::{Draft, RECORDS_WORTH_A_COMMIT};
@@ -38,7 +38,8 @@ impl TierRequests {
             _ => return self.others.extend((self.others.len() < MOST_OTHERS).then_some((from, request))),
         };
         for (proposal, epochs) in proposals {
-            if self.proposals.get(&proposal.partition).is_none_or(|(_, kept, _)| kept.epoch <= proposal.epoch) {
+            if self.proposals.get(&proposal.partition).is_none_or(|(_, kept, _)| kept.epoch <= proposal.epoch)
+            {
                 self.proposals.insert(proposal.partition, (from, proposal, epochs));
             }
         }
@@ -152,7 +153,10 @@ fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal, epochs
     }
     record_tier(draft, id, after);
     let reach_the_end = after.last.is_some() && epochs.last().map(|it| (it.0, it.1)) == after.last;
-    if reach_the_end && draft.image().version >= Version::V12 && draft.image().tiers.epochs_of(id) != Some(&epochs) {
+    if reach_the_end
+        && draft.image().version >= Version::V12
+        && draft.image().tiers.epochs_of(id) != Some(&epochs)
+    {
         push(draft, TierChange::EpochsRecorded(id, epochs));
     }
     if known != bad_objects {

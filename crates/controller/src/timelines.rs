@@ -24,7 +24,8 @@ pub struct Timelines {
 impl Timelines {
     /// When the metadata rests on the disks of restarted voters, the cluster may be a clone.
     pub fn hear(&mut self, may_have_gone_back: bool) {
-        self.must_end |= !mem::replace(&mut self.may_have_gone_back, may_have_gone_back) && may_have_gone_back;
+        self.must_end |=
+            !mem::replace(&mut self.may_have_gone_back, may_have_gone_back) && may_have_gone_back;
     }
 
     /// To be called for each entry that may register a broker, so that none acts on a timeline that its original may have.
@@ -37,7 +38,8 @@ impl Timelines {
         if image.version < Version::V12 || image.tiers.store.is_none() || ownership.current().is_some() {
             return;
         }
-        let has_tiered = image.topics().any(|it| it.config.tiering.is_enabled) || !image.tiers.deleted_topics.is_empty();
+        let has_tiered =
+            image.topics().any(|it| it.config.tiering.is_enabled) || !image.tiers.deleted_topics.is_empty();
         let has_legacy = has_tiered && ownership.timelines.is_empty();
         // Clones of a machine's memory share its random numbers, but not the time.
         let id = TimelineId((rng.random::<u64>() ^ unix_ms.cast_unsigned()).max(1));
@@ -120,7 +122,8 @@ fn objection_to(image: &Image, location: &str) -> Option<String> {
         Some(StoreTrouble::Elsewhere(its)) => its != location,
         Some(_) => true,
     };
-    let others = Vec::from_iter(image.brokers().filter(|it| it.is_live()).map(Broker::id).filter(has_another));
+    let others =
+        Vec::from_iter(image.brokers().filter(|it| it.is_live()).map(Broker::id).filter(has_another));
     let whom = words::brokers(&others);
     (!others.is_empty())
         .then(|| format!("it is not known to be {location} for {whom}; give every broker the same --object-store, and see `shoal status`"))

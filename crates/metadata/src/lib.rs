@@ -72,7 +72,8 @@ pub use request::{
 pub use shoal_base::Skip;
 pub use subjects::{Subjects, subject_of_config};
 pub use tiers::{
-    Announced, BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierEpochs, TierProposal, TierRequest, Tiers,
+    Announced, BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierEpochs, TierProposal,
+    TierRequest, Tiers,
 };
 pub use timelines::{Ownership, Relation, StoreClaim, Timeline, TimelineId, TimelineReport};
 pub use topic::{Floor, Topic};

@@ -26,7 +26,13 @@ pub struct Emptied {
 
 impl Place<'_> {
     /// Deletes a page of the objects that end by `start`, behind the key `after`. If those were the last, it lists the next.
-    pub fn sweep(&self, history: &History, memory: &Memory, after: &str, start: Offset) -> Result<Outcome, Failure> {
+    pub fn sweep(
+        &self,
+        history: &History,
+        memory: &Memory,
+        after: &str,
+        start: Offset,
+    ) -> Result<Outcome, Failure> {
         let first_kept = key_after(self.folder, start);
         let mut keys = if start > 0 { self.store.list(self.folder, after, PAGE.get())? } else { Vec::new() };
         keys.retain(|(key, _)| *key < first_kept);
@@ -43,7 +49,10 @@ impl Place<'_> {
         self.delete(&dead)?;
         if keys.len() == PAGE.get() {
             let has_any_stayed = dead.len() < keys.len();
-            return Ok(keys.pop().filter(|_| has_any_stayed).map_or(Outcome::Unfinished, |it| Outcome::Surveyed(it.0)));
+            return Ok(keys
+                .pop()
+                .filter(|_| has_any_stayed)
+                .map_or(Outcome::Unfinished, |it| Outcome::Surveyed(it.0)));
         }
         self.discard_unfinished(|name| name.end <= start)?;
         let mut page = self.list(history, start, PAGE.get())?;
@@ -58,9 +67,12 @@ impl Place<'_> {
         for _ in 0..MOST_LISTINGS {
             if let Some((subfolder, after)) = emptied.subfolders.pop() {
                 let most = MOST_DELETIONS - dead.len();
-                let keys = Vec::from_iter(self.store.list(&subfolder, &after, most)?.into_iter().map(|it| it.0));
+                let keys =
+                    Vec::from_iter(self.store.list(&subfolder, &after, most)?.into_iter().map(|it| it.0));
                 emptied.subfolders.extend(keys.get(most - 1).map(|last| (subfolder, last.clone())));
-                dead.extend(keys.into_iter().filter(|key| self.see(key).is_some_and(|it| self.may_delete(&it))));
+                dead.extend(
+                    keys.into_iter().filter(|key| self.see(key).is_some_and(|it| self.may_delete(&it))),
+                );
                 if dead.len() == MOST_DELETIONS {
                     break;
                 }
@@ -82,6 +94,9 @@ impl Place<'_> {
         let Some((subfolder, _)) = within else { return Emptied { subfolders: Vec::new(), after: key } };
         let objects = format!("{}/{}", self.folder, subfolder.trim_end_matches(RECEIPTS));
         let after = format!("{objects}/~").max(key);
-        Emptied { subfolders: [format!("{objects}{RECEIPTS}"), objects].map(|it| (it, String::new())).into(), after }
+        Emptied {
+            subfolders: [format!("{objects}{RECEIPTS}"), objects].map(|it| (it, String::new())).into(),
+            after,
+        }
     }
 }

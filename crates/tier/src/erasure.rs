@@ -75,8 +75,7 @@ impl Place<'_> {
             if name.base == start
                 && name.rewrite.is_none()
                 && name.timeline == TimelineId::LEGACY
-                && let Some(first) =
-                    self.read(&name, 0..size_of::<Offset>() as u64)?
+                && let Some(first) = self.read(&name, 0..size_of::<Offset>() as u64)?
                 && first.first_chunk().is_some_and(|&it| Offset::from_be_bytes(it) < start)
                 && matches!(self.read_past(&name)?, Past::Untold)
             {

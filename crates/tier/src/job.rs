@@ -154,7 +154,9 @@ impl Failure {
     pub fn trouble(&self) -> StoreTrouble {
         match self {
             Self::OtherStore => StoreTrouble::OtherStore,
-            Self::Away(error) => StoreTrouble::Away(error.to_string().chars().take(LONGEST_MESSAGE).collect()),
+            Self::Away(error) => {
+                StoreTrouble::Away(error.to_string().chars().take(LONGEST_MESSAGE).collect())
+            }
         }
     }
 }
@@ -185,7 +187,8 @@ impl Job {
 
     /// Blocks.
     pub fn run(self, store: &dyn ObjectStore) -> Done {
-        let place = Place { store, access: &self.access, folder: &self.folder, sightings: RefCell::default() };
+        let place =
+            Place { store, access: &self.access, folder: &self.folder, sightings: RefCell::default() };
         let outcome = match self.work {
             // These look for the marker themselves: readers only when something is amiss.
             Work::PutMarker
@@ -211,7 +214,9 @@ impl Place<'_> {
             Work::RollCall(call) => return self.call_roll(&call).map(Outcome::Authors),
             Work::Open { key, probe } => return self.open_timeline(&key, &probe).map(Outcome::Opened),
             Work::End(timeline) => self.end_timeline(timeline)?,
-            Work::Verify(history, offsets) => return self.doubting(|| self.verify(&history, offsets.clone())),
+            Work::Verify(history, offsets) => {
+                return self.doubting(|| self.verify(&history, offsets.clone()));
+            }
             Work::Upload(upload) => return self.look_and_upload(upload),
             Work::List { history, after, before, time } => {
                 return self.doubting(|| self.search(&history, after, before, time).map(Outcome::Listing));
@@ -220,7 +225,9 @@ impl Place<'_> {
             Work::Blocks(name, blocks, until) => {
                 return self.doubting(|| self.read_blocks(&name, &blocks, until));
             }
-            Work::Sweep { history, memory, after, start } => return self.sweep(&history, &memory, &after, start),
+            Work::Sweep { history, memory, after, start } => {
+                return self.sweep(&history, &memory, &after, start);
+            }
             Work::Erase(history, recorded, attempt) => return self.erase(&history, recorded, attempt),
             Work::Survey { memory, after, may_copy } => return self.survey(&memory, &after, may_copy),
             Work::Scrub(history, step) => return self.doubting(|| self.scrub(&history, &step)),

@@ -86,7 +86,9 @@ impl Name {
         // A file's name has at most 255 bytes, so the timeline takes the room of the repeated offsets.
         let (head, mut details, is_legacy) = match self.timeline {
             TimelineId::LEGACY => (head, encode(&(LEGACY_FORMAT, self)), true),
-            timeline => (format!("{head}.{timeline}"), encode(&(FORMAT, Self { base: 0, end: 0, ..*self })), false),
+            timeline => {
+                (format!("{head}.{timeline}"), encode(&(FORMAT, Self { base: 0, end: 0, ..*self })), false)
+            }
         };
         self.rewrite.iter().for_each(|it| encode_onto(&mut details, it));
         let checked = if is_legacy { folder } else { &head };
@@ -131,7 +133,7 @@ mod tests {
     #[test]
     fn a_key_of_either_format_gives_its_name_back_and_fits_the_name_of_a_file() {
         let (epoch, unix_ms) = (LeaderEpoch(i32::MAX), 4_000_000_000_000);
-        let arrived = ClusterTime { unix_ms, uptime_ms: unix_ms };
+        let arrived = ClusterTime { unix_ms, uptime_ms: unix_ms, agreed: true };
         for timeline in [TimelineId::LEGACY, TimelineId(u64::MAX)] {
             let name = Name {
                 base: 1 << 48,

@@ -69,7 +69,8 @@ impl Place<'_> {
         self.find_marker()?;
         let ours = upload.name;
         if let Some(look) = &upload.look {
-            let (mut later, mut last_key) = (Vec::new(), Some(key_after(self.folder, ours.base.min(look.announced))));
+            let (mut later, mut last_key) =
+                (Vec::new(), Some(key_after(self.folder, ours.base.min(look.announced))));
             while let Some(key) = last_key {
                 last_key = self.list_once(&key, MOST_KEYS, |name, _| later.push(name))?;
             }

@@ -308,7 +308,9 @@ impl Tiering {
 
     /// This broker's location, if another is on record.
     fn elsewhere(&self, image: &Image) -> Option<&String> {
-        self.location.as_ref().filter(|&ours| image.tiers.ownership.location.as_ref().is_some_and(|it| it != ours))
+        self.location
+            .as_ref()
+            .filter(|&ours| image.tiers.ownership.location.as_ref().is_some_and(|it| it != ours))
     }
 
     /// Works out what this broker may do in the store, and hands out the jobs that are of no partition.
@@ -342,7 +344,8 @@ impl Tiering {
 
     fn grant(&mut self, now: Moment, image: &Image, own: StoreId, rights: Rights) {
         let (before, ownership) = (&self.lanes.access, Arc::clone(&image.tiers.ownership));
-        let has_gained = ownership.timelines.keys().any(|&it| ownership.owns(it) && !before.ownership.owns(it));
+        let has_gained =
+            ownership.timelines.keys().any(|&it| ownership.owns(it) && !before.ownership.owns(it));
         let has_changed = has_gained || rights != before.rights;
         let generation = before.generation + u64::from(has_changed);
         let marker = image.tiers.store.unwrap_or(own).marker(image.cluster);
@@ -396,13 +399,15 @@ impl Tiering {
         let trouble = is_news.then(|| TierRequest::ReportTrouble(self.trouble.clone()));
         let starts = Vec::from_iter(self.forgotten_starts.iter().map(|(&id, &start)| (id, start)));
         let starts = (!starts.is_empty()).then_some(TierRequest::RecallStarts(starts));
-        let of_timelines = self.timelines.requests(&image.tiers.ownership, self.location.as_deref().unwrap_or_default());
+        let of_timelines =
+            self.timelines.requests(&image.tiers.ownership, self.location.as_deref().unwrap_or_default());
         self.upkeep.requests(image).chain(of_timelines).chain(trouble).chain(starts)
     }
 
     pub fn counts(&self) -> Counts {
         let (bytes_read, failures) = (self.reads.loads.bytes_read, self.lanes.failures);
-        let (bytes_not_uploaded, has_due_objects) = (self.leading.bytes_not_uploaded, self.timelines.has_due_objects());
+        let (bytes_not_uploaded, has_due_objects) =
+            (self.leading.bytes_not_uploaded, self.timelines.has_due_objects());
         Counts { bytes_read, failures, bytes_not_uploaded, has_due_objects, ..self.counts }
     }
 

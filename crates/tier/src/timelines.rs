@@ -84,7 +84,9 @@ impl Timelines {
 
     pub fn forget_settled(&mut self, ownership: &Ownership) {
         self.seen.met.retain(|it| !ownership.timelines.contains_key(it));
-        self.seen.due.retain(|&it| !ownership.owns(it) && ownership.relation_of(it) != shoal_metadata::Relation::Clone);
+        self.seen.due.retain(|&it| {
+            !ownership.owns(it) && ownership.relation_of(it) != shoal_metadata::Relation::Clone
+        });
         self.seen.ended.take_if(|it| Some(*it) != ownership.current());
         self.opened.take_if(|it| Some(it.0) != ownership.current());
     }
@@ -100,9 +102,17 @@ impl Timelines {
     }
 
     /// `location` is this broker's, and `None` unless it is the controller.
-    pub fn claim(&mut self, now: Moment, image: &Image, me: BrokerId, location: Option<&str>, lanes: &mut Lanes) {
+    pub fn claim(
+        &mut self,
+        now: Moment,
+        image: &Image,
+        me: BrokerId,
+        location: Option<&str>,
+        lanes: &mut Lanes,
+    ) {
         let ownership = &image.tiers.ownership;
-        let Some(((wanted, timeline), location)) = ownership.claim.as_ref().zip(ownership.current()).zip(location)
+        let Some(((wanted, timeline), location)) =
+            ownership.claim.as_ref().zip(ownership.current()).zip(location)
         else {
             return self.claim = None;
         };
@@ -137,7 +147,8 @@ impl Timelines {
             // Only those on record, since a listing that ran late could show this cluster's own next timeline.
             Stage::Opening | Stage::Verifying => {
                 let has_ended = |id| self.opened.as_ref().is_some_and(|it| it.1.ended.contains(&id));
-                let others = ownership.timelines.keys().copied().filter(|&it| Some(it) != ownership.current());
+                let others =
+                    ownership.timelines.keys().copied().filter(|&it| Some(it) != ownership.current());
                 let to_end = others.filter(|&it| it != TimelineId::LEGACY && !has_ended(it));
                 (Stage::Ending, to_end.map(Task::End).collect())
             }
@@ -145,7 +156,15 @@ impl Timelines {
         }
     }
 
-    fn begin(&mut self, now: Moment, image: &Image, me: BrokerId, claim: Option<u64>, task: Task, lanes: &mut Lanes) {
+    fn begin(
+        &mut self,
+        now: Moment,
+        image: &Image,
+        me: BrokerId,
+        claim: Option<u64>,
+        task: Task,
+        lanes: &mut Lanes,
+    ) {
         let mut folder = Arc::from(lanes.access.timelines.as_str());
         let work = match &task {
             Task::Open(id) => {
@@ -167,7 +186,13 @@ impl Timelines {
         self.under_way.insert(lanes.begin(now, Lane::Timelines, &folder, work), (claim, task));
     }
 
-    pub fn handle_done(&mut self, now: Moment, image: &Image, number: u64, outcome: Result<Outcome, Failure>) {
+    pub fn handle_done(
+        &mut self,
+        now: Moment,
+        image: &Image,
+        number: u64,
+        outcome: Result<Outcome, Failure>,
+    ) {
         let (of_claim, task) = self.under_way.remove(&number).expect("the job is of this lane");
         let mut claim = self.claim.as_mut().filter(|it| Some(it.number) == of_claim);
         claim.iter_mut().filter(|_| outcome.is_ok()).for_each(|it| it.failing_since = None);
@@ -179,7 +204,8 @@ impl Timelines {
             (Task::Verify(id, ..), Ok(Outcome::Absent(bad)), Some(claim)) => {
                 mark!("tier: a claim finds that the new store lacks an object");
                 let name = words::partitions(image, &[id]);
-                claim.stage = Stage::Over(Some(format!("in the new store, {bad} in {name}; copy the old one again")));
+                claim.stage =
+                    Stage::Over(Some(format!("in the new store, {bad} in {name}; copy the old one again")));
             }
             (task, Err(failure), Some(claim)) => {
                 claim.tasks.push(task);
@@ -207,12 +233,15 @@ impl Timelines {
         let is_shown = |id: &&TimelineId| ownership.timelines.get(id).is_some_and(|it| it.has_due_objects);
         let due = BTreeSet::from_iter(self.seen.due.iter().filter(|it| !is_shown(it)).copied());
         let reports = [
-            opened.map(|found| TimelineReport::Opened { location: location.to_owned(), found: found.clone() }),
+            opened
+                .map(|found| TimelineReport::Opened { location: location.to_owned(), found: found.clone() }),
             (!self.seen.met.is_empty()).then(|| TimelineReport::Met(self.seen.met.clone())),
             (!due.is_empty()).then_some(TimelineReport::Due(due)),
             self.seen.ended.map(|_| TimelineReport::Ended),
             self.claim.as_ref().and_then(|claim| match &claim.stage {
-                Stage::Over(failure) => Some(TimelineReport::Claimed { number: claim.number, failure: failure.clone() }),
+                Stage::Over(failure) => {
+                    Some(TimelineReport::Claimed { number: claim.number, failure: failure.clone() })
+                }
                 _ => None,
             }),
         ];
@@ -239,7 +268,8 @@ impl Place<'_> {
     /// Listings are the index of the objects, and an upload's own check lists only one key.
     fn probe_order(&self, folder: &str) -> io::Result<()> {
         let keys = Vec::from_iter((0..8).map(|number| format!("{folder}/{number}")));
-        let is_in_order = || io::Result::Ok(self.store.list(folder, &keys[1], 5)?.iter().map(|it| &it.0).eq(&keys[2..7]));
+        let is_in_order =
+            || io::Result::Ok(self.store.list(folder, &keys[1], 5)?.iter().map(|it| &it.0).eq(&keys[2..7]));
         if !is_in_order()? {
             keys.iter().try_for_each(|key| self.store.put(key, PROBE_TEXT.into()))?;
             if !is_in_order()? {

@@ -9,5 +9,6 @@ NODE = {"NODE_PATH": f"{TARGET}/node-client/node_modules"}
 NEAR_PROGRAMS = PROGRAMS / "near"
 LAST_RELEASE = str(HERE.parents[1] / "target/last-release/shoal")
 OF_VERSION_9 = str(HERE.parents[1] / "target/release-0.2.0/shoal")
+OF_VERSION_10 = str(HERE.parents[1] / "target/release-0.3.0/shoal")
 STOCK_PROGRAMS = PROGRAMS / "stock"
 FETCHED, SOURCES = HERE.parents[1] / "target", HERE.parents[1] / "crates/shoal/tests"

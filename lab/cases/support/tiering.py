@@ -13,7 +13,7 @@ from contextlib import suppress
 from confluent_kafka import Consumer, TopicPartition
 from shoal_rig.codec import about, batch, pack
 from shoal_rig.shell import sh, until
-from support.commands import addresses, do, put_lines
+from support.commands import addresses, at_broker, do, put_lines
 from support.machines import start_all
 from support.paths import TARGET
 from support.placement import move, place
@@ -28,6 +28,19 @@ TIERED = "remote.storage.enable=true local.retention.ms=1000 segment.bytes=4000"
 
 def tier(cluster, settings="remote.storage.enable=true local.retention.ms=1000"):
     assert until(20, lambda: cluster.cli(f"topic set t {settings}").returncode == 0), "the topic is not tiered"
+
+
+def claim(cluster, broker=None):
+    """As an operator does, who tries again while brokers are still starting. Gives what the command has said."""
+    tries = []
+
+    def attempt():
+        words = "store claim --yes"
+        tries.append(at_broker(cluster, broker, words) if broker else cluster.cli(words, seconds=40))
+        return tries[-1].returncode == 0
+
+    assert until(40, attempt), tries[-1].stderr
+    return tries[-1].stdout
 
 
 def files_of_partition(store):

@@ -43,14 +43,14 @@ def cut_off_broker_of_five_stops_all_uploads(cluster):
     return restart_beside_a_cut_off_broker(cluster, 5, (1, 2, 4))
 
 
-@case(fails="the object is still there")
+@case(ci=True)
 def cut_off_broker_stops_all_deletions(cluster):
     """Broker 3 is cut off from its peers, the other two restart, and all records are deleted. In the control broker 3 is dead."""
     cluster.segment(3)
     store = with_store(cluster, 3)
     first = fill_tiered(cluster, 0, 50)[0].encode()
     await_cold(cluster, 50), time.sleep(3)
-    objects = [it for it in store.rglob("*") if "owner" not in it.parts and it.is_file() and first in it.read_bytes()]
+    objects = [it for it in store.rglob("*") if it.is_file() and first in it.read_bytes()]
     assert objects, "no object has the record"
     away = cluster.running.pop(3)
     cluster.cut([3]), time.sleep(10)

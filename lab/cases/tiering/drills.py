@@ -7,13 +7,13 @@ import time
 from contextlib import contextmanager
 
 from shoal_rig.shell import sh, until
-from support.commands import at_broker, cli_at, put_lines
+from support.commands import at_broker, cli_at, must, put_lines
 from support.machines import adopt_backups, start_with
 from support.paths import LAST_RELEASE
 from support.placement import place
 from support.requests import local_start
 from support.rig import FAULT, LIBC, Cluster, case, host
-from support.tiering import TIERED, await_cold, files_of_partition, fill_tiered, with_store
+from support.tiering import TIERED, await_cold, claim, files_of_partition, fill_tiered, with_store
 
 NEW_NETWORK = 0x40000000
 
@@ -63,7 +63,7 @@ def clone_uploads_into_productions_store(cluster):
 
 
 def back_up_and_raise(cluster):
-    """The backups are of cluster version 10, or in the control of 11. Gives the store."""
+    """The backups are of cluster version 11, or in the control of 12. Gives the store."""
     new, cluster.shoal = cluster.shoal, LAST_RELEASE
     store = with_store(cluster, 3)
     fill_tiered(cluster, 0, 100), await_cold(cluster, 100)
@@ -73,8 +73,8 @@ def back_up_and_raise(cluster):
         for broker in 1, 2, 3:
             backs_up and sh(f"cp -a {cluster.data(broker)} {cluster.data(broker)}.backup"), cluster.start(broker)
         assert cluster.healthy()
-        cluster.cli("raise-version 11")
-        assert until(20, lambda: list(store.glob("*/owner/*")))
+        must(cluster, "raise-version 12")
+        assert until(20, lambda: list(store.glob("*/timelines/*")))
     return store
 
 
@@ -85,25 +85,20 @@ def recover(cluster):
     adopt_backups(cluster, 1), fill_tiered(cluster, 100, 100)
 
 
-def put_deed(cluster, store):
-    """If the status names one."""
-    deed = until(45, lambda: re.search(r"\S+/owner/given-to-[\d-]+", cluster.cli("status").stdout))
-    deed and (store / deed[0]).touch()
-    return deed
-
-
 def trouble(cluster):
     return re.findall(r"the object store (?:is|lacks).*", cluster.cli("status").stdout)
 
 
 @case
 def recovery_from_before_the_upgrade_is_told_no_deed(cluster):
-    """Backups are made, and the cluster version is raised to 11. Then all disks are lost, and the backups are adopted.
-    The status must name the object that hands the store over. In the control the backups are made after the raise."""
-    store = back_up_and_raise(cluster)
-    recover(cluster)
-    if not put_deed(cluster, store):
-        return f"uploads stand at {local_start(cluster)} of 200, and the status names no deed: {trouble(cluster)}"
+    """Backups are made, and the cluster version is raised to 12. Then all disks are lost, and the backups are adopted.
+    The status must name the command that lets it upload. In the control the backups are made after the raise."""
+    back_up_and_raise(cluster), recover(cluster)
+    if FAULT:
+        if not until(45, lambda: "belongs to another copy" in cluster.cli("status").stdout):
+            return f"uploads stand at {local_start(cluster)} of 200, and the status says {trouble(cluster)}"
+        assert "shoal raise-version 12" in cluster.cli("status").stdout and local_start(cluster) == 100
+        must(cluster, "raise-version 12")
     await_cold(cluster, 200)
 
 
@@ -119,23 +114,10 @@ def harm_of_a_drill(cluster, *later):
 
 @case(ci=True)
 def drill_of_older_backups_passes_for_the_owner(cluster):
-    """N4. The same recovery, after which production has version 11 and the store. A drill then adopts those backups too, on
+    """N4. The same recovery, after which production has version 12 and the store. A drill then adopts those backups too, on
     other addresses, and deletes the tiered topic. In the control the backups are made after the first raise."""
-    store = back_up_and_raise(cluster)
-    recover(cluster), cluster.cli("raise-version 11")
-    assert put_deed(cluster, store)
-    return harm_of_a_drill(cluster)
-
-
-@case
-def deed_from_before_the_raise_serves_only_the_owner(cluster):
-    """N4. The same, but production is given the store before its version is raised, and must keep it unasked."""
-    store = back_up_and_raise(cluster)
-    recover(cluster)
-    assert put_deed(cluster, store)
-    await_cold(cluster, 200), cluster.cli("raise-version 11")
-    assert until(20, lambda: not list(store.glob("*/owner/given-to-*")))
-    return harm_of_a_drill(cluster)
+    back_up_and_raise(cluster), recover(cluster), must(cluster, "raise-version 12"), claim(cluster)
+    return harm_of_a_drill(cluster, "raise-version 12")
 
 
 @case
@@ -150,17 +132,17 @@ def drill_before_the_raise_deletes_production_objects(cluster):
     assert cluster.healthy()
     sh(f"cp -a {store} {store}.copy")
     cluster.shoal, cluster.environment["SHOAL_OBJECT_STORE"] = new, str(store) if FAULT else f"{store}.copy"
-    return harm_of_a_drill(cluster, "raise-version 11")
+    return harm_of_a_drill(cluster, "raise-version 12")
 
 
 @case(ci=True)
 def lone_survivor_cannot_use_its_deed(cluster):
-    """One broker of three takes over, and is given the store. It must upload its topic of one copy.
+    """One broker of three takes over. It must upload its topic of one copy.
     In the control a second broker returns with an empty disk."""
-    store = with_store(cluster, 3, replicas=[1])
+    with_store(cluster, 3, replicas=[1])
     fill_tiered(cluster, 0, 100), await_cold(cluster, 100), cluster.end(2, 3)
     term = until(30, lambda: re.search(r"--take-over (\d+)", cluster.cli("status").stdout))
-    cluster.stop(1), start_with(cluster, 1, take_over=term[1]), put_deed(cluster, store)
+    cluster.stop(1), start_with(cluster, 1, take_over=term[1])
     FAULT or (cluster.wipe(2), cluster.reboot(2), cluster.start(2))
     fill_tiered(cluster, 100, 100)
     if not until(45, lambda: local_start(cluster) >= 200):
@@ -176,7 +158,7 @@ def another_network():
     assert LIBC.setns(home, 0) == 0
 
 
-@case(fails="production has lost nothing, and says", flaky=True)
+@case(ci=True)
 def clone_at_the_same_addresses_uploads_at_first(cluster):
     """A clone starts in a network of its own, with its running original's addresses, and is written to at once.
     In the control that is 30 s later."""
@@ -192,13 +174,13 @@ def clone_at_the_same_addresses_uploads_at_first(cluster):
     for broker in 1, 2, 3:
         sh(f"cp -a {cluster.data(broker)} {clone.data(broker)}"), cluster.start(broker)
     assert cluster.healthy()
-    time.sleep(28)  # The original then holds the store.
+    time.sleep(28)
     with another_network():
         for broker in 1, 2, 3:
             clone.harm(broker), clone.start(broker)
         assert clone.tell_seeds("adopt --moved").returncode == 0
         time.sleep(0 if FAULT else 30), put_lines(clone, "t", ["drill"] * 50)
-        time.sleep(10), clone.end(1, 2, 3)
+        await_cold(clone, 150), time.sleep(10), clone.end(1, 2, 3)
     fill_tiered(cluster, 100, 100), await_cold(cluster, 200), cluster.delete_records("t", 190), time.sleep(5)
     assert len(cluster.read("t")) == 10
     status = cluster.cli("status").stdout
@@ -217,7 +199,7 @@ def drill_of_backups_without_a_store_passes_for_the_owner(cluster):
     cluster.end(1, 2, 3, how=signal.SIGTERM), cluster.environment.update(SHOAL_OBJECT_STORE=str(store))
     [cluster.start(broker) for broker in (1, 2, 3)]
     assert until(30, lambda: cluster.cli(f"topic set t {TIERED}").returncode == 0)
-    FAULT or put_deed(cluster, store)
+    FAULT or claim(cluster)
     await_cold(cluster, 100), adopt_backups(cluster, 4)
     for words in "topic set t remote.storage.enable=true", "topic delete t --yes":
         assert until(40, lambda words=words: cli_at(cluster, 4, words).returncode == 0)
@@ -248,7 +230,7 @@ def delete_in_a_copy(cluster, adoption, head_start=0):
     if read != values:
         return f"production reads {len(read)} of its 100 acknowledged records"
     said = cli_at(cluster, 4, "status").stdout
-    return "belongs to another copy" not in said and f"the copy does not say that the store is another's: {said}"
+    return FAULT and "shoal store claim" not in said and f"the copy does not say why the objects stay: {said}"
 
 
 @case
@@ -263,7 +245,7 @@ def unadopted_copy_deletes_production_objects(cluster):
     return delete_in_a_copy(cluster, "adopt --moved")
 
 
-@case(fails="production reads 0 of its 100 acknowledged records")
+@case(ci=True)
 def clone_that_starts_first_deletes_production_objects(cluster):
     """The same, but production is started again only once the copy has run for 40 s."""
     return delete_in_a_copy(cluster, "adopt --moved", head_start=40 * FAULT)
@@ -296,7 +278,7 @@ def drill_in_containers_deletes_production_objects(cluster):
 
 @case(ci=True)
 def drill_takes_the_store_from_a_real_recovery(cluster):
-    """A drill, in which a tiered topic was deleted, still runs. Production is recovered, and is given the store."""
+    """A drill, in which a tiered topic was deleted, still runs. Production is recovered, and claims the store."""
     store = with_store(cluster, 3)
     values = fill_tiered(cluster, 0, 100)
     await_cold(cluster, 100), cluster.end(1, 2, 3, how=signal.SIGTERM)
@@ -307,13 +289,36 @@ def drill_takes_the_store_from_a_real_recovery(cluster):
             start_with(cluster, first + at, id=1 + at, join=join)
         assert cluster.tell_seeds("adopt", join).returncode == 0
     assert not FAULT or until(40, lambda: cli_at(cluster, 4, "topic delete t --yes").returncode == 0)
-    advice = until(60, lambda: re.search(r"(\S+/owner/given-to-[\d-]+)", cli_at(cluster, 7, "status").stdout))
-    assert advice, "the status does not say how to hand the store over"
-    (store / advice[1]).touch()
-    for _ in range(2):  # It must read after 15 s, and after the 30 s that the drill may take to begin deleting.
+    claim(cluster, 7)
+    for _ in range(2):
         time.sleep(15)
         if (read := cli_at(cluster, 7, "consume t").stdout.split()) != values:
             return f"the recovered production reads {len(read)} of its 100 acknowledged records"
     assert until(15, lambda: "object store" not in cli_at(cluster, 7, "status").stdout), "it has not got the store"
     assert cli_at(cluster, 7, "topic delete t --yes").returncode == 0
     return not until(15, lambda: not files_of_partition(store)) and "the new owner deletes nothing"
+
+
+@case
+def drill_with_a_copy_of_the_store_claims_it_and_spares_the_original(cluster):
+    """The guide's full drill: the copy is claimed, takes uploads and is emptied. In the control the topic is not deleted."""
+    store = with_store(cluster, 3)
+    values = fill_tiered(cluster, 0, 100)
+    await_cold(cluster, 100), cluster.end(1, 2, 3, how=signal.SIGTERM)
+    for broker in 1, 2, 3:
+        sh(f"cp -a {cluster.data(broker)} {cluster.data(broker)}.backup"), cluster.start(broker)
+    assert cluster.healthy()
+    sh(f"cp -a {store} {(copy := cluster.folder / 'copy')}")
+    before, cluster.environment["SHOAL_OBJECT_STORE"] = set(store.rglob("*")), str(copy)
+    adopt_backups(cluster, 4)
+    assert until(40, lambda: "not on record" in cli_at(cluster, 4, "status").stdout), "it does not name the copy"
+    assert "has every recorded object" in claim(cluster, 4)
+    assert at_broker(cluster, 4, "produce t", "drill\n").returncode == 0
+    assert until(20, lambda: len(files_of_partition(copy)) > len(files_of_partition(store))), "it uploads nothing"
+    assert cli_at(cluster, 4, "consume t").stdout.split() == [*values, "drill"]
+    if FAULT:
+        assert cli_at(cluster, 4, "topic delete t --yes").returncode == 0
+        assert until(20, lambda: not files_of_partition(copy)), "the copy is not emptied"
+    cluster.end(4, 5, 6)
+    is_spared = {it for it in before if "cards" not in it.parts} <= set(store.rglob("*"))
+    return not (is_spared and cluster.read("t") == values and cluster.healthy()) and "production is harmed"

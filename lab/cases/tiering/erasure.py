@@ -1,6 +1,7 @@
 """Deleted records leave the object store in time."""
 
 import re
+import signal
 import threading
 import time
 from contextlib import suppress
@@ -8,13 +9,13 @@ from contextlib import suppress
 from shoal_rig.codec import batch, batch_of
 from shoal_rig.shell import until
 from support.commands import do, must
-from support.machines import roll
-from support.paths import LAST_RELEASE
+from support.machines import start_all
+from support.paths import OF_VERSION_10
 from support.placement import place
 from support.requests import EARLIEST, offset_at_time, put
 from support.rig import FAULT, case
 from support.stock_clients import pour
-from support.tiering import TIERED, Relay, await_cold, files_of_partition, fill_tiered, tier, with_store
+from support.tiering import TIERED, Relay, await_cold, claim, files_of_partition, fill_tiered, tier, with_store
 
 
 def delete_the_secret(cluster):
@@ -42,11 +43,14 @@ def record_deleted_before_its_upload_is_never_erased(cluster):
 
 @case
 def older_object_keeps_records_before_its_base(cluster):
-    """The same in the last release, which is then upgraded. In the control the batch is uploaded first."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    """The same in release 0.3.0, which is then upgraded. In the control the batch is uploaded first."""
+    new, cluster.shoal = cluster.shoal, OF_VERSION_10
     store = delete_the_secret(cluster)
+    cluster.end(1, 2, 3, how=signal.SIGTERM)
     cluster.shoal = new
-    roll(cluster, new), must(cluster, "raise-version 11")
+    start_all(cluster, (1, 2, 3))
+    assert until(60, lambda: cluster.cli("raise-version 12").returncode == 0)
+    claim(cluster)
     return secret_left_in(cluster, store)
 
 
@@ -94,7 +98,7 @@ def upload_lands_behind_its_deletion(cluster):
     """Each put takes 4 s. DeleteRecords takes all records while one is on its way, and the partition then is idle."""
     store, is_putting = Relay(cluster), threading.Event()
     cluster.grow(3), place(cluster, "t", [1, 2, 3]), tier(cluster)
-    store.before = lambda piece: piece.startswith(b"PUT ") and (is_putting.set(), time.sleep(4))
+    store.before = lambda piece: re.match(rb"PUT \S+/0/", piece) and (is_putting.set(), time.sleep(4))
     assert put(cluster, "t", batch(b"k", b"secret", 100)) and is_putting.wait(20)
     FAULT or await_cold(cluster, 100)
     cluster.delete_records("t", 100), time.sleep(8)
@@ -163,3 +167,31 @@ def full_store_is_never_emptied_after_a_restart(cluster):
         cluster.stop(broker), cluster.start(broker), cluster.healthy(6)
     do(cluster, "topic delete t --yes")
     return not until(100, lambda: not files_of_partition(store.folder)) and "the deleted topic's objects stay"
+
+
+@case(ci=True)
+def objects_wait_for_a_claim_after_a_blackout(cluster):
+    """Writes, reads and uploads go on. The status and a metric tell of the deleted topic's objects. The control only restarts."""
+    store = with_store(cluster, 3)
+    values = fill_tiered(cluster, 0, 100)
+    await_cold(cluster, 100), cluster.end(1, 2, 3)
+    older = set(files_of_partition(store)) if FAULT else set()
+    FAULT and cluster.reboot(1, 2, 3)
+    start_all(cluster, (1, 2, 3))
+    values += fill_tiered(cluster, 100, 100)
+    await_cold(cluster, 200)
+    assert cluster.read("t") == values and cluster.healthy()
+    do(cluster, "topic delete t --yes")
+    if not until(20, lambda: set(files_of_partition(store)) == older):
+        return f"{len(files_of_partition(store))} objects are left, and {len(older)} are from before the blackout"
+
+    def is_alerted():
+        return any("shoal_object_deletions_waiting 1" in cluster.http(broker, "/metrics") for broker in (1, 2, 3))
+
+    if FAULT:
+        assert until(10, is_alerted) and "shoal store claim" in cluster.cli("status").stdout
+        assert "some are due to go" in must(cluster, "store") and cluster.cli("status").stdout.startswith("Degraded")
+        assert "nothing was changed" in cluster.cli("store claim", "").stderr
+        claim(cluster)
+    is_over = until(20, lambda: not files_of_partition(store) and not is_alerted()) and cluster.healthy()
+    return not is_over and f"the claim does not end it: {cluster.cli('status').stdout}"

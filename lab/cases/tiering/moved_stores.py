@@ -1,6 +1,7 @@
 """Object stores that are moved, copied or not mounted."""
 
 import ctypes
+import os
 import select
 import shutil
 import signal
@@ -11,11 +12,12 @@ from shoal_rig.broker import join_list
 from shoal_rig.codec import about, pack
 from shoal_rig.shell import sh, until
 from support.commands import do, put_lines
+from support.machines import start_all
 from support.placement import place
 from support.requests import local_start
 from support.rig import FAULT, ask, case, host
 from support.stock_clients import pour
-from support.tiering import TIERED, Relay, await_cold, fill_tiered, hang_up, tier, with_store
+from support.tiering import TIERED, Relay, await_cold, claim, fill_tiered, hang_up, tier, with_store
 from support.transactions import committed_values, unless_read
 
 LIBC, CLOSED_AFTER_READING = ctypes.CDLL(None), 0x10
@@ -65,7 +67,8 @@ def folder_is_unmounted_amid_an_upload(cluster):
         LIBC.inotify_add_watch(events, bytes(marker), CLOSED_AFTER_READING)
 
     def unmount():
-        FAULT and select.select([events], [], [], 20)
+        # An upload's first job only looks for rivals.
+        FAULT and (os.read(events, 4096), select.select([events], [], [], 20))
         while LIBC.umount(bytes(store)):
             time.sleep(0.001)
 
@@ -80,8 +83,8 @@ def folder_is_unmounted_amid_an_upload(cluster):
 
 @case(ci=True)
 def one_broker_keeps_the_old_store(cluster):
-    """The store is moved as the guide says, but broker 1 is started with the old URL. Once all seems well, the URL is
-    corrected, and the old store is removed."""
+    """The store is moved as the guide says, but broker 1 is started with the old URL. The claim must fail. The URL is then
+    corrected, the store is claimed, and the old one is removed."""
     old, new = with_store(cluster, 3), cluster.folder / "new"
     values = fill_tiered(cluster, 0, 100)
     await_cold(cluster, 100), cluster.end(1, 2, 3, how=signal.SIGTERM), shutil.copytree(old, new)
@@ -92,12 +95,35 @@ def one_broker_keeps_the_old_store(cluster):
     values += fill_tiered(cluster, 100, 100)
     until(30, lambda: local_start(cluster) == 200)
     said = (status := cluster.cli("status").stdout).split()[0]
-    is_named = "lacks what other brokers write" in status
-    cluster.stop(1), cluster.start(1), shutil.rmtree(old), await_cold(cluster, 200)
+    is_true = "not on record" in status and not said.startswith("Healthy")
+    is_true &= bool(cluster.cli("store claim --yes").returncode) == bool(FAULT)
+    cluster.stop(1), cluster.start(1), claim(cluster), shutil.rmtree(old), await_cold(cluster, 200)
     read = len(committed_values(cluster, "t"))
-    is_true = is_named == bool(FAULT) != said.startswith("Healthy")
     is_wrong = read < 200 or not is_true or not cluster.healthy()
     return is_wrong and f"the status said {said}, and {read} of 200 acknowledged records are left"
+
+
+@case(ci=True)
+def one_name_hides_two_mounts(cluster):
+    """The store's folder is copied, and only broker 1 is started with the copy under the old name. No broker may upload until
+    that is mended. In the control it has the same folder as the others."""
+    store, copy = with_store(cluster, 3), cluster.folder / "copy"
+    values = fill_tiered(cluster, 0, 100)
+    await_cold(cluster, 100), cluster.end(1, 2, 3, how=signal.SIGTERM), shutil.copytree(store, copy)
+    program, wrapper = cluster.shoal, cluster.folder / "with-a-mount"
+    mounted = f'mount --bind {copy} {store} && exec {program} "$@"'
+    wrapper.write_text(f"#!/bin/sh\nexec unshare --mount sh -c '{mounted}' - \"$@\"\n"), wrapper.chmod(0o755)
+    cluster.shoal = str(wrapper) if FAULT else program
+    cluster.start(1)
+    cluster.shoal = program
+    start_all(cluster, (2, 3))
+    assert until(90, lambda: cluster.leader("t") == 1), "broker 1 does not lead again"
+    values += fill_tiered(cluster, 100, 100)
+    until(30, lambda: local_start(cluster) == 200)
+    if ("lacks what other brokers write" in (status := cluster.cli("status").stdout)) != bool(FAULT):
+        return f"the status says: {status}"
+    cluster.stop(1), cluster.start(1), shutil.rmtree(copy), await_cold(cluster, 200)
+    return unless_read(cluster, "t", values) or not cluster.healthy() and "the alarm stays"
 
 
 def upload_to_the_old_store(cluster):
@@ -119,15 +145,34 @@ def stale_copy_of_the_store_is_called_healthy(cluster):
     old, new = upload_to_the_old_store(cluster)
     if ("are missing" in (status := cluster.cli("status").stdout)) != bool(FAULT):
         return f"the status says: {status.splitlines()[0]}"
-    shutil.copytree(old, new, dirs_exist_ok=True, ignore=shutil.ignore_patterns("owner")), shutil.rmtree(old)
+    shutil.copytree(old, new, dirs_exist_ok=True), claim(cluster), shutil.rmtree(old)
     return not (cluster.healthy() and len(committed_values(cluster, "t")) == 200) and "copying the rest does not help"
 
 
-@case(fails="of 200 acknowledged records are left")
+@case(ci=True)
 def most_brokers_keep_the_old_store(cluster):
-    """The same, but the old store is removed whatever the status says."""
-    shutil.rmtree(upload_to_the_old_store(cluster)[0])
+    """The same, but the operator heeds only the claim, and removes the old store once that has succeeded."""
+    old, new = upload_to_the_old_store(cluster)
+    if (claimed := cluster.cli("store claim --yes", seconds=40)).returncode and "copy the old one" in claimed.stderr:
+        shutil.copytree(old, new, dirs_exist_ok=True), claim(cluster)
+    shutil.rmtree(old), await_cold(cluster, 200)
     return (read := len(committed_values(cluster, "t"))) < 200 and f"{read} of 200 acknowledged records are left"
+
+
+@case
+def store_on_record_is_removed_all_the_same(cluster):
+    """The same, but the old store is removed whatever the claim says. Just the records that only it had are gone, and the status and
+    the claim name them. Once they are given up, the cluster goes on."""
+    old, _ = upload_to_the_old_store(cluster)
+    shutil.rmtree(old)
+    if FAULT:
+        assert "offsets 100 to 199 are missing" in cluster.cli("store claim --yes", seconds=40).stderr
+        assert len(committed_values(cluster, "t")) == 100 and "are missing" in cluster.cli("status").stdout
+        cluster.delete_records("t", 200)
+    claim(cluster)
+    values = fill_tiered(cluster, 200, 20)
+    await_cold(cluster, 220)
+    return committed_values(cluster, "t")[-20:] != values and "later records are not read"
 
 
 @case
@@ -158,5 +203,5 @@ def store_is_moved(cluster):
         values += fill_tiered(cluster, len(values), 50)
         if folder != "copy" and not until(40, lambda: "lacks the cluster's marker" in cluster.cli("status").stdout):
             return f"the status says {cluster.cli('status').stdout}"
-    await_cold(cluster, len(values) - 10)
+    claim(cluster), await_cold(cluster, len(values) - 10)
     return unless_read(cluster, "t", values) or not cluster.healthy() and "the alarm stays"

@@ -14,7 +14,7 @@ from support.placement import move
 from support.requests import EARLIEST, local_start, offset_at_time, put
 from support.rig import FAULT, Cluster, case
 from support.stock_clients import pour
-from support.tiering import TIERED, await_cold, files_of_partition, fill_tiered, lose_every_copy, upload, with_store
+from support.tiering import TIERED, await_cold, claim, files_of_partition, fill_tiered, lose_every_copy, upload, with_store
 from support.transactions import begin, committed_values, producer, unless_read
 
 Verdict = str | bool | None
@@ -24,7 +24,7 @@ ALL = range(1, 7)
 @case
 def recalled_start_deletes_records_of_a_later_history(cluster):
     """Broker 1 misses a DeleteRecords, takes over, and is written to. Broker 3 returns late. The control has no DeleteRecords."""
-    store = with_store(cluster, 3)
+    with_store(cluster, 3)
     fill_tiered(cluster, 0, 100), await_cold(cluster, 100), cluster.end(1)
     must(cluster, "topic set t remote.log.copy.disable=true"), fill_tiered(cluster, 100, 60)
     if FAULT:
@@ -33,8 +33,7 @@ def recalled_start_deletes_records_of_a_later_history(cluster):
     assert until(40, lambda: cluster.cli("force-leader --yes").returncode == 0 and cluster.leader("t") == 1)
     cluster.wipe(2), cluster.start(2), time.sleep(3)
     values = fill_tiered(cluster, 1000, 100)
-    advice = until(60, lambda: re.search(r"(\S+/owner/given-to-[\d-]+)", cluster.cli("status").stdout))
-    (store / advice[1]).touch()
+    claim(cluster)
     assert until(60, lambda: (cluster.cli("losses acknowledge"), time.sleep(1)) and local_start(cluster) == 200)
     cluster.delete_records("t", 100)
     assert cluster.read("t") == values
@@ -151,7 +150,7 @@ def set_aside(cluster: Cluster) -> set[str]:
 
 
 def unless_kept(cluster: Cluster, values: list[str]) -> Verdict:
-    """Each must be served, or else be set aside with an alarm."""
+    """Each must be served, or else be set aside with an alarm once the store is claimed."""
 
     def unserved() -> set[str]:
         return set(values) - set(committed_values(cluster, "t"))
@@ -159,6 +158,7 @@ def unless_kept(cluster: Cluster, values: list[str]) -> Verdict:
     def headline() -> str:
         return str(cluster.cli("status").stdout[:8])
 
+    claim(cluster)
     if not until(40, lambda: unserved() <= set_aside(cluster)):
         return f"{len(unserved() - set_aside(cluster))} uploaded records are neither served nor set aside: {headline()}"
     return bool(unserved()) and headline() == "Healthy." and "records are set aside with no alarm"

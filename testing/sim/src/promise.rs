@@ -40,6 +40,8 @@ pub(crate) enum Promise {
     Rights,
     /// Beyond the promises, no broker destroys the last copy of a record, and alarms tell the truth.
     NoSilentLoss,
+    /// A cluster deletes only the objects that are provably its own.
+    Ownership,
     /// A broker is advertised only once its floating address leads to it, and in a calm cluster each address
     /// has one holder: its owner, or an heir while the owner is down.
     Addresses,

@@ -31,7 +31,8 @@ impl SizeLimit {
         // The image holds a topic's name twice.
         let growth = 2 * encode(admin).len() + OVERHEAD_BYTES;
         self.estimate.take_if(|(at, bytes)| *bytes + growth > MOST_BYTES && now - *at >= MEASURE_AGAIN);
-        let (_, bytes) = self.estimate.get_or_insert_with(|| (now, encode(&(image, image.supplement())).len()));
+        let (_, bytes) =
+            self.estimate.get_or_insert_with(|| (now, encode(&(image, image.supplement())).len()));
         if *bytes + growth > MOST_BYTES {
             let message = "The cluster's metadata is at its limit of 64 MB; delete topics, users or ACLs.";
             return refuse(RefusalKind::InvalidRequest, message);

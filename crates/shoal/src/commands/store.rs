@@ -37,9 +37,6 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
         Action::Show => format.show(&look(&client).await?, describe),
         Action::Claim { yes } => {
             let (store, claim) = await_claimable(&client).await?;
-            if !store.needs_claim() {
-                return format.done("There is nothing to claim.");
-            }
             format.done(format!(
                 "{}\n\nThis cluster will delete the objects of every timeline that is not a clone's, as its own topics and \
                  retention say.\nIf another copy of this cluster needs them, as production does during a drill, it loses records.",
@@ -53,7 +50,7 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
                 (Some(new), Some(old)) => {
                     format!("The store is claimed. {new} has every recorded object, and this cluster no longer needs {old}.")
                 }
-                _ => "The store is claimed.".to_owned(),
+                (new, old) => format!("The store is claimed. It has not moved, and is {}.", old.or(new).unwrap_or_default()),
             })
         }
     })
@@ -69,7 +66,9 @@ async fn look(client: &Client) -> Result<ObjectStore> {
     loop {
         match best_informed(client).await {
             Ok(status) if status.is_current() => {
-                return status.object_store.context("no broker has reached an object store; see --object-store");
+                return status
+                    .object_store
+                    .context("no broker has reached an object store; see --object-store");
             }
             status if give_up < Instant::now() => bail!("broker {} has no controller", status?.seen_by),
             _ => sleep(LOOK_EVERY).await,
@@ -81,11 +80,17 @@ async fn await_claimable(client: &Client) -> Result<(ObjectStore, Question)> {
     let give_up = Instant::now() + OPEN_TIMEOUT;
     loop {
         let store = look(client).await?;
-        ensure!(store.current_timeline().is_some(), "a claim needs cluster version 12; see `shoal raise-version`");
+        ensure!(
+            store.current_timeline().is_some(),
+            "a claim needs cluster version 12; see `shoal raise-version`"
+        );
         if let Some(claim) = store.claim() {
             return Ok((store, claim));
         }
-        ensure!(Instant::now() < give_up, "nothing was changed: the brokers cannot write to the store; see `shoal status`");
+        ensure!(
+            Instant::now() < give_up,
+            "nothing was changed: the brokers cannot write to the store; see `shoal status`"
+        );
         sleep(LOOK_EVERY).await;
     }
 }
@@ -96,7 +101,11 @@ async fn carry_out(client: &Client, claim: &Question) -> Result<()> {
     loop {
         let store = look(client).await.context("the claim may still be under way")?;
         if !store.is_being_claimed {
-            return store.claim_failure.map_or(Ok(()), |why| bail!("the store was not claimed: {why}"));
+            let is_undone = store.needs_claim().then(|| "the cluster has changed meanwhile".to_owned());
+            return store
+                .claim_failure
+                .or(is_undone)
+                .map_or(Ok(()), |why| bail!("the store was not claimed: {why}"));
         }
         sleep(LOOK_EVERY).await;
     }

@@ -338,9 +338,7 @@ impl Leading {
                     led.review_expiry(log, time);
                     self.unconfirmed.extend(led.expiry.is_found().then_some(id));
                 }
-                if log.is_newly_tiered()
-                    && led.wanted.untiered_start().is_some_and(|it| it < log.start())
-                {
+                if log.is_newly_tiered() && led.wanted.untiered_start().is_some_and(|it| it < log.start()) {
                     led.wanted.local_before = log.start();
                     changed.push(id);
                 }
@@ -383,7 +381,14 @@ impl Leading {
         bytes
     }
 
-    pub fn handle_listing(&mut self, now: Now, number: u64, outcome: Option<Outcome>, held: Option<u64>, store: &Store) {
+    pub fn handle_listing(
+        &mut self,
+        now: Now,
+        number: u64,
+        outcome: Option<Outcome>,
+        held: Option<u64>,
+        store: &Store,
+    ) {
         let (id, tenure, purpose) = self.listings.remove(&number).expect("the job is of this lane");
         let Some((led, log)) = self.led.get_mut(&id).filter(|it| it.tenure == tenure).zip(store.log(id))
         else {

@@ -57,7 +57,9 @@ impl Survey {
     /// For when the broker's rights have changed.
     pub fn resume(&mut self, folder: &str) {
         match self {
-            Self::Waiting(from, rivals) if !rivals.is_empty() => *self = Self::Displacing(*from, std::mem::take(rivals)),
+            Self::Waiting(from, rivals) if !rivals.is_empty() => {
+                *self = Self::Displacing(*from, std::mem::take(rivals))
+            }
             Self::Waiting(from, _) | Self::Copying(from, _) => *self = Self::new(folder, Some(*from), None),
             _ => {}
         }
@@ -66,7 +68,10 @@ impl Survey {
     /// The offset from which it has found objects.
     fn found(&self) -> Option<Offset> {
         match *self {
-            Self::Found(from, _) | Self::Displacing(from, _) | Self::Copying(from, _) | Self::Waiting(from, _) => Some(from),
+            Self::Found(from, _)
+            | Self::Displacing(from, _)
+            | Self::Copying(from, _)
+            | Self::Waiting(from, _) => Some(from),
             Self::Looking(_) | Self::Over => None,
         }
     }
@@ -111,7 +116,9 @@ impl Survey {
         match (outcome, &mut *self) {
             (Outcome::Surveyed(key), Self::Looking(after) | Self::Copying(_, after)) => *after = key,
             (Outcome::Lacking(from), _) => self.find(from, Vec::new()),
-            (Outcome::Held, Self::Displacing(from, rivals)) => *self = Self::Waiting(*from, std::mem::take(rivals)),
+            (Outcome::Held, Self::Displacing(from, rivals)) => {
+                *self = Self::Waiting(*from, std::mem::take(rivals))
+            }
             (_, Self::Displacing(from, _)) => *self = Self::new(folder, Some(*from), None),
             (_, Self::Copying(from, _)) if is_held => *self = Self::Waiting(*from, Vec::new()),
             _ => *self = Self::Over,

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 use shoal_base::{
-    Batches, ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Skip, Threshold, Version, mark, threshold,
+    Batches, ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Skip, Threshold, Version, mark,
+    threshold,
 };
 use shoal_metadata::{Image, Tier, TimelineId, TopicConfig};
 use shoal_storage::{History, Log, Lookup, Pick, Query, Reader, Store, Vintage};
@@ -313,7 +314,8 @@ impl Uploads {
         let past = (image.version < Version::V12).then(|| history.leading_up_to(end, REIGNS_TOLD));
         let contents = Contents { pieces: gathered.pieces, aborted, past };
         let announced = if image.version < Version::V12 { Offset::MAX } else { led.announced_until() };
-        let upload = Upload { name, contents, look: Some(Look { history, announced, stable: log.last_stable() }) };
+        let upload =
+            Upload { name, contents, look: Some(Look { history, announced, stable: log.last_stable() }) };
         let number = lanes.begin(now.at, Lane::Uploads, &led.folder, Work::Upload(upload.into()));
         self.under_way.insert(number, (id, bytes));
         mark!("tier: an upload is sent behind another", if !led.uploads.sent.is_empty());

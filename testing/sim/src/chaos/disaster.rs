@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_metadata::Request;
+use shoal_metadata::{Request, TierRequest};
 use tracing::info;
 
 use super::load::Crowd;
@@ -176,9 +176,10 @@ impl Disaster<'_> {
         }
         // Uploads that are never recorded then hold records that are about to be lost.
         if sim.image().tiers.store.is_some() && self.dice.chance(0.6) {
-            sim.brokers()
-                .into_iter()
-                .for_each(|it| sim.lose_requests(it, |it| matches!(it, Request::Tiering(_))));
+            let is_proposal = |it: &Request| {
+                matches!(it, Request::Tiering(TierRequest::Move(_) | TierRequest::MoveWithEpochs(_)))
+            };
+            sim.brokers().into_iter().for_each(|it| sim.lose_requests(it, is_proposal));
             sim.sleep(secs(3)).await;
         }
         // It may miss writes, or that its replica is removed.

@@ -69,6 +69,7 @@ pub fn run_disaster(seed: u64, brokers: Option<usize>) -> Report {
         sim.settle().await;
         sim.expect(TIME_TO_REPAIR, "the store is marked", || sim.image().tiers.store.is_some()).await;
         disaster::strike(&sim).await;
+        tiers::delete_after_disaster(&sim, "precious").await;
     })
 }
 

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use shoal_base::{Offset, Version};
+use uuid::Uuid;
 
 use crate::check::TIME_TO_REPAIR;
 use crate::{Dice, Sim, StoreWeather, Task, TopicPartition, ms, secs};
@@ -68,6 +69,9 @@ async fn harm_store(sim: Sim) {
                 )),
             });
         }
+        if dice.chance(0.1) {
+            sim.ask_to_claim_store().await;
+        }
         sim.sleep(dice.up_to(secs(3))).await;
     }
 }
@@ -88,26 +92,64 @@ pub async fn wind_up(sim: &Sim) {
     let uuid = image.topic_named(&partition.topic).expect("it has a tier").uuid;
     let mut any_offset = || dice.between(offsets.start as u64, offsets.end as u64 - 1) as Offset;
     let leader = || sim.leader_of(&partition).unwrap_or(sim.any_broker());
-    let await_erasure = async |end| {
-        while sim.stored_records_before(uuid, partition.index, end) > 0 {
-            sim.sleep(secs(1)).await;
-        }
-        sim.world().tally.add("deletion: stores searched for deleted records", 1);
-    };
+    let await_erasure = |end| await_erasure(sim, uuid, partition.index, end);
     for _ in 0..3 {
         sim.look_up_time_of(leader(), &partition, any_offset()).await;
     }
-    if image.version >= Version::V11 {
-        let start = any_offset() + 1;
-        sim.within(TIME_TO_REPAIR, "deleted records leave their objects", async {
-            sim.configure_cluster(&[("erasure.deadline.ms", "6000".to_owned())]).await;
-            while sim.delete_records(leader(), &partition, start).await.is_err() {
-                sim.sleep(ms(100)).await;
-            }
-            await_erasure(start).await;
-        })
-        .await;
+    if image.version < Version::V12 {
+        sim.delete_topic(&partition.topic).await;
+        return sim.sleep(secs(5)).await;
+    }
+    let start = any_offset() + 1;
+    sim.within(TIME_TO_REPAIR, "deleted records leave their objects", async {
+        sim.configure_cluster(&[("erasure.deadline.ms", "6000".to_owned())]).await;
+        while sim.delete_records(leader(), &partition, start).await.is_err() {
+            sim.sleep(ms(100)).await;
+        }
+        await_erasure(start).await;
+    })
+    .await;
+    if dice.chance(0.3) {
+        sim.within(TIME_TO_REPAIR, "the store is moved", move_store(sim)).await;
     }
     sim.delete_topic(&partition.topic).await;
     sim.within(TIME_TO_REPAIR, "a deleted topic's objects go", await_erasure(Offset::MAX)).await;
+}
+
+/// The operator claims the store only if the status asks for that.
+async fn await_erasure(sim: &Sim, topic: Uuid, index: i32, end: Offset) {
+    let operator = sim.spawn(Sim::attend_store);
+    while sim.stored_records_before(topic, index, end) > 0 {
+        sim.sleep(secs(1)).await;
+    }
+    sim.cancel(operator);
+    sim.world().tally.add("deletion: stores searched for deleted records", 1);
+}
+
+/// As the guide says, but while the cluster runs, so that the first copy may lack objects.
+async fn move_store(sim: &Sim) {
+    sim.copy_store_to_new_location();
+    sim.expect_bad_objects();
+    for broker in sim.brokers().into_iter().filter(|&it| sim.is_up(it)) {
+        sim.point_at_new_store(broker);
+        sim.crash(broker);
+        sim.start(broker);
+        sim.sleep(secs(2)).await;
+        sim.settle().await;
+    }
+    if sim.claim_store().await.is_err() {
+        sim.copy_old_store_again();
+        sim.claim_store().await.expect("the new store has all that the old one has");
+    }
+}
+
+/// After a disaster. The topic's objects are from several timelines, and must all go once the store is claimed.
+pub async fn delete_after_disaster(sim: &Sim, name: &str) {
+    let image = sim.image();
+    let Some(topic) = image.topic_named(name).filter(|it| it.config.tiering.is_enabled) else { return };
+    sim.delete_topic(name).await;
+    for index in 0..topic.partitions.len() as i32 {
+        let erasure = await_erasure(sim, topic.uuid, index, Offset::MAX);
+        sim.within(TIME_TO_REPAIR, "a deleted topic's objects go", erasure).await;
+    }
 }

@@ -5,15 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{Batch, BrokerId, Offset, PartitionId};
-use shoal_metadata::StoreTrouble;
+use shoal_base::{Batch, BrokerId, Offset, PartitionId, Version};
 use shoal_records::Records;
 use uuid::Uuid;
 
 use super::deletion::TIME_TO_EXPIRE;
 use super::excuses::name_of;
 use crate::promise::broken;
-use crate::world::World;
+use crate::world::{Era, World};
 use crate::{Sim, TopicPartition, ms, secs};
 
 /// After a job has met trouble: for the time by which that job was delayed, the longest pause, and a listing.
@@ -71,12 +70,11 @@ impl World {
     }
 
     pub fn check_object_alarms(&self) {
-        let mut troubles = self.checks.order.newest.tiers.troubles.iter();
-        if let Some((broker, _)) = troubles.find(|it| *it.1.as_meant() == StoreTrouble::NotOwned)
-            && self.bucket.given_to.is_none()
+        let is_of_claim = |text: &&String| text.contains("has claimed the object store");
+        if let Some(alarm) = self.checks.order.newest.losses().texts().find(is_of_claim)
             && !self.bucket.has_rivals
         {
-            broken!(Progress, "there is no copy of the cluster, but broker {broker} has lost the store");
+            broken!(Ownership, "there is no copy of the cluster, but an alarm says that {alarm}");
         }
         if let Some(alarm) = self.object_alarm().filter(|_| !self.bucket.has_bad_objects) {
             broken!(NoSilentLoss, "no object was harmed, but an alarm says that {alarm}");
@@ -106,10 +104,21 @@ impl World {
         }
     }
 
+    /// A cluster that may be a clone deletes nothing from before it began, until an operator has claimed the store for it.
+    pub fn check_owner_of(&self, key: &str, deleter: Option<Era>) {
+        let Some(era) = deleter else { broken!(Ownership, "{key} is deleted before cluster version 12") };
+        if self.bucket.eras.get(key) != Some(&era) && !self.bucket.claimed_in.contains(&era) {
+            broken!(
+                Ownership,
+                "{key} is from before a blackout, a take-over or the upgrade, and is deleted without a claim"
+            );
+        }
+    }
+
     pub fn check_deleted_object(&mut self, key: &str) {
         // A rival goes early, once its copy is there.
         if key.contains(".copied/")
-            || key.contains("/owner/")
+            || key.contains("/cards/")
             || self.bucket.has_rivals
                 && self.bucket.objects.contains_key(&key.replacen('/', "/set-aside/", 1))
         {
@@ -152,7 +161,9 @@ impl Sim {
 
     /// For a healed cluster that takes no more writes. Its tiered topics are uploaded and trimmed, and no alarm is left.
     pub(super) async fn audit_tiers(&self, partitions: &[TopicPartition]) {
-        if !self.world().setup.has_object_store {
+        // After a take-over, uploads wait for cluster version 12.
+        let may_upload = self.image().version >= Version::V12 || !self.image().lineage().has_branched();
+        if !self.world().setup.has_object_store || !may_upload {
             return;
         }
         let is_untrimmed = |partition: &TopicPartition| {

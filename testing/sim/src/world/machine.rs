@@ -115,7 +115,8 @@ impl World {
     /// Does nothing if the broker runs already, or if a hung disk would keep it from starting.
     pub fn start(&mut self, broker: BrokerId) {
         let (config, now, limits) = (self.config(broker), self.now, self.setup.storage);
-        let has_object_store = self.setup.has_object_store;
+        let is_new = self.process(broker).is_none() && self.setup.has_object_store;
+        let store = is_new.then(|| self.bucket.location_for(broker));
         let machine = self.machine_mut(broker);
         machine.powered = true;
         if machine.process.is_some() || machine.devices.iter().any(|device| device.hung) {
@@ -149,9 +150,7 @@ impl World {
             .and_then(|control| Ok((control, data.map_err(|why| why.to_string())?)));
         match planes {
             Ok((control, mut data)) => {
-                if has_object_store {
-                    data.use_object_store();
-                }
+                store.into_iter().for_each(|location| data.use_object_store(location));
                 machine.starts += 1;
                 machine.process = Some(Box::new(Process {
                     incarnation: config.registration.incarnation,
@@ -251,7 +250,8 @@ impl World {
     }
 
     pub fn cut_power(&mut self, broker: BrokerId) {
-        self.machine_mut(broker).powered = false;
+        let had_power = std::mem::take(&mut self.machine_mut(broker).powered);
+        self.bucket.blackouts += u32::from(had_power && self.machines.iter().all(|it| !it.powered));
         self.addresses.lose_power(broker);
         self.kill(broker);
         for device in &self.machines[broker.0 as usize].devices {

@@ -37,6 +37,7 @@ pub(crate) use self::network::address_of;
 pub use self::network::{Cut, Weather};
 use self::network::{Network, Packet};
 use self::object_store::Bucket;
+pub(crate) use self::object_store::Era;
 pub use self::object_store::StoreWeather;
 pub use self::starvation::Starvation;
 pub(crate) use self::streams::Socket;

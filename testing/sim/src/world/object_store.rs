@@ -3,14 +3,13 @@
 //! A job that has been handed out runs whether or not its broker still does, as a request on its way would.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{Batch, BrokerId};
-use shoal_metadata::{Lineage, StoreTrouble};
+use shoal_base::{Batch, BrokerId, Version};
 use shoal_node::DataInput;
 use shoal_node::tier::{Done, Job, ObjectStore};
 
@@ -45,11 +44,37 @@ pub(crate) struct Bucket {
     pub has_rivals: bool,
     /// When a job last met anything but a sound store.
     pub last_trouble: Option<Duration>,
-    /// `None` until an operator is due.
-    pub given_to: Option<Lineage>,
+    /// How often every machine has been without power. A clone could have been started each time.
+    pub blackouts: u32,
+    /// The era in which each object was put. One from before cluster version 12 has none.
+    pub eras: BTreeMap<String, Era>,
+    /// The eras in which an operator has claimed the store.
+    pub claimed_in: BTreeSet<Era>,
+    /// How often the store has been moved, and the copy that the last move has left behind.
+    moves: u32,
+    old_objects: BTreeMap<String, Bytes>,
+    /// These start with the old store, and these have.
+    left_behind: Vec<BrokerId>,
+    at_old_store: BTreeSet<BrokerId>,
+}
+
+/// The numbers of blackouts and of take-overs. The checks go by these, and not by the brokers' own timelines.
+pub type Era = (u32, u32);
+
+/// Who has handed a job out.
+pub(super) struct Origin {
+    era: Option<Era>,
+    is_at_old_store: bool,
 }
 
 impl Bucket {
+    /// For a broker that starts.
+    pub fn location_for(&mut self, broker: BrokerId) -> String {
+        let is_old = self.left_behind.contains(&broker);
+        _ = if is_old { self.at_old_store.insert(broker) } else { self.at_old_store.remove(&broker) };
+        format!("store {}", self.moves - u32::from(is_old))
+    }
+
     /// One that was harmed counts, since it will be put back.
     pub fn is_as_sent(&self, key: &str) -> bool {
         self.sent.get(key).is_some_and(|it| self.harmed.get(key).or(self.objects.get(key)) == Some(it))
@@ -57,7 +82,7 @@ impl Bucket {
 }
 
 pub(super) enum Step {
-    Run(Job),
+    Run(Job, Origin),
     Answer(Done),
     LatePut(String, Bytes),
 }
@@ -69,6 +94,7 @@ struct Visit<'a> {
     dice: RefCell<&'a mut Dice>,
     late: RefCell<Vec<Step>>,
     sent: RefCell<&'a mut BTreeMap<String, Bytes>>,
+    put: RefCell<Vec<String>>,
     deleted: RefCell<Vec<String>>,
 }
 
@@ -85,6 +111,7 @@ impl Visit<'_> {
 impl ObjectStore for Visit<'_> {
     fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
         self.sent.borrow_mut().insert(key.to_owned(), bytes.clone());
+        self.put.borrow_mut().push(key.to_owned());
         let (answer, mut bytes) = (self.answer(), Vec::from(bytes));
         if self.chance(self.weather.garbling) {
             let at = self.dice.borrow_mut().between(1, bytes.len() as u64) - 1;
@@ -130,7 +157,12 @@ impl ObjectStore for Visit<'_> {
 
 impl World {
     pub(super) fn submit_to_store(&mut self, broker: BrokerId, job: Job) {
-        self.take_step_later(broker, self.machine(broker).starts, Step::Run(job));
+        let image = self.process(broker).map(|it| it.data.replicas().image());
+        let era = image
+            .filter(|it| it.version >= Version::V12)
+            .map(|it| (self.bucket.blackouts, it.lineage().leaps));
+        let origin = Origin { era, is_at_old_store: self.bucket.at_old_store.contains(&broker) };
+        self.take_step_later(broker, self.machine(broker).starts, Step::Run(job, origin));
     }
 
     fn take_step_later(&mut self, broker: BrokerId, start: u64, step: Step) {
@@ -143,25 +175,13 @@ impl World {
         self.after(wait, Event::ObjectStore(broker, start, Box::new(step)));
     }
 
-    /// As the runbook says to, after a take-over or an adoption. A cluster that has had neither must keep its store by itself.
-    fn hand_store_over(&mut self) {
-        let image = &self.checks.order.newest;
-        if self.bucket.given_to.is_none() && image.lineage().leaps == 0 {
-            return;
-        }
-        let has_branched = self.bucket.given_to.replace(image.lineage()) != Some(image.lineage());
-        if has_branched || image.tiers.troubles.values().any(|it| *it.as_meant() == StoreTrouble::NotOwned) {
-            let deed = format!("{}/owner/{}", image.cluster.0, image.lineage().deed());
-            self.bucket.objects.insert(deed, Bytes::new());
-        }
-    }
-
     pub(super) fn take_step_at_store(&mut self, broker: BrokerId, start: u64, step: Step) {
         match step {
-            Step::Run(job) => {
-                self.hand_store_over();
+            Step::Run(job, Origin { era, is_at_old_store }) => {
                 let (other, is_misled) = (&mut BTreeMap::new(), self.bucket.misled.contains(&broker));
-                let objects = RefCell::new(if is_misled { other } else { &mut self.bucket.objects });
+                let ours =
+                    if is_at_old_store { &mut self.bucket.old_objects } else { &mut self.bucket.objects };
+                let objects = RefCell::new(if is_misled { other } else { ours });
                 let (weather, dice) = (self.bucket.weather, RefCell::new(&mut self.dice));
                 let sent = RefCell::new(&mut self.bucket.sent);
                 let visit = Visit {
@@ -170,12 +190,15 @@ impl World {
                     dice,
                     sent,
                     late: RefCell::default(),
+                    put: RefCell::default(),
                     deleted: RefCell::default(),
                 };
                 let (kind, answer) = (job.kind(), Step::Answer(job.run(&visit)));
-                let Visit { late, deleted, .. } = visit;
+                let Visit { late, put, deleted, .. } = visit;
+                self.bucket.eras.extend(put.take().into_iter().filter_map(|key| Some((key, era?))));
                 for key in deleted.take() {
                     self.bucket.harmed.remove(&key);
+                    self.check_owner_of(&key, era);
                     self.check_deleted_object(&key);
                 }
                 late.take()
@@ -204,6 +227,64 @@ impl Sim {
         self.world().bucket.misled = brokers.to_vec();
     }
 
+    /// Copies the store to a new location. The brokers keep the old one until they are [pointed](Self::point_at_new_store) there.
+    pub fn copy_store_to_new_location(&self) {
+        tracing::info!("* the object store is copied");
+        let (brokers, bucket) = (self.brokers(), &mut self.world().bucket);
+        (bucket.moves, bucket.old_objects) = (bucket.moves + 1, bucket.objects.clone());
+        (bucket.at_old_store, bucket.left_behind) = (brokers.iter().copied().collect(), brokers);
+    }
+
+    /// From its next start on.
+    pub fn point_at_new_store(&self, broker: BrokerId) {
+        self.world().bucket.left_behind.retain(|&it| it != broker);
+    }
+
+    /// An alarm about an object is then no false one.
+    pub fn expect_bad_objects(&self) {
+        self.world().bucket.has_bad_objects = true;
+    }
+
+    pub fn copy_old_store_again(&self) {
+        let bucket = &mut self.world().bucket;
+        bucket.objects.extend(bucket.old_objects.clone());
+    }
+
+    /// Asks a broker, once, as `shoal store claim` does. The claim may fail later.
+    pub async fn ask_to_claim_store(&self) -> Option<()> {
+        let at = self.any_broker();
+        let blackouts = self.world().bucket.blackouts;
+        let claim = self.status_at(at).await.ok()?.object_store?.claim()?;
+        tracing::info!("* the object store is claimed at b{at}");
+        let era = (blackouts, self.image().lineage().leaps);
+        self.world().bucket.claimed_in.insert(era);
+        let claim = serde_json::to_string(&claim).expect("it came as JSON");
+        self.ask_as_shoal(at, &claim[1..claim.len() - 1]).await.ok()
+    }
+
+    /// Gives the reason if it fails.
+    pub async fn claim_store(&self) -> Result<(), String> {
+        while self.ask_to_claim_store().await.is_none() {
+            self.sleep(ms(200)).await;
+        }
+        while self.image().tiers.ownership.claim.is_some() {
+            self.sleep(ms(50)).await;
+        }
+        self.image().tiers.ownership.claim_failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// An operator who claims the store only when the status or an alarm says that something waits for it.
+    pub async fn attend_store(self) {
+        loop {
+            let tiers = self.image().tiers;
+            let mut bad = tiers.bad_objects.values().flatten();
+            if tiers.ownership.has_due_objects() || bad.any(|it| it.set_aside_from().is_some()) {
+                _ = self.claim_store().await;
+            }
+            self.sleep(secs(1)).await;
+        }
+    }
+
     /// The keys of those that hold records.
     pub fn objects(&self) -> Vec<String> {
         self.world().bucket.objects.keys().filter(|key| Key::parse(key).is_some()).cloned().collect()
@@ -213,7 +294,10 @@ impl Sim {
         self.world().bucket.objects.clone()
     }
 
+    /// They count as put in the present era. The script must check whose they are.
     pub fn add_to_store(&self, objects: BTreeMap<String, Bytes>) {
+        let era = (self.world().bucket.blackouts, 0);
+        self.world().bucket.eras.extend(objects.keys().map(|key| (key.clone(), era)));
         self.world().bucket.objects.extend(objects);
         self.world().bucket.has_rivals = true;
     }

@@ -4,12 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use shoal_base::Offset;
-use shoal_metadata::Request;
 use shoal_sim::{Producer, Sim, StoreWeather, TopicPartition, secs};
 
 use crate::cast::*;
 use crate::restores::back_up;
-use crate::tiers::{TIERED, await_trimming, tiered, with_store, write_and_trim};
+use crate::tiers::{TIERED, await_trimming, is_tier_proposal, tiered, with_store, write_and_trim};
 
 /// A has offsets 0 to 4, and B has uploaded and trimmed 5 to 9. Every broker is left down.
 async fn forget_a_move(sim: &Sim) -> TopicPartition {
@@ -39,6 +38,7 @@ async fn go_on_without_b(sim: &Sim) {
 async fn expect_them_set_aside(sim: &Sim) {
     let offsets = || Vec::from_iter(sim.set_aside_in_store().iter().map(|it| it.header().base_offset()));
     sim.expect(secs(30), "an alarm is raised", || sim.image().losses().open() > 0).await;
+    sim.within(secs(30), "the store is claimed", sim.claim_store()).await.unwrap();
     sim.expect(secs(30), "the copies are done", || sim.image().tiers.bad_objects.is_empty()).await;
     assert_eq!(offsets(), Vec::from_iter(5..10 as Offset));
 }
@@ -73,6 +73,7 @@ fn they_outlast_a_deletion_that_passes_them_while_the_store_is_away() {
         sim.crash(A);
         sim.heal_store();
         sim.start(A);
+        sim.within(secs(30), "the store is claimed", sim.claim_store()).await.unwrap();
         sim.expect(secs(30), "the objects go", || sim.objects().is_empty()).await;
         expect_them_set_aside(sim).await;
     });
@@ -86,7 +87,7 @@ fn a_leader_that_dies_before_the_alarm_or_amid_garbled_copies_leaves_both_to_the
             if is_heard {
                 sim.set_store_weather(StoreWeather { garbling: 1.0, ..StoreWeather::default() });
             } else {
-                sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+                sim.lose_requests(A, is_tier_proposal);
             }
             go_on_without_b(sim).await;
             sim.scribble(&partition, 20).await;
@@ -178,7 +179,22 @@ fn a_reverted_cluster_sets_its_forgotten_objects_aside_although_it_uploads_nothi
 }
 
 #[test]
-#[should_panic(expected = "an alarm is raised")]
 fn the_next_leader_of_a_reverted_cluster_sets_them_aside_too() {
     revert_with_all_memory(async |sim, partition| delete_unsent(sim, &partition, true).await);
+}
+
+/// The first leader finds the rivals, and dies before its alarm is heard. The start then passes them, before any upload.
+#[test]
+fn no_announcement_hides_an_object_that_a_reverted_cluster_has_forgotten() {
+    revert_with_all_memory(async |sim, partition| {
+        sim.lose_requests(A, is_tier_proposal);
+        sim.scribble(&partition, 20).await;
+        sim.sleep(secs(5)).await;
+        assert!(sim.image().losses().open() == 0, "the leader's alarm is lost");
+        sim.configure_topic("t", &[("remote.log.copy.disable", "true".to_owned())]).await;
+        sim.crash(A);
+        sim.lose_requests(A, |_| false);
+        sim.sleep(FAILOVER).await;
+        delete_unsent(sim, &partition, false).await;
+    });
 }

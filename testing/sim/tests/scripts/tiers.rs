@@ -1,7 +1,7 @@
 //! Tiered topics: what outlasts which loss, and what the object store costs.
 
 use shoal_base::{BrokerId, Offset};
-use shoal_metadata::{BrokerState, Request, Tier};
+use shoal_metadata::{BrokerState, Request, Tier, TierRequest};
 use shoal_sim::{Drive, Producer, Setup, Sim, StoreWeather, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
@@ -23,6 +23,11 @@ pub async fn tiered(sim: &Sim, replicas: &[BrokerId]) -> (TopicPartition, Produc
     (partition, producer)
 }
 
+/// A leader that loses these still uploads, but none of its uploads is recorded.
+pub fn is_tier_proposal(request: &Request) -> bool {
+    matches!(request, Request::Tiering(TierRequest::MoveWithEpochs(_)))
+}
+
 pub fn tier_of(sim: &Sim) -> Tier {
     let image = sim.image();
     image
@@ -40,6 +45,17 @@ pub async fn await_trimming(sim: &Sim, partition: &TopicPartition, end: Offset) 
     let holders = Vec::from_iter(sim.state_of(partition).unwrap().brokers());
     let is_trimmed = |&it: &BrokerId| sim.log_of(it, partition).is_some_and(|log| log.start == end);
     sim.expect(secs(30), "the local copies go", || holders.iter().all(is_trimmed)).await;
+}
+
+/// The upload looks for rivals in good time. Only the job that follows its announcement is delayed, by up to so long.
+async fn write_with_a_late_put(sim: &Sim, producer: &mut Producer, delay: std::time::Duration) {
+    sim.lose_requests(A, |it| matches!(it, Request::Tiering(TierRequest::Announce(_))));
+    producer.write().await;
+    sim.sleep(secs(3)).await;
+    sim.set_store_weather(StoreWeather { delay, ..StoreWeather::default() });
+    sim.lose_requests(A, |_| false);
+    sim.sleep(ms(2100)).await;
+    sim.heal_store();
 }
 
 pub async fn lose_every_log(sim: &Sim, partition: &TopicPartition) {
@@ -72,7 +88,7 @@ fn an_upload_of_records_that_were_lost_is_never_served() {
     for forgets_its_history in [false, true] {
         apart_on(with_store(8), async move |sim| {
             let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
-            sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+            sim.lose_requests(A, is_tier_proposal);
             while producer.write().await < 4 {}
             sim.expect(secs(5), "they are uploaded", || !sim.objects().is_empty()).await;
             sim.sleep(secs(5)).await;
@@ -106,7 +122,7 @@ fn an_object_is_found_behind_a_page_of_uploads_that_were_lost() {
     let lowered = [("tier: bytes of an object", 1), ("tier: names in a page", 1)].into();
     apart_on(Setup { lowered, ..with_store(8) }, async |sim| {
         let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
-        sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+        sim.lose_requests(A, is_tier_proposal);
         (producer.record_bytes, producer.least_record_bytes) = (300, 300);
         while producer.write().await < 80 {}
         sim.expect(secs(15), "they are uploaded", || sim.objects().len() >= 80).await;
@@ -251,7 +267,7 @@ fn an_object_of_a_deposed_leader_does_not_expire_early_in_the_place_of_a_missing
             sim.configure_topic("t", &[(name, value.to_owned())]).await;
             sim.sleep(secs(5)).await;
         };
-        sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+        sim.lose_requests(A, is_tier_proposal);
         set("remote.log.copy.disable", "true").await;
         set("segment.bytes", "1024").await;
         (producer.record_bytes, producer.least_record_bytes) = (1100, 1100);
@@ -401,10 +417,7 @@ fn a_deleted_topic_is_emptied_again_after_a_late_upload() {
     apart_on(Setup { lowered, ..with_store(8) }, async |sim| {
         let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
         write_and_trim(sim, &partition, &mut producer, 10).await;
-        sim.set_store_weather(StoreWeather { delay: secs(150), ..StoreWeather::default() });
-        producer.write().await;
-        sim.sleep(secs(3)).await;
-        sim.heal_store();
+        write_with_a_late_put(sim, &mut producer, secs(150)).await;
         sim.delete_topic("t").await;
         sim.expect(secs(2), "its objects go", || sim.objects().is_empty()).await;
         sim.expect(secs(150), "the upload arrives", || !sim.objects().is_empty()).await;
@@ -585,10 +598,7 @@ fn an_upload_that_lands_behind_its_deletion_goes_although_the_partition_is_idle(
         apart_on(Setup { lowered, ..with_store(8) }, async move |sim| {
             let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
             write_and_trim(sim, &partition, &mut producer, 10).await;
-            sim.set_store_weather(StoreWeather { delay: secs(60), ..StoreWeather::default() });
-            producer.write().await;
-            sim.sleep(secs(2)).await;
-            sim.heal_store();
+            write_with_a_late_put(sim, &mut producer, secs(60)).await;
             sim.delete_records(A, &partition, 11).await.unwrap();
             if is_deposed {
                 sim.crash(A);

@@ -1,11 +1,12 @@
 //! Objects that were never recorded, beside a log that has forgotten its history or a store that has lost the right ones.
 
-use shoal_base::Offset;
-use shoal_metadata::Request;
+use shoal_base::{Offset, Versions};
 use shoal_sim::{Setup, Sim, TopicPartition, secs};
 
 use crate::cast::*;
-use crate::tiers::{JOBS, await_trimming, lose_every_log, tier_of, tiered, with_store, write_and_trim};
+use crate::tiers::{
+    JOBS, await_trimming, is_tier_proposal, lose_every_log, tier_of, tiered, with_store, write_and_trim,
+};
 
 fn with_small_objects() -> Setup {
     Setup { lowered: [("tier: bytes of an object", 1), ("tier: names in a page", 1)].into(), ..with_store(8) }
@@ -14,7 +15,7 @@ fn with_small_objects() -> Setup {
 /// Each record is an object that is not recorded, and an override gives them all up.
 async fn give_up(sim: &Sim, records: Offset) -> TopicPartition {
     let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
-    sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+    sim.lose_requests(A, is_tier_proposal);
     (producer.record_bytes, producer.least_record_bytes) = (300, 300);
     while producer.write().await + 1 < records {}
     sim.expect(secs(15), "they are uploaded", || sim.objects().len() == records as usize).await;
@@ -107,7 +108,7 @@ fn objects_of_a_deposed_leader_do_not_expire_early_in_the_place_of_many_missing_
                 sim.configure_topic("t", &[(name, value.to_owned())]).await;
                 sim.sleep(secs(8)).await;
             };
-            sim.lose_requests(A, |it| matches!(it, Request::Tiering(_)));
+            sim.lose_requests(A, is_tier_proposal);
             set("remote.log.copy.disable", "true").await;
             set("segment.bytes", "1024").await;
             (producer.record_bytes, producer.least_record_bytes) = (1100, 1100);
@@ -139,8 +140,8 @@ fn objects_of_a_deposed_leader_do_not_expire_early_in_the_place_of_many_missing_
 }
 
 /// Three leaders upload one object each.
-fn lose_every_log_and_object(lost: Offset) {
-    apart_on(with_small_objects(), async move |sim| {
+fn lose_every_log_and_object(lost: Offset, versions: Versions, missing_from: Offset) {
+    apart_on(Setup { versions, ..with_small_objects() }, async move |sim| {
         let (partition, _) = tiered(sim, &[A, B, C]).await;
         sim.waive("t");
         let mut keys = Vec::new();
@@ -152,17 +153,22 @@ fn lose_every_log_and_object(lost: Offset) {
         sim.harm_object(&keys[lost as usize], |_| None);
         assert_eq!(replay(sim, &partition).await, None);
         let missing = sim.image().tiers.bad_objects.get_min().unwrap().1[0].offsets.clone();
-        assert_eq!(missing, 10 * lost..10 * lost + 10, "sound objects are called missing");
+        assert_eq!(missing, missing_from..10 * lost + 10, "sound objects are called missing");
     });
 }
 
 #[test]
 fn a_log_without_its_history_finds_the_objects_before_a_lost_one() {
-    lose_every_log_and_object(1);
+    [Versions::THIRD, Versions::SUPPORTED].into_iter().for_each(|it| lose_every_log_and_object(1, it, 10));
 }
 
 #[test]
-#[should_panic(expected = "sound objects are called missing")]
 fn a_log_without_its_history_finds_the_objects_before_a_lost_last_one() {
-    lose_every_log_and_object(2);
+    lose_every_log_and_object(2, Versions::SUPPORTED, 20);
+}
+
+/// `journal/bugs/history-lost-before-version-12.md`
+#[test]
+fn before_version_12_a_log_without_its_history_needs_an_object_of_its_last_leader() {
+    lose_every_log_and_object(2, Versions::THIRD, 0);
 }

@@ -1,0 +1,15 @@
+# unmet-drill-passes-for-a-forgotten-past
+
+**Status:** limit. **Kind:** B.
+
+**What is left:** If a cluster has a blackout before it has met a drill's objects in its store, it raises a loss alarm about them. The alarm names both causes, and no record is lost.
+
+**Met:** in rare faults.
+
+**Two histories:** In one, a drill starts from snapshots of the cluster and uploads, and the cluster then has a blackout. In the other, the cluster itself has a blackout and uploads, and its disks are then put back to those snapshots. The disks and the store are the same in both, and in the second the objects are the last copy of acknowledged records.
+
+**Test:** `a_drill_that_is_first_met_after_a_blackout_raises_an_alarm_that_names_both_causes_and_costs_no_record`.
+
+**Found by:** an independent check of 0.4.0, as the rest of [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md).
+
+A cluster meets a drill's [timeline](../timelines.md) when it lists a partition to which the drill has uploaded, as each upload does, and when it is claimed.
