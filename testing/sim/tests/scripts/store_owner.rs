@@ -222,7 +222,6 @@ fn a_cluster_whose_store_another_has_claimed_deletes_nothing_more_and_says_so() 
             },
             async move |sim, partition, mut producer, theirs| {
                 sim.add_to_store(theirs);
-                sim.waive("t");
                 let (older, timeline) = (sim.objects(), sim.image().tiers.ownership.current().unwrap());
                 if uploads_first {
                     write_and_trim(sim, &partition, &mut producer, 10).await;
@@ -233,6 +232,7 @@ fn a_cluster_whose_store_another_has_claimed_deletes_nothing_more_and_says_so() 
                 delete_before(sim, &partition, 5).await;
                 sim.expect_throughout(secs(60), "they stay", || sim.objects().starts_with(&older)).await;
                 assert!(sim.image().losses().texts().any(|it| it.contains("has claimed the object store")));
+                sim.ask_as_shoal(BrokerId(0), r#""ask":"acknowledge_losses","through":1"#).await.unwrap();
             },
         );
     }
