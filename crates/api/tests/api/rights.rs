@@ -213,6 +213,7 @@ fn a_user_who_may_only_describe_the_cluster_changes_nothing_with_our_own_command
         Question::RetireAddress { ip: [10, 0, 0, 7].into() },
         Question::ForceLeaders { topic: TOPIC.into(), partitions: vec![0], up: Default::default() },
         Question::AcknowledgeLosses { through: 1 },
+        Question::ClaimStore { timeline: "1".into(), location: "file:///store".into() },
     ];
     for question in changes {
         for (user, is_allowed) in [("monitor", false), ("admin", true)] {

@@ -86,7 +86,7 @@ fn a_corrupt_or_missing_object_is_not_served_and_raises_an_alarm_until_it_is_put
     let mut it = Tiered::start();
     (0..3).for_each(|round| it.write_and_trim(round * 1_000..(round + 1) * 1_000));
     let holds = |path: &&PathBuf, offset| offsets_of(path).contains(&offset);
-    for (offset, word) in [(1_000, "corrupt"), (2_999, "missing")] {
+    for (offset, word) in [(1_000, "corrupt or refused"), (2_999, "missing")] {
         let path = it.objects().iter().find(|path| holds(path, offset)).unwrap().clone();
         let (sound, mut flipped) = (fs::read(&path).unwrap(), fs::read(&path).unwrap());
         // It is of a batch's offset, which the batch's own checksum leaves out.
