@@ -244,8 +244,6 @@ pub fn check_config(image: &Image, name: &str, config: &TopicConfig) -> Result<(
         conflict.to_owned()
     } else if was_tiered || !is_wanted {
         return Ok(());
-    } else if image.version < Version::V10 {
-        format!("remote.storage.enable needs cluster version {}; see `shoal raise-version`.", Version::V10)
     } else if Topic::is_internal(name) {
         "An internal topic stays local; leave remote.storage.enable out.".to_owned()
     } else if image.tiers.store.is_none() {

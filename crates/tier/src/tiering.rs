@@ -264,7 +264,7 @@ impl Tiering {
     }
 
     pub fn poll(&mut self, now: Now, image: &Image, store: &mut Store, mut output: impl FnMut(Output)) {
-        if image.version < Version::V11 || !self.has_store() && image.tiers.store.is_none() {
+        if image.index == 0 || !self.has_store() && image.tiers.store.is_none() {
             return;
         }
         if mem::replace(&mut self.written, store.written()) != store.written() {

@@ -1,7 +1,6 @@
 """Deleted records leave the object store in time."""
 
 import re
-import signal
 import threading
 import time
 from contextlib import suppress
@@ -9,7 +8,7 @@ from contextlib import suppress
 from shoal_rig.codec import batch, batch_of
 from shoal_rig.shell import until
 from support.commands import do, must
-from support.machines import start_all
+from support.machines import start_all, upgrade_by_full_stop
 from support.paths import OF_VERSION_10
 from support.placement import place
 from support.requests import EARLIEST, offset_at_time, put
@@ -46,11 +45,8 @@ def older_object_keeps_records_before_its_base(cluster):
     """The same in release 0.3.0, which is then upgraded. In the control the batch is uploaded first."""
     new, cluster.shoal = cluster.shoal, OF_VERSION_10
     store = delete_the_secret(cluster)
-    cluster.end(1, 2, 3, how=signal.SIGTERM)
     cluster.shoal = new
-    start_all(cluster, (1, 2, 3))
-    assert until(60, lambda: cluster.cli("raise-version 12").returncode == 0)
-    claim(cluster)
+    upgrade_by_full_stop(cluster), must(cluster, "raise-version 12"), claim(cluster)
     return secret_left_in(cluster, store)
 
 

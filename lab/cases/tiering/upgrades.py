@@ -1,11 +1,10 @@
 """Tiered topics while the last release is upgraded, and put back."""
 
-import signal
 import time
 
 from shoal_rig.shell import until
 from support.commands import must
-from support.machines import roll, start_all
+from support.machines import roll, upgrade_by_full_stop
 from support.paths import LAST_RELEASE, OF_VERSION_10
 from support.rig import case
 from support.tiering import claim, files_of_partition, fill_tiered, lose_every_copy, upload, with_store
@@ -59,11 +58,9 @@ def last_release_deletes_again_once_it_is_put_back(cluster):
     return not until(90, lambda: not files_of_partition(store)) and "the objects stay"
 
 
-def upgrade_with_a_full_stop(cluster, program, brokers):
-    cluster.end(*brokers, how=signal.SIGTERM)
+def upgrade(cluster, program):
     cluster.shoal = program
-    start_all(cluster, brokers)
-    assert until(60, lambda: cluster.cli("raise-version 12").returncode == 0)
+    upgrade_by_full_stop(cluster), must(cluster, "raise-version 12")
 
 
 @case
@@ -71,7 +68,7 @@ def objects_of_the_release_before_the_last_carry_on(cluster):
     new, cluster.shoal = cluster.shoal, OF_VERSION_10
     store = with_store(cluster, 3)
     values = upload(cluster, 0, 100, 100)
-    upgrade_with_a_full_stop(cluster, new, (1, 2, 3))
+    upgrade(cluster, new)
     return unless_old_objects_go_with_a_claim(cluster, store, values)
 
 
@@ -85,7 +82,7 @@ def objects_of_a_history_that_the_last_release_has_lost_carry_on(cluster):
         cluster.stop(leader := cluster.leader("t")), cluster.start(leader), cluster.healthy()
     lose_every_copy(cluster)
     values += fill_tiered(cluster, 100, 1)
-    upgrade_with_a_full_stop(cluster, new, range(1, 7))
+    upgrade(cluster, new)
     values += upload(cluster, 200, 20, len(values) + 20)
     lose_every_copy(cluster)
     return unless_old_objects_go_with_a_claim(cluster, store, values)
