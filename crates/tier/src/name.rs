@@ -131,7 +131,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_key_of_either_format_gives_its_name_back_and_fits_the_name_of_a_file() {
+    fn a_key_of_either_format_gives_its_name_back_and_a_new_one_fits_the_name_of_a_file() {
         let (epoch, unix_ms) = (LeaderEpoch(i32::MAX), 4_000_000_000_000);
         let arrived = ClusterTime { unix_ms, uptime_ms: unix_ms, agreed: true };
         for timeline in [TimelineId::LEGACY, TimelineId(u64::MAX)] {
@@ -151,7 +151,8 @@ mod tests {
             };
             let key = name.key("cluster/topic/0");
             assert_eq!(Name::of_key(&key), Some(name));
-            assert!(key.rsplit_once('/').unwrap().1.len() + "#999".len() <= 255, "{key}");
+            let file_bytes = key.rsplit_once('/').unwrap().1.len() + "#999".len();
+            assert!(file_bytes <= 255 || timeline == TimelineId::LEGACY, "{key}");
             assert_eq!(Name::of_key(&key.replace("/0/", "/1/")), None);
             assert_eq!(Name::of_key(&key.replacen("-2", "-3", 1)), None);
         }

@@ -90,6 +90,7 @@ pub async fn wind_up(sim: &Sim) {
         return;
     };
     let uuid = image.topic_named(&partition.topic).expect("it has a tier").uuid;
+    let id = sim.world().id_of(&partition).expect("it has a tier");
     let mut any_offset = || dice.between(offsets.start as u64, offsets.end as u64 - 1) as Offset;
     let leader = || sim.leader_of(&partition).unwrap_or(sim.any_broker());
     let await_erasure = |end| await_erasure(sim, uuid, partition.index, end);
@@ -109,8 +110,15 @@ pub async fn wind_up(sim: &Sim) {
         await_erasure(start).await;
     })
     .await;
-    if dice.chance(0.3) {
+    if dice.chance(0.5) {
         sim.within(TIME_TO_REPAIR, "the store is moved", move_store(sim)).await;
+        let start = sim.image().tiers.get(id).map_or(start, |it| it.start);
+        sim.within(
+            TIME_TO_REPAIR,
+            "the new store has every record",
+            sim.fetch_remote_batches_from(&partition, start),
+        )
+        .await;
     }
     sim.delete_topic(&partition.topic).await;
     sim.within(TIME_TO_REPAIR, "a deleted topic's objects go", await_erasure(Offset::MAX)).await;
@@ -130,6 +138,10 @@ async fn await_erasure(sim: &Sim, topic: Uuid, index: i32, end: Offset) {
 async fn move_store(sim: &Sim) {
     sim.copy_store_to_new_location();
     sim.expect_bad_objects();
+    let mut dice = sim.dice();
+    if let Some(key) = dice.pick_any(sim.objects()).filter(|_| dice.chance(0.7)) {
+        sim.leave_out_of_copy(&key);
+    }
     for broker in sim.brokers().into_iter().filter(|&it| sim.is_up(it)) {
         sim.point_at_new_store(broker);
         sim.crash(broker);

@@ -235,6 +235,11 @@ impl Sim {
         (bucket.at_old_store, bucket.left_behind) = (brokers.iter().copied().collect(), brokers);
     }
 
+    /// As if it had been uploaded after the copy.
+    pub fn leave_out_of_copy(&self, key: &str) {
+        self.world().bucket.objects.remove(key);
+    }
+
     /// From its next start on.
     pub fn point_at_new_store(&self, broker: BrokerId) {
         self.world().bucket.left_behind.retain(|&it| it != broker);
