@@ -52,7 +52,12 @@ impl Error {
     }
 
     pub(crate) fn broken(why: io::Error) -> Self {
-        if why.kind() == io::ErrorKind::InvalidData { Self::Tls(why) } else { Self::Disconnected(why) }
+        match why.kind() {
+            io::ErrorKind::InvalidData => Self::Tls(why),
+            // The TLS library's words for a plain hang-up are a link to its manual.
+            kind @ io::ErrorKind::UnexpectedEof => Self::Disconnected(kind.into()),
+            _ => Self::Disconnected(why),
+        }
     }
 
     pub(crate) fn missing(what: &str) -> Self {

@@ -31,8 +31,11 @@ impl FromStr for Position {
         match (typed.to_ascii_lowercase().as_str(), typed.parse::<Offset>()) {
             ("start" | "earliest", _) => Ok(Self::Start),
             ("end" | "latest", _) => Ok(Self::BeforeEnd(0)),
-            (_, Ok(offset @ 0..)) => Ok(Self::At(offset)),
-            (_, Ok(back)) => Ok(Self::BeforeEnd(back.saturating_neg())),
+            (_, Ok(number)) if typed.starts_with('+') => {
+                Err(format!("a plus sign could mean a step forward; write {number} for that offset"))
+            }
+            (_, Ok(back)) if typed.starts_with('-') => Ok(Self::BeforeEnd(back.saturating_neg())),
+            (_, Ok(offset)) => Ok(Self::At(offset)),
             (text, _) if text.ends_with("ago") => {
                 let age = duration(&typed[..typed.len() - "ago".len()])?;
                 Ok(Self::Time(Timestamp::now().checked_sub(age).unwrap_or(Timestamp::MIN)))
@@ -109,6 +112,12 @@ mod tests {
     fn an_age_or_a_zone_is_never_taken_for_another() {
         assert!("1,440min ago".parse::<Position>().unwrap_err().contains("comma in 1,440"));
         assert!("2027-01-08T06:00[Asia/Tokyo]".parse::<Position>().is_err());
+    }
+
+    #[test]
+    fn a_sign_is_never_dropped() {
+        assert!("+5".parse::<Position>().unwrap_err().contains("write 5 for that offset"));
+        assert_eq!("-0".parse(), Ok(Position::BeforeEnd(0)));
     }
 
     #[test]

@@ -64,6 +64,7 @@ pub fn start(
     request_sample: impl Fn(Delivery) + Send + 'static,
 ) -> io::Result<()> {
     let runtime = start_runtime()?;
+    config.tls.iter().filter(|_| config.brokers_take_tls).for_each(Tls::warn_unless_trusted);
     config.listener.set_nonblocking(true)?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(config.listener) })?;
     let serve = async move || {

@@ -22,7 +22,7 @@ use tokio::sync::Semaphore;
 use crate::door::{Door, Visitor};
 use crate::sampler::{Sampler, Snapshot};
 use crate::subject::Subject;
-use crate::survey::Survey;
+use crate::survey::{Survey, explained};
 use crate::{Delivery, Tls, details, metrics, named_metrics, overview, verdict};
 
 type Response = hyper::Response<Full<Bytes>>;
@@ -184,7 +184,7 @@ impl Site {
             Subject::Group(name) => document(details::group(client, &name, sees).await),
             Subject::Broker(id) => document(details::broker(client, id, sees).await),
         };
-        answer.unwrap_or_else(|why| say(StatusCode::SERVICE_UNAVAILABLE, &format!("{why:#}")))
+        answer.unwrap_or_else(|why| say(StatusCode::SERVICE_UNAVAILABLE, &explained(&why)))
     }
 
     fn survey(&self, key: &str, login: Option<Login>) -> Option<Rc<Survey>> {

@@ -130,13 +130,7 @@ impl Found {
         for (broker, answer) in answers {
             self.heard.extend(answer.is_ok().then_some(broker));
             let seconds = answer.unwrap_or_else(|error| {
-                let advice = match error {
-                    shoal_client::Error::Tls(_) => {
-                        " Give this broker the others' authority as --tls-peer-ca."
-                    }
-                    _ => "",
-                };
-                self.trouble = Some(format!("Without broker {broker}: {error}.{advice}"));
+                self.trouble = Some(format!("Without broker {broker}: {}", explained(&error.into())));
                 Vec::new()
             });
             for second in seconds {
@@ -146,6 +140,14 @@ impl Found {
         }
         self.seconds.retain(|&unix, _| (unix - asked_at).abs() <= SECONDS_SHOWN);
         self.complete_until = Some(asked_at);
+    }
+}
+
+/// Why a broker could not be asked, with the cure if this broker does not trust its certificate.
+pub fn explained(error: &anyhow::Error) -> String {
+    match error.downcast_ref() {
+        Some(shoal_client::Error::Tls(_)) => format!("{error:#}. {}", crate::tls::TRUST_ADVICE),
+        _ => format!("{error:#}"),
     }
 }
 

@@ -12,6 +12,8 @@ use shoal_tls::{Callers, Error, Identity};
 use tokio_rustls::TlsAcceptor;
 
 const READ_AGAIN: Duration = Duration::from_secs(1);
+pub(crate) const TRUST_ADVICE: &str =
+    "Append the certificate of the brokers' authority to each one's --tls-cert.";
 
 pub struct Tls {
     certificate: PathBuf,
@@ -46,6 +48,15 @@ impl Tls {
         let client = Arc::new(client_settings(authorities.as_deref(), &certificate)?);
         let trust = RefCell::new(Trust { edition: 0, client, text, looked_at: Instant::now() });
         Ok(Self { certificate, key, current, authorities, trust })
+    }
+
+    /// A broker that does not trust its own certificate will hardly trust the others'.
+    pub(crate) fn warn_unless_trusted(&self) {
+        if !shoal_tls::trusts_own_chain(self.authorities.as_deref(), &self.certificate) {
+            tracing::warn!(
+                "the dashboard and /metrics/named cannot ask the brokers, since no authority that this broker knows has signed its certificate. {TRUST_ADVICE}"
+            );
+        }
     }
 
     pub(crate) fn served(&self) -> Served {

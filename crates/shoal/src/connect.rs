@@ -7,16 +7,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::SaslHandshakeRequest;
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use shoal_auth::Password;
-use shoal_client::{Client, Config, Error, Login, Mechanism, Security, check};
+use shoal_client::{Client, Config, Connection, Error, Login, Mechanism, Security, check};
 use shoal_tls::Identity;
 use tokio::runtime::Builder;
+use tokio::time::timeout;
 
 /// Only from the environment, since anyone on the machine can read a command line.
 const PASSWORD: &str = "SHOAL_PASSWORD";
 /// Long enough to ride out a failover, and short enough for a person.
 const PATIENCE: Duration = Duration::from_secs(15);
+const TIME_TO_LIST_MECHANISMS: Duration = Duration::from_secs(2);
 
 /// For the items of a list that was typed with spaces after its commas.
 pub fn address(text: &str) -> Result<String, &'static str> {
@@ -68,12 +71,31 @@ pub struct Connect {
 impl Connect {
     /// Runs `work` once some broker has answered, so that a wrong address is reported at once.
     pub fn run(self, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
-        self.run_unchecked(async |client| once_reached(client, work).await)
+        self.run_once_reached(Builder::new_current_thread(), work)
     }
 
     /// The same, with the tasks that it spawns spread over the cores.
     pub fn run_in_parallel(self, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
-        self.run_on(Builder::new_multi_thread(), async |client| once_reached(client, work).await)
+        self.run_once_reached(Builder::new_multi_thread(), work)
+    }
+
+    fn run_once_reached(self, runtime: Builder, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        let is_anonymous = self.user.is_none() && self.client_cert.is_none();
+        self.run_on(runtime, async |client| {
+            let mut connection = match open_any(client.config()).await {
+                Ok(connection) => connection,
+                Err((address, Error::Disconnected(_))) => {
+                    bail!("{address} hung up; `shoal status` may say why")
+                }
+                Err((address, error)) => return Err(unreachable(address, error)),
+            };
+            ensure!(
+                !(is_anonymous && takes_logins(&mut connection).await),
+                "the cluster needs a login; give --user or SHOAL_USER, with the password in {PASSWORD}"
+            );
+            drop(connection);
+            work(client).await
+        })
     }
 
     pub fn run_unchecked(self, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
@@ -133,22 +155,25 @@ pub fn config_for(peer: Peer<'_>) -> Result<Config> {
 
 /// If no address answers, gives the first and its failure.
 pub async fn reach(config: &Config) -> Result<(), (&str, Error)> {
+    open_any(config).await.map(drop)
+}
+
+async fn open_any(config: &Config) -> Result<Connection, (&str, Error)> {
     let mut failure = None;
     for address in &config.bootstrap {
-        match shoal_client::Connection::open(address, config).await {
-            Ok(_) => return Ok(()),
+        match Connection::open(address, config).await {
+            Ok(connection) => return Ok(connection),
             Err(error) => _ = failure.get_or_insert((address.as_str(), error)),
         }
     }
     Err(failure.expect("there is an address"))
 }
 
-async fn once_reached(client: Client, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
-    match reach(client.config()).await {
-        Ok(()) => work(client.clone()).await,
-        Err((address, Error::Disconnected(_))) => bail!("{address} hung up; `shoal status` may say why"),
-        Err((address, error)) => Err(unreachable(address, error)),
-    }
+/// A listener that takes logins demands them. It hangs up on any other request, which looks like a failover.
+async fn takes_logins(connection: &mut Connection) -> bool {
+    let handshake = SaslHandshakeRequest::default();
+    let answer = timeout(TIME_TO_LIST_MECHANISMS, connection.call(&handshake)).await;
+    matches!(answer, Ok(Ok(offer)) if !offer.mechanisms.is_empty())
 }
 
 /// Says what to do about the failures that any request may meet.

@@ -19,9 +19,38 @@ pub fn plain(name: &str, typed: &str) -> Result<String, String> {
     }
 }
 
+/// Why a retention without a unit was surely meant in a larger one: it is under a second or a kilobyte, or it would be
+/// whole hours if it were seconds, and is not even whole minutes as it stands.
+pub fn slip_in_retention(name: &str, typed: &str) -> Option<String> {
+    let (number, unit) =
+        (typed.parse::<u64>().ok()?, name.trim_start_matches("log.").strip_prefix("retention.")?);
+    let is_in_seconds = number.is_multiple_of(3_600) && !number.is_multiple_of(60_000);
+    let (kept, exactly, example) = match unit {
+        "ms" if number < 1_000 => (format!("records for {number} ms"), "ms", "d"),
+        "ms" if is_in_seconds => (format!("records for only {} s", number / 1_000), "ms", "s"),
+        "bytes" if number < 1_000 => (format!("{number} bytes of each partition"), "B", "GB"),
+        _ => return None,
+    };
+    let meant =
+        if number == 0 { "-1 for no limit".into() } else { format!("another, as in {number}{example}") };
+    Some(format!("{name}={number} keeps {kept}. Add the unit, as in {number}{exactly}, or give {meant}"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_bare_retention_that_nobody_means_is_a_slip() {
+        let is_slip =
+            |text: &str| text.split_once('=').and_then(|it| slip_in_retention(it.0, it.1)).is_some();
+        let slips = "retention.ms=7 retention.ms=0 log.retention.ms=168 retention.ms=604800 retention.ms=2592000 \
+                     retention.bytes=10";
+        let meant = "retention.ms=7ms retention.ms=-1 retention.ms=1000 retention.ms=3600000 retention.ms=604800000 \
+                     retention.bytes=10B log.retention.hours=7 local.retention.ms=7 delete.retention.ms=100";
+        slips.split(' ').for_each(|it| assert!(is_slip(it), "{it}"));
+        meant.split(' ').for_each(|it| assert!(!is_slip(it), "{it}"));
+    }
 
     #[test]
     fn a_unit_must_fit_the_setting_and_leave_no_doubt() {

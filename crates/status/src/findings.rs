@@ -364,7 +364,7 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     if let Some(silent) = voters_that_may_only_be_cut_off(from) {
         found(
             format!("no voter can be spared, and {} may only be cut off", words::brokers(&silent)),
-            "Reboot other voters one at a time. A power cut would leave no controller until `shoal gone`; if it is dead, set silent.voter.wait.ms=0.",
+            "Restart no other broker meanwhile: that can stop writes, and a power cut would leave no controller until `shoal gone`. If it is dead, set silent.voter.wait.ms=0.",
         );
     }
     if partitions.short > 0 {

@@ -91,7 +91,7 @@ fn valid_until(certificate: &CertificateDer, path: &Path) -> Result<SystemTime, 
     if now > expires { Err(Error::Expired(path.into(), until)) } else { Ok(expires) }
 }
 
-fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+pub(crate) fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&read(path)?).collect();
     found.ok().filter(|found| !found.is_empty()).ok_or_else(|| Error::NoCertificate(path.into()))
 }

@@ -9,11 +9,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::client::Resumption;
+use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::SingleCertAndKey;
 use rustls::{CipherSuite, ClientConfig, ConfigBuilder, ServerConfig, WantsVerifier, version};
 use x509_cert::Certificate;
@@ -33,6 +33,17 @@ pub fn for_client(authorities: Option<&Path>, identity: Option<Identity>) -> Res
 /// For a broker as a client of its own cluster. It trusts the system's authorities, and every certificate of its own chain.
 pub fn for_own_cluster(chain: &Path) -> Result<ClientConfig, Error> {
     Ok(trusting(Authorities::of_system_and(chain)?, None))
+}
+
+/// Whether a client that trusts `authorities`, or else those of [`for_own_cluster`], would take this chain by some name.
+pub fn trusts_own_chain(authorities: Option<&Path>, chain: &Path) -> bool {
+    let roots = authorities.map_or_else(|| Authorities::of_system_and(chain), Authorities::read);
+    let (Ok(Authorities(roots)), Ok(chain)) = (roots, files::certificates(chain)) else { return false };
+    let algorithms = provider().signature_verification_algorithms.all;
+    ParsedCertificate::try_from(&chain[0]).is_ok_and(|own| {
+        verify_server_cert_signed_by_trust_anchor(&own, &roots, &chain[1..], UnixTime::now(), algorithms)
+            .is_ok()
+    })
 }
 
 fn trusting(Authorities(roots): Authorities, identity: Option<Identity>) -> ClientConfig {

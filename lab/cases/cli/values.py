@@ -1,11 +1,13 @@
 """Values and files as people type them."""
 
+import json
 import os
 import subprocess
 import time
 
 from shoal_rig.shell import until
-from support.commands import PASSWORD, must
+from support.commands import PASSWORD, do, must
+from support.logins import locked
 from support.placement import place
 from support.rig import FAULT, case, host, hundred_records
 
@@ -67,3 +69,46 @@ def closed_pipe_hides_a_failing_status(cluster):
     FAULT and os.close(reader)
     done = subprocess.run([cluster.shoal, "status", "--bootstrap", f"{host(1)}:9092"], stdout=writer)
     return done.returncode == 0 and "it exited with 0"
+
+
+@case(ci=True)
+def bare_retention_deletes_without_a_question(cluster):
+    """An operator who means days types `retention.ms=7`."""
+    cluster.grow(1), cluster.create("t")
+    for words in ("topic set t retention.ms", "topic create u --set retention.ms", "settings set log.retention.ms"):
+        if (done := cluster.cli(f"{words}=7", "")).returncode == 0 or "as in 7d" not in done.stderr:
+            return f"`{words}=7` says: {done.stdout}{done.stderr}"
+        must(cluster, f"{words}=7ms")
+
+
+@case(ci=True)
+def positions_are_misread(cluster):
+    """A step forward, a time in milliseconds and a mistyped group, which each ended with 0 and no word."""
+    cluster.grow(1), cluster.create("t"), must(cluster, "produce t", "v\n" * 20)
+    must(cluster, "group seek billing t 10")
+    unix_ms = json.loads(must(cluster, "consume t --count 1 --json"))["unix_ms"]
+    if cluster.cli("group seek billing t +5").returncode == 0:
+        return "+5 takes a group at 10 back to 5"
+    if "no group biling" not in cluster.cli("group seek biling t start").stderr:
+        return "a mistyped group is made without a word"
+    refused = cluster.cli(f"consume t --from {unix_ms}")
+    if refused.returncode == 0:
+        return "a time in milliseconds prints nothing, and ends with 0"
+    assert must(cluster, "consume t --from 20") == ""
+    advised = refused.stderr.split("give ")[1]
+    return len(must(cluster, f"consume t {advised}").split()) != 20 and f"`{advised}` misses records"
+
+
+@case(ci=True)
+def advice_after_a_failed_login_leads_nowhere(cluster):
+    """A user logs in by a mechanism that it lacks, and another gives a password but no user."""
+    locked(cluster, tls=True)
+    cluster.cli("topic list --user good --mechanism SCRAM-SHA-512")
+    line = until(5, lambda: [it for it in open(cluster.folder / "1.log") if "no password for" in it])[0]
+    if "good" in line:
+        return "the log names the user"
+    do(cluster, line.split("`")[1].replace("shoal user set", "user set good") + " SCRAM-SHA-512")
+    if not until(5, lambda: cluster.cli("topic list --user good --mechanism SCRAM-SHA-512").returncode == 0):
+        return "the advised flag adds no mechanism"
+    del os.environ["SHOAL_USER"]
+    return "needs a login" not in (said := cluster.cli("topic list").stderr) and f"without a user it says: {said}"

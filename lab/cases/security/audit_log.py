@@ -100,7 +100,7 @@ def audit_log_names_who_did_what(cluster):
     group = 'g"\nforged'
     for words in ["group", "seek", group, "t", "end"], ["group", "delete", group]:
         subprocess.run([cluster.shoal, *words, "--bootstrap", f"{host(1)}:9092"], check=True, capture_output=True)
-    do(cluster, "topic set t retention.ms=5"), cluster.cli("topic set t retention.ms=soon")
+    do(cluster, "topic set t retention.ms=5ms"), cluster.cli("topic set t retention.ms=soon")
     do(cluster, "topic delete t --yes")
     time.sleep(0.5)
     log = (cluster.folder / "1.log").read_text()

@@ -1,13 +1,14 @@
 """The dashboard's and the metrics' port."""
 
+import subprocess
 import time
 
 from shoal_rig.shell import until
-from support.commands import do
+from support.commands import PASSWORD, do
 from support.floods import failures, flood, http_get, http_request, is_served
 from support.groups import commit_partitions, find_coordinator
 from support.logins import dial, enter, locked, log_in
-from support.rig import FAULT, case, connect
+from support.rig import FAULT, case, connect, host
 
 
 @case
@@ -80,3 +81,18 @@ def one_visitor_shuts_the_others_out(cluster):
         http_get("/metrics/named", user="good", scheme=scheme if FAULT else "Basic")
     page = http_get("/metrics/named", user="admin")
     return " 200 " not in page.splitlines()[0] and f"admin got {page.splitlines()[0]}"
+
+
+@case(ci=True)
+def private_authority_shows_false_zeros(cluster):
+    """A private authority has signed the broker's certificate, and the broker is not told of it."""
+    locked(cluster, tls=True)
+    url = f"https://admin:{PASSWORD}@{host(1)}:9094"
+    fetch = ["curl", "--silent", "--cacert", cluster.folder / "ca.crt", f"{url}/metrics/named"]
+    if "--tls-cert" not in (said := subprocess.check_output(fetch, text=True)):
+        return f"/metrics/named names no cure: {said}"
+    if "cannot ask the brokers" not in (cluster.folder / "1.log").read_text():
+        return "the broker gives no warning"
+    with open(cluster.folder / "own.crt", "a") as chain:
+        chain.write((cluster.folder / "ca.crt").read_text())
+    assert until(10, lambda: b"shoal_topic_size_bytes{" in subprocess.check_output(fetch)), "the cure does not work"

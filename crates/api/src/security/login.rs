@@ -386,10 +386,10 @@ impl Handler for SaslAuthenticateRequest {
                 let user = passwords.entropy.fingerprint_of_user(&claim.user);
                 let attempt = (user, Network::of(origin.address.ip()));
                 if now.at >= logins.quiet_until && passwords.has_only_another_hash(image, &claim) {
-                    let (user, mechanism) = (&claim.user, claim.credential.hash.mechanism());
+                    let mechanism = claim.credential.hash.mechanism();
                     logins.quiet_until = now.at + WARN_EVERY;
                     tracing::warn!(
-                        "client {} failed to log in: user {user:?} has no password for {mechanism}; see `shoal user set --mechanism`",
+                        "client {} failed to log in: its user has no password for {mechanism}; see `shoal user set --logs-in-by`",
                         origin.address
                     );
                 }

@@ -166,7 +166,7 @@ function brokerPage({ status, traffic, events }, loads, { given }) {
       figure("State", STATES[broker.state], broker.draining && "draining", broker.cause ?? `${broker.address} in ${broker.rack}${role}`),
       figure("Leads", whole(broker.leaders), `of ${whole(broker.copies)}`, `${whole(broker.copies_behind)} not in sync`),
       figure("Stores", loads ? bytes(loads.stored_bytes) : "–", "", ""),
-      figure("Records written", whole(traffic.by_broker[broker.id] ?? 0), "a second", ""),
+      figure("Records written", traffic.trouble && !(broker.id in traffic.by_broker) ? "?" : whole(traffic.by_broker[broker.id] ?? 0), "a second", ""),
     ],
     tables: [
       loads && panel("Topics, the largest first", table(["Topic", ">Leaders", ">Copies", ">Stored"], shown, topic, "It holds no copy."),

@@ -41,7 +41,6 @@ function lost() {
 
 function figures({ status, traffic }) {
   const { brokers, partitions, controller, voters } = status;
-  const last = traffic.seconds.find(second => second.unix === traffic.until - 1) ?? {};
   const live = brokers.filter(isLive);
   const writable = partitions.total - partitions.offline - partitions.read_only;
   const known = controller !== null;
@@ -51,6 +50,18 @@ function figures({ status, traffic }) {
       partitions.short > 0 ? `${whole(partitions.short)} short of a copy` : `in ${count(status.topics.length, "topic")}`),
     figure("Controller", known ? `Broker ${controller}` : "None", "",
       known ? `${live.filter(it => voters.includes(it.id)).length} of ${count(voters.length, "voter")} up` : count(voters.length, "voter")),
+    ...trafficFigures(traffic),
+  ];
+}
+
+// Traffic that was not told is unknown, and never zero.
+function trafficFigures({ seconds, until, trouble }) {
+  if (!until || trouble) {
+    const why = until ? "not every broker could be asked" : "asking the brokers";
+    return [figure("Records written", "?", "a second", why), figure("Slowest 1% of writes", "?", "", why)];
+  }
+  const last = seconds.find(second => second.unix === until - 1) ?? {};
+  return [
     figure("Records written", whole(last.records ?? 0), "a second", `${bytes(last.bytes_in ?? 0)}/s in, ${bytes(last.bytes_out ?? 0)}/s out`),
     figure("Slowest 1% of writes", last.p99 ? millis(last.p99) : "–", "", last.p50 ? `median ${millis(last.p50)}` : "nothing is being written"),
   ];
@@ -63,7 +74,7 @@ function drawChart(id, title, format, lines) {
   const marked = events.some(event => event.trouble && event.unix_ms / 1000 > traffic.until - 300);
   show(id,
     heading(title, legend([...lines.map(line => [line.kind, line.label]), ...(marked ? [["trouble", "failure"]] : [])])),
-    traffic.until && chart({ width, traffic, events, lines, format, pointer: over ? pointer.x - left : -1 }),
+    traffic.until && !(traffic.trouble && traffic.seconds.length === 0) && chart({ width, traffic, events, lines, format, pointer: over ? pointer.x - left : -1 }),
     traffic.trouble && el("p.warning", traffic.trouble),
     marked && traffic.lacks_dead && el("p.note", "Lacks the traffic of brokers that died before this page was opened."));
 }

@@ -94,6 +94,13 @@ pub fn run(
             };
             looked_up = client.starts_of_last(&name, ranges.clone(), back, counted).await.context(unreadable(&name))?;
         }
+        if let Position::At(offset) = from
+            && let Some(end) = ranges.values().map(|it| it.end).max().filter(|&end| end < offset)
+        {
+            let why = beyond_every_end(&name, offset, end);
+            ensure!(follow, why);
+            eprintln!("{why}");
+        }
         for (at, Range { start, end }) in ranges {
             let first = match from {
                 Position::At(offset) => offset.max(start),
@@ -266,4 +273,12 @@ impl Printer {
         self.out.flush()?;
         Ok(part.next > from)
     }
+}
+
+/// `--json` prints times in milliseconds, and such a number reads as an offset.
+fn beyond_every_end(topic: &str, offset: Offset, end: Offset) -> String {
+    const YEAR_2001_MS: i64 = 1_000_000_000_000;
+    let as_time = jiff::Timestamp::from_millisecond(offset).ok().filter(|_| offset >= YEAR_2001_MS);
+    let hint = as_time.map(|time| format!("; if that is a time, give --from {time}")).unwrap_or_default();
+    format!("{topic} has no offset {offset} yet, and ends at {end}{hint}")
 }

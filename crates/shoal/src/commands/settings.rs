@@ -1,11 +1,13 @@
 //! `shoal settings`: those of the whole cluster. They take effect at once, on every broker.
 
+use std::io::{self, IsTerminal};
+
 use anyhow::{Result, ensure};
 use console::style;
 use shoal_client::{Client, Scope, Setting};
 use shoal_metadata::{tidy_config_name, tidy_config_value};
 
-use crate::print::Table;
+use crate::print::{self, Table};
 use crate::units;
 
 pub type Args = super::Family<Action>;
@@ -17,7 +19,7 @@ pub enum Action {
     /// Change settings
     Set {
         #[arg(value_name = "NAME=VALUE", required = true, value_parser = assignment)]
-        settings: Vec<(String, String)>,
+        settings: Vec<Assignment>,
     },
     /// Restore defaults
     Unset {
@@ -30,7 +32,7 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
     connect.run(async |client| {
         let changes = match action.unwrap_or(Action::List) {
             Action::List => return format.show(&client.settings(Scope::Cluster).await?, |it| table(it)),
-            Action::Set { settings } => Changes::setting(settings),
+            Action::Set { settings } => Changes::setting(settings)?,
             Action::Unset { names } => Changes::unsetting(names),
         };
         changes.make(&client, Scope::Cluster).await?;
@@ -41,8 +43,8 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
 pub struct Changes(Vec<(String, Option<String>)>);
 
 impl Changes {
-    pub fn setting(settings: Vec<(String, String)>) -> Self {
-        Self(settings.into_iter().map(|(name, value)| (name, Some(value))).collect())
+    pub fn setting(settings: Vec<Assignment>) -> Result<Self> {
+        Ok(Self(confirmed(settings)?.into_iter().map(|(name, value)| (name, Some(value))).collect()))
     }
 
     pub fn unsetting(names: Vec<String>) -> Self {
@@ -70,10 +72,36 @@ impl Changes {
     }
 }
 
-pub fn assignment(text: &str) -> Result<(String, String), String> {
-    let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
-    let name = tidy_config_name(name);
-    units::plain(&name, &tidy_config_value(value)).map(|value| (name, value))
+#[derive(Clone)]
+pub struct Assignment {
+    name: String,
+    /// As a broker takes it.
+    value: String,
+    /// Why it looks like a slip that would delete records.
+    slip: Option<String>,
+}
+
+pub fn assignment(text: &str) -> Result<Assignment, String> {
+    let (name, typed) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
+    let (name, typed) = (tidy_config_name(name), tidy_config_value(typed));
+    Ok(Assignment {
+        value: units::plain(&name, &typed)?,
+        slip: units::slip_in_retention(&name, &typed),
+        name,
+    })
+}
+
+/// The names and values, once a person has stood by each that looks like a slip. A script says so by a unit.
+pub fn confirmed(assignments: Vec<Assignment>) -> Result<Vec<(String, String)>> {
+    let confirm = |Assignment { name, value, slip }| {
+        if let Some(slip) = slip {
+            ensure!(io::stdin().is_terminal(), "nothing was changed: {slip}");
+            eprintln!("{slip}.");
+            print::confirm(&value)?;
+        }
+        Ok((name, value))
+    };
+    assignments.into_iter().map(confirm).collect()
 }
 
 pub fn table(settings: &[Setting]) -> Table {

@@ -67,7 +67,8 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
                 }
             }
             unheard.tell()?;
-            format.done(format!("{name} can log in, and do what `shoal acl` allows it."))
+            let mechanisms = print::list(wanted.iter().map(|hash| hash.mechanism()));
+            format.done(format!("{name} can log in by {mechanisms}, and do what `shoal acl` allows it."))
         }
         Action::Delete { name } => {
             let mut existed = false;

@@ -19,7 +19,7 @@ fn a_cluster_restarted_on_full_disks_recovers_once_a_topic_is_deleted() {
 
 #[test]
 fn a_cluster_restarted_on_full_disks_recovers_once_retention_is_shortened() {
-    fill_up_and_recover(OWN_BATCH, &["topic", "set", "bulk", "retention.bytes=1"]);
+    fill_up_and_recover(OWN_BATCH, &["topic", "set", "bulk", "retention.bytes=1B"]);
 }
 
 #[test]

@@ -21,7 +21,8 @@ impl Browser {
     pub fn open(url: &str) -> Self {
         let profile = Folder::new();
         let line = r#"exec chromium --headless --no-sandbox --no-proxy-server --disable-background-networking \
-            --window-size=1440,1000 --remote-debugging-pipe --user-data-dir="$0" 3<&0 4>&1 >/dev/null 2>&1"#;
+            --ignore-certificate-errors --window-size=1440,1000 \
+            --remote-debugging-pipe --user-data-dir="$0" 3<&0 4>&1 >/dev/null 2>&1"#;
         let mut command = Command::new("sh");
         command.args(["-c", line]).arg(profile.join("profile")).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut process = command.spawn().unwrap();

@@ -218,3 +218,14 @@ fn with_authentication_the_dashboard_takes_only_users_who_may_describe_the_clust
     admin("shoal user delete oncall");
     eventually("the user to be out", || overview("oncall:marmot").0 == 401);
 }
+
+/// `journal/bugs/private-authority-shows-false-zeros.md`
+#[test]
+fn the_dashboard_shows_unknown_traffic_as_unknown() {
+    let folder = Folder::new();
+    let locks = Authority::new(&folder, "authority").locks();
+    let cluster = Cluster::locked(1, folder, locks);
+    let mut browser = Browser::open(&format!("https://{}", cluster.layout().http_address(0).unwrap()));
+    browser.shows("#throughput", &["TLS failed", "--tls-cert"]);
+    browser.shows("#figures", &["? a second not every broker could be asked"]);
+}

@@ -97,7 +97,7 @@ fn what_is_deleted_leaves_every_file_of_an_idle_cluster_by_the_deadline() {
     let cut = cluster.file("cut.json", r#"{"partitions":[{"topic":"cut","partition":0,"offset":20001}]}"#);
     cluster.tool("DeleteRecordsCommand", &format!("--offset-json-file {cut}"), &["low_watermark: 20001"]);
     cluster.ask(async |client| client.delete_topic("dropped").await).unwrap();
-    cluster.shell("shoal topic set expired retention.ms=1");
+    cluster.shell("shoal topic set expired retention.ms=1ms");
     cluster.shell("seq 0 20000 | sed s/$/:new/ | shoal produce compacted -s:");
     cluster.shell("shoal topic set compacted cleanup.policy=compact max.compaction.lag.ms=1");
     let served = || cluster.shell("for topic in expired cut compacted; do shoal consume $topic; done");

@@ -7,6 +7,7 @@ use shoal_client::position::{self, Position, offsets_at};
 use shoal_client::{Client, Counted, Edge};
 
 use crate::connect::find_whole_topic;
+use crate::print;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,7 +32,7 @@ pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Ar
         chosen == 1 || !matches!(to, Position::At(_)),
         "each partition has its own offsets; name one with -p"
     );
-    super::find(client, &group).await?.as_ref().map(super::is_stopped).transpose()?;
+    let is_new = super::find(client, &group).await?.as_ref().map(super::is_stopped).transpose()?.is_none();
 
     let starts = client.offsets(&topics, Edge::Start).await.remove(&name).unwrap_or_default();
     // Before the time is looked up, or a record that came between the two would be skipped.
@@ -62,6 +63,12 @@ pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Ar
         offsets.insert(at, offset);
     }
     client.commit_offsets(&group, &[(name.clone(), offsets)].into()).await?;
+    if is_new {
+        let group = print::visible(&group);
+        eprintln!(
+            "There was no group {group}, so it has been made. If that is a slip, `shoal group delete` removes it."
+        );
+    }
     let place = match to {
         Position::Start => "its start".into(),
         Position::BeforeEnd(0) => "its end".into(),

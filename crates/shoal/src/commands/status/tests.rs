@@ -82,7 +82,7 @@ fn a_lost_rack_among_three_hundred_brokers() {
         - All of rack1 (brokers 1, 4, 7, 10, 13, 16 and 94 more) is dead.
           Start what is down, and it catches up by itself. After 300 s its copies are rebuilt wherever racks allow.
         - No voter can be spared, and broker 1 may only be cut off.
-          Reboot other voters one at a time. A power cut would leave no controller until `shoal gone`; if it is dead, set silent.voter.wait.ms=0.
+          Restart no other broker meanwhile: that can stop writes, and a power cut would leave no controller until `shoal gone`. If it is dead, set silent.voter.wait.ms=0.
         - A copy is missing from all 300 partitions.
           No acknowledged write is lost, but another failure could stop writes there.
 

@@ -7,7 +7,7 @@ use kafka_protocol::ResponseError;
 use shoal_client::{Client, Error, NewTopic, Scope};
 use shoal_metadata::words::count;
 
-use super::settings::{self, Changes, assignment};
+use super::settings::{self, Assignment, Changes, assignment};
 use crate::connect::find_topic;
 use crate::print::{self, Format};
 
@@ -31,7 +31,7 @@ pub enum Action {
         copies: Option<i16>,
         /// Such as retention.ms=30d or retention.bytes=10GB
         #[arg(long = "set", value_name = "NAME=VALUE", value_parser = assignment)]
-        settings: Vec<(String, String)>,
+        settings: Vec<Assignment>,
     },
     /// Show a topic's partitions: their leaders, copies and offsets
     Describe { topic: String },
@@ -41,7 +41,7 @@ pub enum Action {
     Set {
         topic: String,
         #[arg(value_name = "NAME=VALUE", required = true, value_parser = assignment)]
-        settings: Vec<(String, String)>,
+        settings: Vec<Assignment>,
     },
     /// Restore defaults
     Unset {
@@ -74,6 +74,7 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
         Action::Describe { topic } => describe::one(&client, format, &topic).await,
         Action::Create { topic: name, partitions, copies, settings } => {
             let (partitions, copies) = (partitions.unwrap_or(DEFAULT.into()), copies.unwrap_or(DEFAULT));
+            let settings = settings::confirmed(settings)?;
             client.create_topic(&NewTopic { name: name.clone(), partitions, copies, settings }).await?;
             let made = find_topic(&client, &name).await?.partitions;
             let copies = count(made.first().map_or(0, |first| first.replica_nodes.len()), "copy");
@@ -83,7 +84,7 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
             find_topic(&client, &topic).await?;
             format.show(&client.settings(Scope::Topic(&topic)).await?, |it| settings::table(it))
         }
-        Action::Set { topic, settings } => change(&client, format, &topic, Changes::setting(settings)).await,
+        Action::Set { topic, settings } => change(&client, format, &topic, Changes::setting(settings)?).await,
         Action::Unset { topic, names } => change(&client, format, &topic, Changes::unsetting(names)).await,
         Action::Grow { topic, partitions } => {
             find_topic(&client, &topic).await?;
