@@ -3,17 +3,19 @@
 //! Every call blocks, and many threads may call at once. Keys are relative to the URL, and their parts are separated by `/`.
 //! An error of the kind [`io::ErrorKind::NotFound`] is the store's own word. Any other says nothing of what it holds.
 
+mod azure_batch;
+mod cloud;
+mod folder;
 mod open;
+mod transport;
 
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-pub use object_store;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::{self, Runtime};
@@ -21,7 +23,7 @@ use tokio::runtime::{self, Runtime};
 /// How long a call may take, and how fast its bytes must move beyond that.
 const PATIENCE: Duration = Duration::from_secs(20);
 const SLOWEST_BYTES_A_SECOND: u64 = 256 << 10;
-/// What one entry of a listing, or one deletion, counts for.
+/// What one deletion counts for.
 const ENTRY_BYTES: u64 = 1 << 10;
 
 /// It drives the connections, and gathers what they bring. The threads that call check the bytes.
@@ -41,9 +43,15 @@ pub fn start_threads() {
 #[derive(Clone)]
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
-    /// `None` for a cloud.
-    root: Option<PathBuf>,
+    kind: Kind,
     url: String,
+    location: String,
+}
+
+#[derive(Clone)]
+enum Kind {
+    Cloud(cloud::Cloud),
+    Folder(folder::Folder),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,9 +61,9 @@ pub struct Entry {
 }
 
 impl Bucket {
-    /// For callers with a runtime of their own. Its calls have no time limit.
-    pub fn store(&self) -> Arc<dyn ObjectStore> {
-        Arc::clone(&self.store)
+    /// Its URL in full, and its endpoint if the environment gives one. Two with the same are meant to be one store.
+    pub fn location(&self) -> &str {
+        &self.location
     }
 
     /// The object is durable once this returns, and never seen in part.
@@ -70,7 +78,8 @@ impl Bucket {
 
     /// It gives less if the object ends within the range, and fails if it ends before.
     pub fn get_range(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let (store, path, bytes) = (self.store(), path(key)?, range.end.saturating_sub(range.start));
+        let (store, path, bytes) =
+            (Arc::clone(&self.store), path(key)?, range.end.saturating_sub(range.start));
         wait(bytes, beside_connection(async move { store.get_range(&path, range).await }))
     }
 
@@ -78,25 +87,13 @@ impl Bucket {
     /// only if there are no more.
     pub fn list(&self, folder: &str, after: &str, most: usize) -> io::Result<Vec<Entry>> {
         let (folder, after) = (path(folder)?, path(after)?);
-        let mut listing = match after.is_root() {
-            true => self.store.list(Some(&folder)),
-            false => self.store.list_with_offset(Some(&folder), &after),
-        };
-        let (mut entries, lists_in_order) = (Vec::new(), self.root.is_none());
-        while !(lists_in_order && entries.len() == most)
-            && let Some(found) = wait(0, listing.try_next())?
-        {
-            // Some compatible servers always list from the beginning.
-            if found.location > after {
-                entries.push(Entry { key: found.location.into(), bytes: found.size });
+        match &self.kind {
+            Kind::Cloud(cloud) => cloud.list(&folder, &after, most),
+            Kind::Folder(root) => {
+                let mut entries = Vec::new();
+                root.list(folder.as_ref(), after.as_ref(), most, &mut entries).map(|()| entries)
             }
         }
-        if lists_in_order && !entries.is_sorted() {
-            return Err(io::Error::other("the store does not list its keys in order"));
-        }
-        entries.sort_unstable();
-        entries.truncate(most);
-        Ok(entries)
     }
 
     /// A key that is not there is no error.
@@ -117,24 +114,10 @@ impl Bucket {
 
     /// Likewise, for the keys that are meant.
     pub fn discard_unfinished_if(&self, folder: &str, is_meant: &dyn Fn(&str) -> bool) -> io::Result<()> {
-        let unless_gone =
-            |error: io::Error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) };
-        let discard = |entry: io::Result<fs::DirEntry>| {
-            let entry = entry?;
-            let key = format!("{folder}/{}", entry.file_name().display());
-            let is_unfinished = key.rsplit_once('#').is_some_and(|(_, number)| number.parse::<u64>().is_ok());
-            if entry.file_type()?.is_dir() {
-                self.discard_unfinished_if(&key, is_meant)
-            } else if is_unfinished && is_meant(&key) {
-                fs::remove_file(entry.path()).or_else(unless_gone)
-            } else {
-                Ok(())
-            }
-        };
-        let Some(root) = &self.root else { return Ok(()) };
-        fs::read_dir(root.join(folder))
-            .and_then(|mut entries| entries.try_for_each(discard))
-            .or_else(unless_gone)
+        match &self.kind {
+            Kind::Cloud(_) => Ok(()),
+            Kind::Folder(root) => root.discard_unfinished(folder, is_meant),
+        }
     }
 }
 
@@ -173,6 +156,10 @@ async fn beside_connection<T: Send + 'static>(call: impl Future<Output = T> + Se
 fn in_words(error: object_store::Error) -> io::Error {
     let kind = match error {
         object_store::Error::NotFound { .. } => io::ErrorKind::NotFound,
+        // Azure refuses an archived object with a conflict. No call here is conditional.
+        object_store::Error::PermissionDenied { .. } | object_store::Error::AlreadyExists { .. } => {
+            io::ErrorKind::PermissionDenied
+        }
         _ => io::ErrorKind::Other,
     };
     let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());

@@ -13,18 +13,25 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use url::Url;
 
-use crate::Bucket;
+use crate::cloud::Cloud;
+use crate::folder::Folder;
+use crate::transport::Connector;
+use crate::{Bucket, Kind};
 
 const EXPECTED: &str = "s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/PREFIX, or a folder";
 
 /// The three builders have the same methods, but no trait.
 macro_rules! cloud {
-    ($builder:expr, $url:expr, $variables:expr, $prefix:literal) => {{
+    ($builder:expr, $url:expr, $path:expr, $variables:expr, $prefix:literal) => {{
         // Callers retry for themselves, and each call has its own time limit.
         let retry =
             RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
         let options = ClientOptions::new().with_timeout_disabled();
-        let mut builder = $builder.with_client_options(options).with_retry(retry).with_url($url.as_str());
+        let mut builder = $builder
+            .with_client_options(options)
+            .with_http_connector(Connector)
+            .with_retry(retry)
+            .with_url($url.as_str());
         for (name, value) in $variables.into_iter().filter(|(name, _)| name.starts_with($prefix)) {
             if let Ok(key) = name.to_ascii_lowercase().parse() {
                 builder = builder.with_config(key, value.trim());
@@ -33,11 +40,16 @@ macro_rules! cloud {
         // A machine without certificate authorities can still reach a server that has no TLS.
         let key = |name: &str| name.parse().expect("every cloud has the client's options");
         let allows_http = builder.get_config_value(&key("allow_http")).is_some_and(|it| it != "false");
+        // These say which server or account has the bucket.
+        let values =
+            ["endpoint", "account_name", "base_url"].map(|it| builder.get_config_value(&it.parse().ok()?));
         let without_authorities = builder.clone().with_config(key("disable_system_certificates"), "true");
         let built = builder
             .build()
             .or_else(|error| if allows_http { without_authorities.build() } else { Err(error) });
-        Box::new(built.map_err(io::Error::other)?)
+        let store = Arc::new(built.map_err(io::Error::other)?);
+        let kind = Kind::Cloud(Cloud { pages: store.clone(), prefix: $path.clone() });
+        (store, kind, values.into_iter().flatten().collect())
     }};
 }
 
@@ -55,21 +67,35 @@ impl Bucket {
         let (given, url) = (url.trim(), parse(url.trim())?);
         // It fails only if there is one already.
         _ = Arc::unwrap_or_clone(shoal_tls::provider()).install_default();
-        let store: Box<dyn ObjectStore> = match (url.scheme(), url.host_str()) {
-            ("file", None) => Box::new(LocalFileSystem::new().with_fsync(true)),
-            // The client panics if the answer to a bulk deletion names a key that it has not sent.
-            ("s3", Some(_)) => {
-                cloud!(AmazonS3Builder::new().with_disable_bulk_delete(true), url, variables, "AWS_")
-            }
-            ("gs", Some(_)) => cloud!(GoogleCloudStorageBuilder::new(), url, variables, "GOOGLE_"),
-            ("az", Some(_)) => cloud!(MicrosoftAzureBuilder::new(), url, variables, "AZURE_"),
-            _ => return Err(unexpected()),
-        };
         let prefix = Path::from_url_path(url.path()).map_err(io::Error::other)?;
+        let (store, kind, places): (Arc<dyn ObjectStore>, _, Vec<String>) =
+            match (url.scheme(), url.host_str()) {
+                ("file", None) => {
+                    let root = Folder(url.to_file_path().map_err(|()| unexpected())?);
+                    (Arc::new(LocalFileSystem::new().with_fsync(true)), Kind::Folder(root), Vec::new())
+                }
+                // The client panics if the answer to a bulk deletion names a key that it has not sent.
+                ("s3", Some(_)) => {
+                    cloud!(
+                        AmazonS3Builder::new().with_disable_bulk_delete(true),
+                        url,
+                        prefix,
+                        variables,
+                        "AWS_"
+                    )
+                }
+                ("gs", Some(_)) => {
+                    cloud!(GoogleCloudStorageBuilder::new(), url, prefix, variables, "GOOGLE_")
+                }
+                ("az", Some(_)) => cloud!(MicrosoftAzureBuilder::new(), url, prefix, variables, "AZURE_"),
+                _ => return Err(unexpected()),
+            };
         let store = Arc::new(PrefixStore::new(store, prefix));
+        let parts = std::iter::once(url.as_str()).chain(places.iter().map(String::as_str));
         Ok(Self {
+            location: Vec::from_iter(parts.map(|it| it.trim_end_matches('/'))).join(" at "),
             store,
-            root: url.to_file_path().ok().filter(|_| url.scheme() == "file"),
+            kind,
             url: given.to_owned(),
         })
     }

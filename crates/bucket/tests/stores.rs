@@ -10,7 +10,9 @@ use shoal_bucket::Bucket;
 fn exercise(bucket: &Bucket) {
     let keys = Vec::from_iter((0..1100).map(|number| format!("a/b/{number:04}-x")));
     keys.iter().rev().for_each(|key| bucket.put(key, key.clone().into()).unwrap());
-    bucket.put("ab/other", "other".into()).unwrap();
+    let large = Vec::from_iter((0..3_000_000).map(|at| (at % 251) as u8));
+    bucket.put("ab/other", large.clone().into()).unwrap();
+    assert!(bucket.get("ab/other").unwrap() == large);
     let list =
         |after, most| Vec::from_iter(bucket.list("a", after, most).unwrap().into_iter().map(|it| it.key));
 
