@@ -98,6 +98,8 @@ pub struct Shard {
     /// Each is written once at the end of the turn, however often it has changed.
     unsaved: BTreeSet<Arc<str>>,
     changes: u64,
+    /// See [`Context::is_log_settled`].
+    is_log_settled: bool,
     /// When each open transaction began, as far as we have seen.
     open: BTreeMap<Arc<str>, Moment>,
     pause: Pause,
@@ -315,14 +317,17 @@ impl Shard {
         name: &str,
         act: impl FnOnce(&mut Entry, &mut Context) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let (term, change) = (self.term, self.changes + 1);
+        let (term, change, is_log_settled) = (self.term, self.changes + 1, self.is_log_settled);
         let changed = self.visit(world, name, |entry, world| {
             if entry.inquest.is_some() {
                 return Err(Refusal::Loading);
             }
             let (was_open, producer) = (entry.state.is_open(), entry.state.producer());
             let room = world.shared.room.room(entry.state.account);
-            let (result, must_sync) = with_context(world, term, room, |cx| act(entry, cx));
+            let (result, must_sync) = with_context(world, term, room, |cx| {
+                cx.is_log_settled = is_log_settled;
+                act(entry, cx)
+            });
             if must_sync {
                 entry.changed = change;
             }
@@ -457,6 +462,7 @@ fn with_context<T>(
         coordinator_epoch: term.epoch.0,
         room,
         new_id,
+        is_log_settled: false,
         must_sync: false,
         ended: None,
     };
@@ -513,6 +519,7 @@ impl shoal_coordinator::Shard for Shard {
             alarms,
             unsaved,
             changes: 0,
+            is_log_settled: false,
             open,
             pause,
             turn,
@@ -601,6 +608,7 @@ impl shoal_coordinator::Shard for Shard {
                 }
             }
             Output::Saved { name, change, number } => {
+                self.is_log_settled = true;
                 self.visit(world, &name, |entry, world| {
                     entry.synced = change;
                     entry.handle_decided(world.shared, now, replicas, number);

@@ -99,6 +99,9 @@ pub struct Context<'a> {
     /// The bytes by which the state may grow.
     pub room: usize,
     pub new_id: &'a mut dyn FnMut(ProducerOwner) -> Option<i64>,
+    /// Whether this coordinator has committed a record. Until then a replica may hold later records of an earlier coordinator,
+    /// which come back if that replica leads next. They may lack a usual partition, so none is granted from memory.
+    pub is_log_settled: bool,
     /// Set by a change that must be durable before anybody hears of it.
     pub must_sync: bool,
     pub ended: Option<Cause>,
@@ -293,7 +296,7 @@ impl State {
             self.began_unix_ms = Some(cx.unix_ms);
             cx.must_sync |= !self.may_begin_unsynced || flow == Flow::Explicit;
         }
-        cx.must_sync |= unusual > 0;
+        cx.must_sync |= unusual > 0 || !cx.is_log_settled;
         self.unheard.retain(|partition| !partitions.contains(partition));
         self.open.extend(new);
         Ok(())

@@ -310,3 +310,49 @@ fn a_batch_that_got_no_permit_is_not_confirmed_by_the_next() {
         sim.audit_transactions(&partitions[0], end);
     });
 }
+
+/// Seed 1799529622585 of 0a88f6ce, and `journal/bugs/revived-record-tears-a-transaction.md`.
+#[test]
+fn a_record_that_one_coordinator_lacked_and_the_next_has_tears_no_transaction() {
+    apart(async |sim| {
+        let apart = [BrokerId(2), BrokerId(3), BrokerId(4)];
+        let partitions = [output(sim, "kept", &apart).await, output(sim, "thinned", &apart).await];
+        let mut producer = producer(sim, Flow::Implicit, secs(60)).await;
+        let index = shoal_transactions::home_of(&sim.image(), NAME).unwrap().index as i32;
+        let home = TopicPartition { topic: shoal_transactions::TOPIC.into(), index };
+        sim.reassign(&home, Some(&[A, B, C])).await.unwrap();
+        sim.expect(FOR_GOOD, "A coordinates", || coordinator(sim) == A).await;
+        sim.settle().await;
+
+        // The second thinning drops one of the two usual partitions. Its record reaches C, but not B.
+        write(&mut producer, &partitions).await;
+        producer.commit().await.unwrap();
+        sim.sleep(ms(1200)).await;
+        write(&mut producer, &partitions[..1]).await;
+        producer.commit().await.unwrap();
+        sim.sleep(ms(600)).await;
+        sim.cut(&[B], &[A, C]);
+        let end = |broker| sim.log_of(broker, &home).unwrap().end;
+        sim.expect(secs(1), "C has a record that B lacks", || end(B) < end(C)).await;
+        sim.crash(A);
+
+        let leads = move |sim: &Sim, broker| {
+            sim.leader_of(&TopicPartition { topic: shoal_transactions::TOPIC.into(), index }) == Some(broker)
+        };
+        sim.expect(FAILOVER, "B coordinates", || leads(sim, B)).await;
+        let faults = sim.spawn(async move |sim| {
+            sim.sleep(ms(500)).await;
+            sim.crash(B);
+            sim.expect(FAILOVER, "C coordinates", || leads(&sim, C)).await;
+            sim.heal();
+        });
+        producer.begin();
+        for partition in &partitions {
+            let mut work = Work::new(std::slice::from_ref(partition), &[(0, false)]);
+            while producer.write(&mut work).await.is_err() {}
+        }
+        sim.expect(FAILOVER, "all is healed", || !sim.is_running(&faults)).await;
+        producer.commit().await.unwrap();
+        sim.within(FAILOVER, "both records are read", read_to(sim, &partitions[1], 4)).await;
+    });
+}
