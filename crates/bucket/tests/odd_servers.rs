@@ -86,6 +86,13 @@ fn a_file_that_cannot_be_looked_at_does_not_pass_for_absent() {
     assert_eq!(keys(""), ["t/0.copied/1", "t/0/1", "t/0/3"]);
     assert_eq!(keys("t/0/1"), ["t/0/3"]);
 
-    std::os::unix::fs::symlink("2", dir.path().join("t/0/2")).unwrap();
+    // Even root cannot look at a file whose path is too long, though it can read the folder.
+    let (long, short) = ("x".repeat(200), dir.path().join("t/y"));
+    let mut deep = short.clone();
+    while deep.as_os_str().len() < 3850 {
+        deep.push("0123456789");
+    }
+    std::fs::create_dir_all(&deep).and_then(|()| std::fs::write(deep.join(&long), "x")).unwrap();
+    std::fs::rename(&short, short.with_file_name(long)).unwrap();
     assert_ne!(bucket.list("t", "", 9).unwrap_err().kind(), ErrorKind::NotFound);
 }
