@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kafka_protocol::ResponseError;
-use kafka_protocol::messages::SaslHandshakeRequest;
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
+use kafka_protocol::messages::{MetadataRequest, SaslHandshakeRequest};
 use shoal_auth::Password;
 use shoal_client::{Client, Config, Connection, Error, Login, Mechanism, Security, check};
 use shoal_tls::Identity;
@@ -19,7 +19,7 @@ use tokio::time::timeout;
 const PASSWORD: &str = "SHOAL_PASSWORD";
 /// Long enough to ride out a failover, and short enough for a person.
 const PATIENCE: Duration = Duration::from_secs(15);
-const TIME_TO_LIST_MECHANISMS: Duration = Duration::from_secs(2);
+const TIME_TO_DEMAND_LOGIN: Duration = Duration::from_secs(2);
 
 /// For the items of a list that was typed with spaces after its commas.
 pub fn address(text: &str) -> Result<String, &'static str> {
@@ -82,18 +82,18 @@ impl Connect {
     fn run_once_reached(self, runtime: Builder, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
         let is_anonymous = self.user.is_none() && self.client_cert.is_none();
         self.run_on(runtime, async |client| {
-            let mut connection = match open_any(client.config()).await {
+            let connection = match open_any(client.config()).await {
                 Ok(connection) => connection,
                 Err((address, Error::Disconnected(_))) => {
                     bail!("{address} hung up; `shoal status` may say why")
                 }
                 Err((address, error)) => return Err(unreachable(address, error)),
             };
+            let anonymous = is_anonymous.then_some(connection);
             ensure!(
-                !(is_anonymous && takes_logins(&mut connection).await),
+                !demands_login(anonymous, client.config()).await,
                 "the cluster needs a login; give --user or SHOAL_USER, with the password in {PASSWORD}"
             );
-            drop(connection);
             work(client).await
         })
     }
@@ -169,11 +169,16 @@ async fn open_any(config: &Config) -> Result<Connection, (&str, Error)> {
     Err(failure.expect("there is an address"))
 }
 
-/// A listener that takes logins demands them. It hangs up on any other request, which looks like a failover.
-async fn takes_logins(connection: &mut Connection) -> bool {
-    let handshake = SaslHandshakeRequest::default();
-    let answer = timeout(TIME_TO_LIST_MECHANISMS, connection.call(&handshake)).await;
-    matches!(answer, Ok(Ok(offer)) if !offer.mechanisms.is_empty())
+/// A listener that demands a login hangs up on any other request, which alone would look like a failover. And one that offers
+/// mechanisms may also serve anonymous clients.
+async fn demands_login(anonymous: Option<Connection>, config: &Config) -> bool {
+    let ask = async {
+        let offer = anonymous?.call(&SaslHandshakeRequest::default()).await.ok()?;
+        offer.mechanisms.first()?;
+        let nothing = MetadataRequest::default().with_topics(Some(Vec::new()));
+        open_any(config).await.ok()?.call(&nothing).await.err()
+    };
+    matches!(timeout(TIME_TO_DEMAND_LOGIN, ask).await, Ok(Some(Error::Disconnected(_))))
 }
 
 /// Says what to do about the failures that any request may meet.

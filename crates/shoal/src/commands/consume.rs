@@ -30,6 +30,8 @@ const TIME_TO_SETTLE: Duration = Duration::from_secs(2);
 /// For new partitions, and for ends that were not told.
 const LOOK_AGAIN: Duration = Duration::from_secs(2);
 const UNKNOWN: Offset = Offset::MAX;
+/// An offset this far beyond a log is taken for a time, and nobody waits for it.
+const YEAR_2001_MS: i64 = 1_000_000_000_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -97,9 +99,7 @@ pub fn run(
         if let Position::At(offset) = from
             && let Some(end) = ranges.values().map(|it| it.end).max().filter(|&end| end < offset)
         {
-            let why = beyond_every_end(&name, offset, end);
-            ensure!(follow, why);
-            eprintln!("{why}");
+            ensure!(follow && offset < YEAR_2001_MS, beyond_every_end(&name, offset, end));
         }
         for (at, Range { start, end }) in ranges {
             let first = match from {
@@ -277,7 +277,6 @@ impl Printer {
 
 /// `--json` prints times in milliseconds, and such a number reads as an offset.
 fn beyond_every_end(topic: &str, offset: Offset, end: Offset) -> String {
-    const YEAR_2001_MS: i64 = 1_000_000_000_000;
     let as_time = jiff::Timestamp::from_millisecond(offset).ok().filter(|_| offset >= YEAR_2001_MS);
     let hint = as_time.map(|time| format!("; if that is a time, give --from {time}")).unwrap_or_default();
     format!("{topic} has no offset {offset} yet, and ends at {end}{hint}")
