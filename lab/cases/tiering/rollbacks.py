@@ -14,7 +14,16 @@ from support.placement import move
 from support.requests import EARLIEST, local_start, offset_at_time, put
 from support.rig import FAULT, Cluster, case
 from support.stock_clients import pour
-from support.tiering import TIERED, await_cold, claim, files_of_partition, fill_tiered, lose_every_copy, upload, with_store
+from support.tiering import (
+    TIERED,
+    await_cold,
+    claim,
+    files_of_partition,
+    fill_tiered,
+    lose_every_copy,
+    upload,
+    with_store,
+)
 from support.transactions import begin, committed_values, producer, unless_read
 
 Verdict = str | bool | None
