@@ -49,6 +49,7 @@ Only the last was built, so the others have no numbers.
 - A deleted topic is emptied one subfolder at a time. Azure with a hierarchical namespace sorts `0/` before `0.copied/`, and the listing of the whole topic was then out of order. That takes three listings for each partition, where one served 100 keys.
   Keys that no broker has made now stay.
 - A 403 for one object, or Azure's 409, counts as a corrupt object once the marker can be read. It had been called an outage, with no offsets.
+- The cards and the probe first lay as deep as the objects. Two cases that count `*/*/*/*` then counted them too, as an operator's script would.
 
 ## What it costs
 

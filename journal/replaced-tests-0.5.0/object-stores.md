@@ -20,6 +20,7 @@ The reasons are in [timelines](../timelines.md) and [announced-uploads](../annou
 | The three cases of `delete_in_a_copy` | The copy's status must name the claim once it has deleted a topic. | It no longer says that the store is another's, since it cannot know. |
 | `one-broker-keeps-the-old-store`, `stale-copy-of-the-store-is-called-healthy`, `store-is-moved` | They claim the new store. In the first, the claim must fail while a broker has the old one. `one-name-hides-two-mounts` now tests the cards. | The guide has that step. |
 | `most-brokers-keep-the-old-store` | The operator obeys the claim. `store-on-record-is-removed-all-the-same` has the old steps, and asserts the loss. | It destroyed the only copy. |
+| `deleted-topic-leaves-no-objects` | It claims after its blackout. | The new rule. |
 | `older-object-keeps-records-before-its-base` | It begins with 0.3.0, is upgraded with a full stop, and claims. | Only 0.3.0 wrote such objects. |
 | `clone-at-the-same-addresses-uploads-at-first` | The clone must also have uploaded. | It would otherwise prove nothing. |
 | The planted bug `unsent-objects-are-swept` | Replaced by `unannounced-objects-are-swept` | Its rule has been replaced. |

@@ -101,7 +101,7 @@ impl Sharing {
 
         let gets_card = |it: &Broker| it.id() == me.id || it.is_live() && sponsors.contains(&me.id);
         let runs = image.brokers().map(|it| (it.id(), it.ordinal, it.incarnation(), gets_card(it)));
-        let folder = timeline.map_or("owner".to_owned(), |it| format!("cards/{it}"));
+        let folder = timeline.map_or("owner".to_owned(), |it| format!("cards-{it}"));
         let folder = format!("{}/{folder}", image.cluster.0).into();
         let call = RollCall { me, lineage: image.lineage(), folder, runs: runs.collect() };
         let is_awaited = sponsors.contains(&me.id) && is_in_dispute(image);

@@ -120,7 +120,7 @@ impl Timelines {
             number: wanted.number,
             stage: match location == wanted.location {
                 true => Stage::Opening,
-                false => Stage::Over(Some(format!("broker {me} has the store {location}"))),
+                false => Stage::Over(Some(format!("broker {me} has the store {location}; try again"))),
             },
             tasks: vec![Task::Open(timeline)],
             failing_since: None,
@@ -170,7 +170,7 @@ impl Timelines {
             Task::Open(id) => {
                 let began = image.tiers.ownership.timelines[id].began_unix_ms.unwrap_or_default();
                 // Each broker has keys of its own, since some stores take only one write a second to a key.
-                let probe = format!("{}/probe/{me}", image.cluster.0);
+                let probe = format!("{}/probe-{me}", image.cluster.0);
                 Work::Open { key: format!("{folder}/{id}.{began}.{me}"), probe }
             }
             Task::Verify(id, from, traced) => {

@@ -320,5 +320,5 @@ def drill_with_a_copy_of_the_store_claims_it_and_spares_the_original(cluster):
         assert cli_at(cluster, 4, "topic delete t --yes").returncode == 0
         assert until(20, lambda: not files_of_partition(copy)), "the copy is not emptied"
     cluster.end(4, 5, 6)
-    is_spared = {it for it in before if "cards" not in it.parts} <= set(store.rglob("*"))
+    is_spared = {it for it in before if "cards-" not in str(it)} <= set(store.rglob("*"))
     return not (is_spared and cluster.read("t") == values and cluster.healthy()) and "production is harmed"

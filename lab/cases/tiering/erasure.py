@@ -1,6 +1,7 @@
 """Deleted records leave the object store in time."""
 
 import re
+import signal
 import threading
 import time
 from contextlib import suppress
@@ -170,7 +171,7 @@ def objects_wait_for_a_claim_after_a_blackout(cluster):
     """Writes, reads and uploads go on. The status and a metric tell of the deleted topic's objects. The control only restarts."""
     store = with_store(cluster, 3)
     values = fill_tiered(cluster, 0, 100)
-    await_cold(cluster, 100), cluster.end(1, 2, 3)
+    await_cold(cluster, 100), cluster.end(1, 2, 3, how=signal.SIGTERM)
     older = set(files_of_partition(store)) if FAULT else set()
     FAULT and cluster.reboot(1, 2, 3)
     start_all(cluster, (1, 2, 3))

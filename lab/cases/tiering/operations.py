@@ -9,7 +9,7 @@ from support.placement import move, place
 from support.requests import EARLIEST, offset_at_time, put
 from support.rig import FAULT, ask, case
 from support.stock_clients import pour
-from support.tiering import TIERED, Relay, await_cold, fill_tiered, hang_up, tier, with_store
+from support.tiering import TIERED, Relay, await_cold, claim, fill_tiered, hang_up, tier, with_store
 from support.transactions import begin, committed_values, producer, unless_read
 
 
@@ -135,7 +135,7 @@ def transaction_spans_the_seam(cluster):
 
 @case
 def deleted_topic_leaves_no_objects(cluster):
-    """Although the store is away at the deletion, and every broker is restarted before it returns."""
+    """Although the store is away at the deletion, and every machine reboots before it returns. It is then claimed."""
     store = with_store(cluster, 3)
     fill_tiered(cluster, 0, 100), await_cold(cluster, 90)
     FAULT and store.rename(cluster.folder / "away")
@@ -144,6 +144,7 @@ def deleted_topic_leaves_no_objects(cluster):
         cluster.end(1, 2, 3),
         (cluster.folder / "away").rename(store),
         [cluster.start(broker) for broker in (1, 2, 3)],
+        claim(cluster),
     )
     return not until(90, lambda: not list(store.glob("*/*/0/*"))) and "its objects are there after 90 s"
 

@@ -82,6 +82,7 @@ def objects_of_a_history_that_the_last_release_has_lost_carry_on(cluster):
         cluster.stop(leader := cluster.leader("t")), cluster.start(leader), cluster.healthy()
     lose_every_copy(cluster)
     values += fill_tiered(cluster, 100, 1)
+    assert until(30, lambda: cluster.cli("losses acknowledge") and cluster.healthy(2))
     upgrade(cluster, new)
     values += upload(cluster, 200, 20, len(values) + 20)
     lose_every_copy(cluster)

@@ -14,7 +14,8 @@ use crate::print::{self, Table};
 
 /// For brokers that have just started to find a controller, and each other's cards in the store.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
-const TIME_TO_REPORT: Duration = Duration::from_secs(2);
+/// For them to say where their store is. A claim that came sooner would fail.
+const TIME_TO_REPORT: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 pub type Args = super::Family<Action>;
@@ -57,17 +58,9 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
     })
 }
 
-/// Brokers that have just started may have yet to say where their store is, so a claim that fails is tried again.
 pub async fn claim_unasked(client: &Client) -> Result<()> {
-    let attempt = async || {
-        let (store, claim) = await_claimable(client).await?;
-        if store.tiered_topics > 0 || store.needs_claim() { carry_out(client, &claim).await } else { Ok(()) }
-    };
-    if attempt().await.is_err() {
-        sleep(TIME_TO_REPORT).await;
-        attempt().await?;
-    }
-    Ok(())
+    let (store, claim) = await_claimable(client).await?;
+    if store.needs_claim() { carry_out(client, &claim).await } else { Ok(()) }
 }
 
 async fn look(client: &Client) -> Result<ObjectStore> {
@@ -86,6 +79,8 @@ async fn look(client: &Client) -> Result<ObjectStore> {
 }
 
 async fn await_claimable(client: &Client) -> Result<(ObjectStore, Question)> {
+    look(client).await?;
+    sleep(TIME_TO_REPORT).await;
     let give_up = Instant::now() + OPEN_TIMEOUT;
     loop {
         let store = look(client).await?;

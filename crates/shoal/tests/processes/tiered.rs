@@ -260,6 +260,6 @@ impl Tiered {
 }
 
 fn offsets_of(object: &Path) -> Range<i64> {
-    let (end, base) = object.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap();
+    let (end, base) = object.file_prefix().unwrap().to_str().unwrap().split_once('-').unwrap();
     base.parse().unwrap()..end.parse().unwrap()
 }

@@ -75,7 +75,7 @@ fn it_claims_its_object_store_by_itself() {
     };
     let has_objects = |store: &str| {
         let mut find = std::process::Command::new("find");
-        !folder.start("find", find.arg(folder.join(store)).args(["-name", "0000*-*"])).succeeds().is_empty()
+        !find.arg(folder.join(store)).args(["-name", "0000*-*"]).output().unwrap().stdout.is_empty()
     };
     let mut first = up_with("old");
     run("topic create trips --partitions 1 --set remote.storage.enable=true --set local.retention.ms=1000");

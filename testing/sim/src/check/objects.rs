@@ -118,7 +118,7 @@ impl World {
     pub fn check_deleted_object(&mut self, key: &str) {
         // A rival goes early, once its copy is there.
         if key.contains(".copied/")
-            || key.contains("/cards/")
+            || key.contains("/cards-")
             || self.bucket.has_rivals
                 && self.bucket.objects.contains_key(&key.replacen('/', "/set-aside/", 1))
         {
