@@ -587,7 +587,6 @@ impl Api {
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);
                     if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {
-                        self.split_sends.handle_moved_here(now.at, replicas.image(), id.topic);
                         self.fetches.handle_leader_moved(now, replicas.image(), id);
                     }
                     self.wake(id);

@@ -159,7 +159,8 @@ impl Produce {
         let found =
             || self.entries.iter().filter_map(|it| Some((it.topic.find(replicas.image()).ok()?, it.index)));
         let written = Vec::from_iter(found().map(|(topic, _)| topic));
-        self.may_be_split = api.split_sends.note_write(connection, &written, &mut api.connections);
+        self.may_be_split =
+            api.split_sends.note_write(connection, &written, replicas.image(), &api.connections);
         let mut ids = found().filter_map(|(topic, index)| topics::partition_of(topic, index).ok());
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
             self.refuse_as_misdirected();

@@ -48,15 +48,19 @@ pub(super) fn may_be_of_kafkajs(version: i16, timeout: Duration, batch: BatchHea
 #[derive(Default)]
 pub(crate) struct SplitSends {
     senders: FxHashMap<ConnectionId, Sender>,
+    /// When each connection was last given metadata. KafkaJS keeps that across connections, so a new one may know of no move.
+    told: FxHashMap<ConnectionId, Moment>,
     /// Those that KafkaJS has written to, or may have.
     topics: FxHashMap<TopicId, Leaders>,
+    /// When a partition of any topic last changed. That is cheaper to note than whether a leader did.
+    stirred: FxHashMap<TopicId, Moment>,
+    /// When the image was last replaced, as it is at a start. Any leader may have moved just before.
+    replaced: Option<Moment>,
     /// Soonest first, and at most one for each connection.
     refusals: VecDeque<(Moment, Responder, Frame)>,
 }
 
 struct Sender {
-    /// It knows of the moves until then.
-    told: Moment,
     /// Since its last refusal.
     has_written: bool,
     refusals: u8,
@@ -69,7 +73,7 @@ struct Sender {
 struct Leaders {
     count: u32,
     hash: u64,
-    moved: Moment,
+    moved: Option<Moment>,
 }
 
 impl SplitSends {
@@ -78,19 +82,19 @@ impl SplitSends {
         &mut self,
         connection: ConnectionId,
         topics: &[&Topic],
-        connections: &mut Connections,
+        image: &Image,
+        connections: &Connections,
     ) -> bool {
         if connections.has_named_software(connection) {
             return false;
         }
         for topic in topics {
-            self.topics.entry(topic.id).or_insert_with(|| Leaders::of(topic, Moment::START));
+            if !self.topics.contains_key(&topic.id) {
+                self.topics.insert(topic.id, Leaders::of(topic, self.last_move(topic, image)));
+            }
         }
-        if topics.len() > 1
-            && let Some(told) = connections.fence(connection).map(|it| it.opened.at)
-        {
+        if topics.len() > 1 {
             self.senders.entry(connection).or_insert_with(|| Sender {
-                told,
                 has_written: true,
                 refusals: 0,
                 writes: 0,
@@ -123,11 +127,14 @@ impl SplitSends {
         }
     }
 
-    /// We have taken a partition over. A send may have had its part for us in another topic.
-    pub fn handle_moved_here(&mut self, now: Moment, image: &Image, topic: TopicId) {
-        if let Some(topic) = image.topic(topic).filter(|_| !self.senders.is_empty()) {
-            self.topics.entry(topic.id).or_insert_with(|| Leaders::of(topic, now));
+    /// When a leader of the topic may last have moved.
+    fn last_move(&self, topic: &Topic, image: &Image) -> Option<Moment> {
+        if let Some(leaders) = self.topics.get(&topic.id) {
+            return leaders.moved;
         }
+        let (first, mut has_ever_moved) = (image.first_epochs.of(topic.id), false);
+        topic.partitions.peek_at_each(|_, it| has_ever_moved |= it.epoch > first);
+        self.stirred.get(&topic.id).copied().max(self.replaced).filter(|_| has_ever_moved)
     }
 
     /// Whether this request for metadata may precede a retry, and is to be refused.
@@ -138,17 +145,23 @@ impl SplitSends {
         mut topics: impl Iterator<Item = &'a Topic>,
         replicas: &Replicas,
     ) -> bool {
-        let sender =
-            self.senders.get_mut(&to.connection).filter(|_| to.header.version == VERSION_OF_METADATA);
-        let Some(sender) = sender else { return false };
-        let is_news = |it: &Leaders| sender.told < it.moved && now < it.moved + DEFAULT_METADATA_AGE;
-        let stops = sender.has_written
-            && sender.refusals < MOST_REFUSALS
-            && topics.any(|it| self.topics.get(&it.id).is_some_and(is_news) || may_soon_move(it, replicas));
-        if stops {
-            (sender.has_written, sender.refusals) = (false, sender.refusals + 1);
-        } else {
-            (sender.told, sender.refusals) = (now, 0);
+        if to.header.version != VERSION_OF_METADATA {
+            return false;
+        }
+        let told = self.told.get(&to.connection).copied();
+        let is_news = |moved| told < Some(moved) && now < moved + DEFAULT_METADATA_AGE;
+        let stops =
+            self.senders.get(&to.connection).is_some_and(|it| it.has_written && it.refusals < MOST_REFUSALS)
+                && topics.any(|it| {
+                    self.last_move(it, replicas.image()).is_some_and(is_news) || may_soon_move(it, replicas)
+                });
+        if !stops {
+            self.told.insert(to.connection, now);
+        }
+        match self.senders.get_mut(&to.connection) {
+            Some(sender) if stops => (sender.has_written, sender.refusals) = (false, sender.refusals + 1),
+            Some(sender) => sender.refusals = 0,
+            None => {}
         }
         stops
     }
@@ -158,12 +171,22 @@ impl SplitSends {
     }
 
     pub fn handle_image(&mut self, now: Moment, image: &Image, delta: &Delta) {
+        if delta.everything || self.replaced.is_none() {
+            self.replaced = Some(now);
+            self.stirred.clear();
+        }
+        self.stirred.extend(delta.stirred_topics.iter().map(|&id| (id, now)));
+        delta
+            .topics
+            .iter()
+            .filter(|&&id| image.topic(id).is_none())
+            .for_each(|id| _ = self.stirred.remove(id));
         let stirred =
             delta.topics.iter().chain(&delta.stirred_topics).filter(|it| self.topics.contains_key(it));
         let all = self.topics.keys().take_while(|_| delta.everything);
         for id in BTreeSet::from_iter(stirred.chain(all).copied()) {
             if let Some((was, topic)) = self.topics.remove(&id).zip(image.topic(id)) {
-                let moved = if hash_of(topic, was.count) == was.hash { was.moved } else { now };
+                let moved = if hash_of(topic, was.count) == was.hash { was.moved } else { Some(now) };
                 self.topics.insert(id, Leaders::of(topic, moved));
             }
         }
@@ -171,6 +194,7 @@ impl SplitSends {
 
     pub fn forget(&mut self, connection: ConnectionId) {
         self.senders.remove(&connection);
+        self.told.remove(&connection);
     }
 
     pub fn poll(&mut self, now: Moment, connections: &mut Connections) {
@@ -185,7 +209,7 @@ impl SplitSends {
 }
 
 impl Leaders {
-    fn of(topic: &Topic, moved: Moment) -> Self {
+    fn of(topic: &Topic, moved: Option<Moment>) -> Self {
         let count = topic.partitions.len() as u32;
         Self { count, hash: hash_of(topic, count), moved }
     }

@@ -100,6 +100,28 @@ fn metadata_is_refused_once_after_a_move_and_only_to_a_client_that_splits_sends(
 }
 
 #[test]
+fn a_connection_that_is_younger_than_the_move_is_refused_too_unless_it_has_had_metadata() {
+    for (restarts, has_asked, age_ms, is_refused) in [
+        (false, false, 100, true),
+        (true, false, 100, true),
+        (false, true, 100, false),
+        (false, false, 301_000, false),
+    ] {
+        let mut cluster = Cluster::new(3);
+        cluster.elect(2, 1);
+        if restarts {
+            cluster.brokers[0].api = shoal_api::Api::new(shoal_base::BrokerId(0), 2, Default::default());
+            cluster.show_image(0, &shoal_metadata::Delta::everything());
+        }
+        cluster.wait(age_ms);
+        let client = cluster.connect(0);
+        assert!(!has_asked || gets_metadata(&mut cluster, client));
+        write(&mut cluster, client, &[0, 1], WITHOUT_ID).unwrap();
+        assert_eq!([(); 2].map(|()| gets_metadata(&mut cluster, client)), [!is_refused, true]);
+    }
+}
+
+#[test]
 fn more_records_under_the_sequence_of_a_failed_send_are_stored_once() {
     let mut cluster = Cluster::new(2);
     let client = cluster.connect(0);
