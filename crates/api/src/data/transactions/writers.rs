@@ -133,6 +133,9 @@ impl Writers {
     }
 
     /// Whether the batch's original may be a late write, and have another behind it that its producer will not send again.
+    ///
+    /// Late writes can only be a transaction's first batches here, and a producer that has given them up begins again at the first.
+    /// So one that begins its retries at a later batch has had the first confirmed, and has sent the rest in this transaction.
     pub fn judge_retry(&mut self, now: Moment, id: PartitionId, batch: Sequence, log: &Log) -> Retry {
         let Some(Writer { doubt: slot @ Some(_), .. }) = self.newest.get_mut(&(id, batch.producer)) else {
             return Retry::Free;
@@ -140,6 +143,7 @@ impl Writers {
         let began = log.transactions().open().get(&batch.producer).map_or(Offset::MAX, |it| it.first);
         match slot.as_mut().zip(log.originals(batch).next().filter(|it| began <= it.base_offset)) {
             None => Retry::Free,
+            Some((Doubt { until: None, .. }, original)) if began < original.base_offset => Retry::Free,
             Some((doubt, original)) if original.end_offset < doubt.end => {
                 Retry::Doubted { until: *doubt.until.get_or_insert(now + REST_FOLLOWS_WITHIN) }
             }

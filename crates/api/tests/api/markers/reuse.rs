@@ -123,6 +123,31 @@ fn nor_does_it_at_the_next_leader() {
 }
 
 #[test]
+fn retries_that_begin_behind_the_transactions_first_batch_are_confirmed_at_once() {
+    for next_leader in [0, 1] {
+        let (mut cluster, old) = after_an_abort();
+        assert_eq!(
+            [1, 2, 3].map(|first| cluster.write_in(2, old, first, 5)),
+            [2, 3, 4].map(|it| Some(Ok(it)))
+        );
+        cluster.elect(0, next_leader);
+        cluster.wait(200);
+        let new = cluster.connect(next_leader as usize);
+        assert_eq!([2, 3].map(|first| cluster.write_in(2, new, first, 5)), [3, 4].map(|it| Some(Ok(it))));
+    }
+}
+
+#[test]
+fn a_redone_first_batch_keeps_those_behind_it_in_doubt() {
+    let (mut cluster, old) = after_an_abort();
+    assert_eq!([1, 2, 3].map(|first| cluster.write_in(2, old, first, 5)), [2, 3, 4].map(|it| Some(Ok(it))));
+    let new = cluster.connect(0);
+    assert_eq!([1, 2].map(|first| cluster.write_in(2, new, first, 5)), [None; 2]);
+    cluster.wait(1600);
+    assert_eq!([(); 2].map(|()| cluster.outcome((new, 11))), [REUSED; 2]);
+}
+
+#[test]
 fn both_are_retries_if_both_come_again_or_their_client_is_javas() {
     for (software, at_once) in [("librdkafka", None), ("apache-kafka-java", Some(Ok(2)))] {
         let (mut cluster, old) = after_an_abort();
