@@ -115,9 +115,9 @@ impl Connection {
         self.answered < self.asked
     }
 
-    fn look_up_quotas(&mut self, throttles: &Throttles, request: &Request) {
+    fn look_up_quotas(&mut self, throttles: &Throttles, client_id: &[u8]) {
         let user = self.logged_in_as.as_deref().or(self.origin.certificate.as_deref());
-        throttles.look_up(&mut self.limits, user.unwrap_or(ANONYMOUS), &request.client_id);
+        throttles.look_up(&mut self.limits, user.unwrap_or(ANONYMOUS), client_id);
     }
 }
 
@@ -204,7 +204,7 @@ impl Connections {
                 return None;
             }
         };
-        connection.look_up_quotas(&self.throttles, request);
+        connection.look_up_quotas(&self.throttles, &request.client_id);
         connection.has_shown_purpose |= !is_for_strangers(header.key) && header.key != ApiKey::Metadata;
         connection.has_asked_for_versions |= header.key == ApiKey::ApiVersions;
         connection.has_named_software |= header.key == ApiKey::ApiVersions && header.version >= 3;
@@ -367,8 +367,8 @@ impl Connections {
     }
 
     /// For a request that is yet to be admitted.
-    pub fn look_up_quotas(&mut self, id: ConnectionId, request: &Request) {
-        self.open.get_mut(&id).into_iter().for_each(|it| it.look_up_quotas(&self.throttles, request));
+    pub fn look_up_quotas(&mut self, id: ConnectionId, client_id: &[u8]) {
+        self.open.get_mut(&id).into_iter().for_each(|it| it.look_up_quotas(&self.throttles, client_id));
     }
 
     pub fn mute(&mut self, id: ConnectionId, until: Moment) {

@@ -369,6 +369,17 @@ impl Api {
         }
     }
 
+    /// The same for a request of so many bytes, of which only the head has been read. A write keeps its turn once it is whole.
+    pub fn delay_of_unread(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        head: &[u8],
+        bytes: usize,
+    ) -> Duration {
+        ProduceQuota::delay_of_unread(now, &mut self.connections, connection, head, bytes)
+    }
+
     /// The cluster versions that clients are told this broker supports.
     pub fn supporting(self, versions: Versions) -> Self {
         Self { versions, ..self }

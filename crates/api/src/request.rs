@@ -1,6 +1,7 @@
 //! A request on its way from the socket to its handler.
 
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::prefetch_value;
@@ -166,9 +167,15 @@ impl Request {
 
     /// Whether a frame is a write that wants no answer, without a look at its records.
     pub fn is_unawaited_write(frame: &[u8]) -> bool {
-        Header::read(frame).is_ok_and(|(header, _, mut body)| {
-            header.key == ApiKey::Produce && body.string().is_ok() && body.i16().is_ok_and(|acks| acks == 0)
-        })
+        matches!(Self::head_of_write(frame), Some((_, None)))
+    }
+
+    /// The client id of a write, and its time-out if it wants an answer. The beginning of its frame is enough.
+    pub(crate) fn head_of_write(frame: &[u8]) -> Option<(&[u8], Option<Duration>)> {
+        let (_, client_id, mut body) = Header::read(frame).ok().filter(|it| it.0.key == ApiKey::Produce)?;
+        let (_, acks, timeout_ms) = (body.string().ok()?, body.i16().ok()?, body.i32().ok()?);
+        let timeout = (acks != 0).then(|| Duration::from_millis(timeout_ms.max(0) as u64));
+        Some((&client_id[..client_id.len().min(table::LONGEST_CLIENT_NAME)], timeout))
     }
 
     /// For a stranger, who must not be able to have records unpacked and checked.

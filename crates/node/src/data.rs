@@ -357,6 +357,17 @@ impl DataPlane {
         self.api.delay(now, connection, request, &mut self.replicas)
     }
 
+    /// See [`Api::delay_of_unread`].
+    pub fn delay_of_unread(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        head: &[u8],
+        bytes: usize,
+    ) -> Duration {
+        self.api.delay_of_unread(now, connection, head, bytes)
+    }
+
     /// See [`api::Api::recompression`].
     pub fn recompression(
         &self,

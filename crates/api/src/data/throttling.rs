@@ -46,13 +46,38 @@ impl ProduceQuota {
         connection: ConnectionId,
         write: &Request,
     ) -> Duration {
+        let timeout = write.handler.write_timeout();
+        Self::hold(now, connections, connection, &write.client_id, timeout, write.frame_bytes())
+    }
+
+    /// See [`crate::Api::delay_of_unread`].
+    pub fn delay_of_unread(
+        now: Moment,
+        connections: &mut Connections,
+        connection: ConnectionId,
+        head: &[u8],
+        bytes: usize,
+    ) -> Duration {
+        Request::head_of_write(head).map_or(Duration::ZERO, |(client_id, timeout)| {
+            Self::hold(now, connections, connection, client_id, timeout, bytes)
+        })
+    }
+
+    fn hold(
+        now: Moment,
+        connections: &mut Connections,
+        connection: ConnectionId,
+        client_id: &[u8],
+        timeout: Option<Duration>,
+        bytes: usize,
+    ) -> Duration {
         if connections.throttles.are_none() {
             return Duration::ZERO;
         }
-        connections.look_up_quotas(connection, write);
-        Self::find(connections, connection, write.handler.write_timeout()).map_or(Duration::ZERO, |quota| {
+        connections.look_up_quotas(connection, client_id);
+        Self::find(connections, connection, timeout).map_or(Duration::ZERO, |quota| {
             let credit = quota.timeout.unwrap_or_default() / 2;
-            connections.throttles.hold(now, &quota.throttle, connection, write.frame_bytes(), credit)
+            connections.throttles.hold(now, &quota.throttle, connection, bytes, credit)
         })
     }
 

@@ -112,6 +112,11 @@ impl<T: Transport> Client<T> {
         Ok(incoming)
     }
 
+    /// See [`Transport::head`].
+    pub fn head(&self) -> Option<(&[u8], usize)> {
+        self.here()?.head()
+    }
+
     /// Only queues the frame.
     pub(super) fn send(&mut self, frame: Frame, threads: &mut impl Threads<T>) {
         match &mut self.place {

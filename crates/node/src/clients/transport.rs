@@ -50,6 +50,10 @@ pub trait Transport {
     fn missing_bytes(&self) -> Option<usize> {
         None
     }
+    /// What has been read of the oldest request, and the length of all of it.
+    fn head(&self) -> Option<(&[u8], usize)> {
+        None
+    }
     fn has_hung_up(&self) -> bool;
     fn is_broken(&self) -> bool;
     fn is_acknowledged(&self) -> bool;

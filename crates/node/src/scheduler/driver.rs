@@ -88,6 +88,10 @@ pub trait Driver<S> {
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
     /// See [`DataPlane::delay`](crate::DataPlane::delay).
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration;
+    /// The same for the request that the socket has begun to read.
+    fn delay_of_unread(&mut self, _: ConnectionId, _: &S) -> Duration {
+        Duration::ZERO
+    }
     /// Does the request's work at once, so that its time is charged to the right tenant.
     fn handle(&mut self, id: ConnectionId, request: Request);
     /// Has the request that went in alone answered at once, with nothing, since its client has hung up.

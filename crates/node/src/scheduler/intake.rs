@@ -4,6 +4,8 @@
 //! takes half of that, a connection needs a *place*, which is the promise of memory for the rest of its request. TCP holds the
 //! others back. Small requests need no place, and nor does a tenant that holds little.
 //!
+//! A write that waits for its quota has no place, and stays unread until its turn. Its tenant's other clients may have no quota.
+//!
 //! Only a client that has stopped amid a request, while others wait for its memory, loses its connection.
 
 use std::cmp::Reverse;
@@ -128,7 +130,7 @@ impl<S: Socket> Scheduler<S> {
         self.leave_place(slot);
     }
 
-    fn leave_place(&mut self, slot: usize) {
+    pub(super) fn leave_place(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
         if mem::take(&mut connection.input.has_place) {
             self.intake.promised -= mem::take(&mut connection.input.promised);
@@ -152,6 +154,12 @@ impl<S: Socket> Scheduler<S> {
         }
         while let Some(slot) = self.queues[Resource::Memory].peek() {
             let (tenant, missing) = (self.connections[slot].tenant, self.connections[slot].missing_bytes());
+            let delay = driver.delay_of_unread(self.connections[slot].id, &self.connections[slot].socket);
+            if now < now + delay {
+                self.dequeue(now, Resource::Memory);
+                self.throttle(slot, now + delay);
+                continue;
+            }
             let kind = usize::from(self.connections[slot].input.is_usual);
             let fits_reserve =
                 self.tenants[tenant].places[kind] == 0 && missing <= self.room_below(RESERVE_UP_TO) / 2;

@@ -437,6 +437,13 @@ impl<S: Socket> Scheduler<S> {
         Some(key)
     }
 
+    /// It gives up its place in the intake, which would otherwise be its tenant's only one for so long.
+    fn throttle(&mut self, slot: usize, until: Moment) {
+        self.leave_place(slot);
+        self.connections[slot].state = State::Throttled { until };
+        self.timers.insert((until, Timer::Connection(slot)));
+    }
+
     /// Takes the connection out of its queue, or cancels its timer.
     fn withdraw(&mut self, slot: usize) {
         let key = self.key(slot);

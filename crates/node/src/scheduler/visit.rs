@@ -141,8 +141,7 @@ impl<S: Socket> Scheduler<S> {
             }
             if now < connection.muted_until {
                 let until = connection.muted_until;
-                connection.state = State::Throttled { until };
-                self.timers.insert((until, Timer::Connection(key.slot)));
+                self.throttle(key.slot, until);
                 return Ok(());
             }
             if connection.awaits_socket() {

@@ -48,6 +48,9 @@ pub trait Plane {
     fn expect(&self, _: ConnectionId) {}
     fn handle(&mut self, now: Now, input: DataInput);
     fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration;
+    fn delay_of_unread(&mut self, _: Moment, _: ConnectionId, _head: &[u8], _bytes: usize) -> Duration {
+        Duration::ZERO
+    }
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
 }
 
@@ -62,6 +65,10 @@ impl Plane for DataPlane {
 
     fn delay(&mut self, now: Moment, id: ConnectionId, request: &Request) -> Duration {
         DataPlane::delay(self, now, id, request)
+    }
+
+    fn delay_of_unread(&mut self, now: Moment, id: ConnectionId, head: &[u8], bytes: usize) -> Duration {
+        DataPlane::delay_of_unread(self, now, id, head, bytes)
     }
 
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression> {
@@ -224,6 +231,12 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
 
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration {
         self.plane.delay(self.now.at, id, request)
+    }
+
+    fn delay_of_unread(&mut self, id: ConnectionId, client: &Client) -> Duration {
+        client
+            .head()
+            .map_or(Duration::ZERO, |(head, bytes)| self.plane.delay_of_unread(self.now.at, id, head, bytes))
     }
 
     fn handle(&mut self, id: ConnectionId, request: Request) {

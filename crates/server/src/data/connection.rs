@@ -132,6 +132,10 @@ impl Transport for Connection {
         self.framed.missing_bytes()
     }
 
+    fn head(&self) -> Option<(&[u8], usize)> {
+        self.framed.head()
+    }
+
     fn has_frame(&self) -> bool {
         self.framed.has_frame()
     }

@@ -56,7 +56,12 @@ impl Framed {
         self.inbox.announced()
     }
 
-    /// How much of it has not.
+    /// What has arrived of the next frame, and its length.
+    pub fn head(&self) -> Option<(&[u8], usize)> {
+        self.inbox.head()
+    }
+
+    /// How much of the next frame has not arrived.
     pub fn missing_bytes(&self) -> Option<usize> {
         Some((super::LENGTH_BYTES + self.announced()?).saturating_sub(self.inbox.len()))
     }

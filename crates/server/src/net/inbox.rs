@@ -38,6 +38,10 @@ impl Inbox {
         self.bytes.get(LENGTH_BYTES..LENGTH_BYTES + self.announced()?)
     }
 
+    pub fn head(&self) -> Option<(&[u8], usize)> {
+        self.bytes.get(LENGTH_BYTES..).zip(self.announced())
+    }
+
     pub fn skip_frame(&mut self) {
         let length = self.peek_frame().expect("a frame was found").len();
         self.bytes.advance(LENGTH_BYTES + length);

@@ -42,6 +42,8 @@ struct Pipe {
     /// What each takes besides, once it goes in.
     handling: Duration,
     is_costly: bool,
+    /// Its quota lets nothing in.
+    is_in_debt: bool,
     is_lent: bool,
     has_hung_up: bool,
     is_broken: bool,
@@ -108,11 +110,13 @@ struct Turn {
     took: Duration,
     /// How many of the requests have been paid for.
     paid: usize,
+    indebted: BTreeSet<ConnectionId>,
 }
 
 impl Turn {
     fn of(scheduler: &mut Scheduler<Pipe>, now: Moment) -> Self {
-        let mut turn = Self::default();
+        let indebted = scheduler.ids().filter(|&id| scheduler.socket(id).unwrap().is_in_debt).collect();
+        let mut turn = Self { indebted, ..Self::default() };
         scheduler.begin_turn(now);
         scheduler.serve(now, &mut turn);
         turn
@@ -148,8 +152,12 @@ impl Driver<Pipe> for Turn {
         None
     }
 
-    fn delay(&mut self, _: ConnectionId, _: &Request) -> Duration {
-        Duration::ZERO
+    fn delay(&mut self, id: ConnectionId, _: &Request) -> Duration {
+        ms(250) * self.indebted.contains(&id).into()
+    }
+
+    fn delay_of_unread(&mut self, _: ConnectionId, pipe: &Pipe) -> Duration {
+        ms(250) * pipe.is_in_debt.into()
     }
 
     fn handle(&mut self, id: ConnectionId, request: Request) {

@@ -98,6 +98,16 @@ fn a_client_that_stalls_loses_its_place_to_the_next() {
     assert_eq!(served(scheduler, ms(1000)).into_iter().filter(|&id| id >= 850).count(), 50);
 }
 
+#[test]
+fn writes_that_wait_for_a_quota_leave_places_to_their_tenants_other_clients() {
+    let (mut scheduler, write) = (crowd(), write_of(1 << 20));
+    (0..900)
+        .for_each(|id| _ = scheduler.update(Moment::START, ConnectionId(id), |pipe| pipe.is_in_debt = true));
+    let pipe = Pipe { unread: vec![write; 5].into(), ..Pipe::default() };
+    scheduler.open(Moment::START, ConnectionId(900), user("crowd"), pipe);
+    assert_eq!(served(scheduler, ms(100)), [900; 5]);
+}
+
 /// Clients that each send one write, by so many bytes in each eighth of a second.
 struct Senders {
     scheduler: Scheduler<Pipe>,
