@@ -2,7 +2,7 @@ use std::task::Poll;
 
 use shoal_base::{Sequence, TopicId};
 use shoal_kafka_codec::ErrorCode;
-use shoal_kafka_codec::messages::FetchRequest;
+use shoal_kafka_codec::messages::{ApiVersionsRequest, FetchRequest};
 use shoal_kafka_codec::messages::fetch_request::ForgottenTopic;
 use shoal_metadata::{Delta, Record, TopicConfig};
 use shoal_records::{BatchBuilder, Codec};
@@ -340,6 +340,18 @@ fn kafka_go_never_gets_only_an_emptied_batch_and_other_clients_still_reach_the_e
     assert_eq!(fetched(&cluster.ask(0, 10, &like_kafka_go(3).with_session_epoch(0))), [(0, 0, vec![3])]);
     write_keyed(&mut cluster, b"d", Some(b"1"));
     assert_eq!(fetched(&cluster.ask(0, 10, &like_kafka_go(3))), [(0, 0, vec![4])]);
+}
+
+/// It would throw an IndexError.
+#[test]
+fn nor_does_an_old_kafka_python() {
+    let (mut cluster, request) = (ending_in_an_emptied_batch(), fetch(&[(0, 3)]).with_max_wait_ms(0));
+    assert_eq!(fetched(&cluster.ask(0, 4, &request)), [(0, 0, vec![])]);
+    let named = cluster.connect(0);
+    cluster.call(named, 3, &ApiVersionsRequest::default().with_client_software_name("sarama".into()));
+    assert_eq!(fetched(&cluster.call(named, 4, &request)), [(0, 0, vec![3])]);
+    write_keyed(&mut cluster, b"d", Some(b"1"));
+    assert_eq!(fetched(&cluster.ask(0, 4, &request)), [(0, 0, vec![4])]);
 }
 
 #[test]

@@ -9,7 +9,7 @@
 mod bookmarks;
 mod budget;
 mod cursor;
-mod kafka_go;
+mod emptied_batches;
 mod kafkajs;
 mod nudge;
 mod racks;
@@ -137,7 +137,8 @@ impl Handler for FetchRequest {
             Ok(session) => {
                 let wait = if self.min_bytes > 0 { self.max_wait_ms.max(0) } else { 0 };
                 let due = now.at + Duration::from_millis(wait as u64);
-                let is_kafka_go = kafka_go::has_sent(&self, to.header.version);
+                let is_named = api.connections.has_named_software(connection);
+                let wants_only_records = emptied_batches::would_upset(&self, to.header.version, is_named);
                 let terms = Terms {
                     budget: Budget::new(self.min_bytes.max(1) as usize, self.max_bytes.max(0) as usize),
                     isolation: isolation_of(self.isolation_level),
@@ -149,7 +150,7 @@ impl Handler for FetchRequest {
                     arrival: replicas.note_arrival(),
                 };
                 let mut poll = Poll::new(to, self.session_epoch > 0, due, terms);
-                poll.wants_only_records = is_kafka_go;
+                poll.wants_only_records = wants_only_records;
                 if are_ends_due {
                     poll.awaits_ends_until = now.at + GRACE_FOR_AN_END;
                 }
