@@ -309,6 +309,7 @@ impl Connections {
         if let Some(connection) = self.open.get_mut(&id).filter(|_| !name.is_empty()) {
             (connection.is_nameless, connection.is_of_sarama) = (false, name == SARAMA);
             connection.is_of_java = name == "apache-kafka-java";
+            connection.gaps.is_of_java = connection.is_of_java;
         }
     }
 

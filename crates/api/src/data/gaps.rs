@@ -8,6 +8,9 @@
 //! name, or were refused for good. It may begin where it is, as in Kafka, once it has shown that it has nothing earlier to
 //! send. A client retries from the earliest batch that it still owes, so it shows that by sending a refused batch again
 //! with no earlier one in between. How soon it does so is of no account.
+//!
+//! Java renumbers its batches after one is refused for good, even those in flight, which can leave a gap that it never fills.
+//! It takes a new epoch only for a gap before its earliest batch. So after such a refusal it is told of each gap at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +38,7 @@ pub(crate) struct Gaps {
     next_sweep: Moment,
     /// The last producer that had a batch refused for good. A client has one at a time.
     has_lost_a_batch: Option<i64>,
+    pub is_of_java: bool,
 }
 
 struct Gap {
@@ -61,7 +65,9 @@ impl Gaps {
                 gap.first_refused = now;
             }
             gap.last_refused = now;
-            if now - gap.first_refused >= LASTING && !self.cannot_fill(replicas, id, batch) {
+            let is_final = now - gap.first_refused >= LASTING
+                || self.is_of_java && self.has_lost_a_batch == Some(batch.producer);
+            if is_final && !self.cannot_fill(replicas, id, batch) {
                 return Refusal::OutOfOrderSequence.into();
             }
         }

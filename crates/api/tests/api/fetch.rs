@@ -2,8 +2,8 @@ use std::task::Poll;
 
 use shoal_base::{Sequence, TopicId};
 use shoal_kafka_codec::ErrorCode;
-use shoal_kafka_codec::messages::{ApiVersionsRequest, FetchRequest};
 use shoal_kafka_codec::messages::fetch_request::ForgottenTopic;
+use shoal_kafka_codec::messages::{ApiVersionsRequest, FetchRequest};
 use shoal_metadata::{Delta, Record, TopicConfig};
 use shoal_records::{BatchBuilder, Codec};
 use shoal_replication::Read;

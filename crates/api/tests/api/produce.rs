@@ -1,6 +1,8 @@
 use shoal_base::{NewBatch, Sequence};
 use shoal_kafka_codec::ErrorCode;
-use shoal_kafka_codec::messages::{InitProducerIdRequest, ProduceRequest, ProduceResponse, TransactionalId};
+use shoal_kafka_codec::messages::{
+    ApiVersionsRequest, InitProducerIdRequest, ProduceRequest, ProduceResponse, TransactionalId,
+};
 use shoal_metadata::{Operation, Record, Registration, ResourceKind, Settings};
 use shoal_records::Codec;
 
@@ -142,6 +144,28 @@ fn a_producer_that_has_outlived_its_topic_goes_on_in_the_next_from_its_earliest_
         let outcomes = [3, 2, 3, 5].map(|number| write_numbered(&mut cluster, client, number));
         assert_eq!(outcomes, [gap, (0, 0), (0, 1), gap]);
         assert_ne!(write_numbered(&mut cluster, client, 1).0, 0, "nothing is stored behind a later batch");
+    }
+}
+
+#[test]
+fn java_is_told_of_a_gap_at_once_after_a_batch_was_refused_for_good() {
+    use ErrorCode::{MessageTooLarge, OutOfOrderSequenceNumber, RequestTimedOut};
+    for (software, told) in [("apache-kafka-java", OutOfOrderSequenceNumber), ("librdkafka", RequestTimedOut)]
+    {
+        let mut cluster = Cluster::new(1);
+        let client = cluster.connect(0);
+        cluster.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
+        let codes =
+            [(0, 0, 5), (0, 2, 5), (0, 1, 2 << 20), (1, 1, 5), (2, 0, 5)].map(|(epoch, first, bytes)| {
+                let batch = batch(
+                    &[1],
+                    bytes,
+                    Codec::None,
+                    Some(Sequence { producer: 1, epoch, first, last: first }),
+                );
+                outcomes(&cluster.call(client, 9, &produce(&[(0, &batch)])))[0].0
+            });
+        assert_eq!(codes, [0, RequestTimedOut.code(), MessageTooLarge.code(), told.code(), 0]);
     }
 }
 
