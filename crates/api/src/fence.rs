@@ -9,9 +9,12 @@
 //! last answer was given after the change, its acknowledgement does as well. No clock has a part in this.
 //!
 //! A socket can also outlive its client's interest, as a proxy's does, or that of librdkafka's admin client. So a *grave* change, which
-//! destroys or grants, is refused if it ends a silence in which it was overtaken. So is any change or commit, if its client was out of
-//! reach in that silence. Only there do durations count, and a wrong
-//! one costs an innocent client a wait or a retry. `journal/late-requests.md` has the designs that lost.
+//! destroys or grants, is refused if another connection has decided its subject since this one opened. A client that awaits a
+//! handshake writes its request after the opening, so only what was decided before that is surely older than the request.
+//! Any other change or commit is refused if its client was out of reach while it was overtaken. Only there do durations count.
+//!
+//! A refused change ends its connection, and with that the requests behind it. `journal/late-requests.md` and
+//! `journal/fence-by-opening.md` have the designs that lost.
 
 use std::time::Duration;
 
@@ -62,19 +65,17 @@ pub(crate) struct Fence {
     quiet_since: Point,
     /// See [`Sender::queued`].
     queued: Tick,
-    /// When the last long silence began and ended, until a change is refused. What was stuck behind the request that ended it comes soon after.
+    /// When the last long silence began and ended. What was stuck behind the request that ended it comes soon after.
     long_silence: Option<(Point, Moment)>,
     /// Its client was out of reach in that silence.
     was_out_of_reach: bool,
     /// Whether the next request has arrived, or may have.
     has_next: bool,
     /// Whether more requests lay behind the last one when it went in.
-    pub has_backlog: bool,
+    has_backlog: bool,
     last_key: Option<ApiKey>,
     /// A checksum of the client id of its last DeleteTopics.
     pub deleter: u32,
-    /// Whether a change of the last request was refused, since it may have been given up.
-    pub has_refused: bool,
     pub probe: Option<Probe>,
     /// An answer has only one first byte.
     has_spent_byte: bool,
@@ -97,7 +98,6 @@ impl Fence {
             has_backlog: false,
             last_key: None,
             deleter: 0,
-            has_refused: false,
             probe: None,
             has_spent_byte: false,
         }
@@ -128,7 +128,7 @@ impl Fence {
             self.queued = now.tick;
         }
         (self.last, self.has_next) = (now, request.is_followed);
-        (self.has_spent_byte, self.has_refused) = (false, false);
+        self.has_spent_byte = false;
         if key == ApiKey::DeleteTopics {
             self.deleter = crc32c(&request.client_id);
         }
@@ -156,17 +156,15 @@ impl Fence {
         is_due.then_some(Probe { shows: self.opened, sends_first_byte, ends_after: self.last.at })
     }
 
-    /// The index after which the controller is to fence its request. The probe of one request says nothing of those that were stuck behind it.
+    /// The index after which the controller is to fence its request at first. Only a probe lets it go again with a later one.
     pub fn present_at(&self) -> u64 {
-        self.recent_silence().map_or(self.present.index, |began| began.index.min(self.present.index))
+        self.present.index.min(self.opened.index)
     }
 
-    fn recent_silence(&self) -> Option<Point> {
-        self.long_silence.filter(|&(_, ended)| self.waits_since.at < ended + YOUTH).map(|(began, _)| began)
-    }
-
+    /// The beginning of a silence in which its client was out of reach, if the last request may have been stuck in that.
     fn recent_outage(&self) -> Option<Point> {
-        self.recent_silence().filter(|_| self.was_out_of_reach)
+        let is_recent = |ended| self.was_out_of_reach && self.waits_since.at < ended + YOUTH;
+        self.long_silence.filter(|&(_, ended)| is_recent(ended)).map(|(began, _)| began)
     }
 
     /// Every decision after this index was made after its last request had been sent, if that had a read index.
@@ -180,18 +178,16 @@ impl Fence {
     }
 
     /// What to do about a step that the controller has fenced. `None` means that it is refused.
-    pub fn probe_for_change(&mut self, now: Moment, fenced: &Fenced) -> Option<Probe> {
+    pub fn probe_for_change(&self, now: Moment, fenced: &Fenced) -> Option<Probe> {
         let heard_by = |index| if index <= self.last.index { self.last.at } else { now };
         let precedes = |since: Point, index| since.index < index && heard_by(index) - since.at >= YOUTH;
         let needs_new_byte = self.previous.index.max(self.present.index) < fenced.index;
-        let may_be_of = self.recent_silence().unwrap_or(self.quiet_since);
-        if precedes(self.waits_since, fenced.index) && self.present.index < fenced.index
-            || precedes(may_be_of, fenced.grave_index)
+        if self.opened.index < fenced.grave_index
+            || precedes(self.waits_since, fenced.index) && self.present.index < fenced.index
             || self.recent_outage().is_some_and(|began| precedes(began, fenced.index))
             || needs_new_byte && self.has_spent_byte
         {
             mark!("api: a fenced change is refused");
-            (self.long_silence, self.has_refused) = (None, true);
             return None;
         }
         mark!("api: a fenced change waits for its client");

@@ -253,9 +253,6 @@ impl Api {
             && let point = self.point(now.at)
             && let Some(fence) = self.connections.fence(connection)
         {
-            if fence.has_refused && request.was_sent_ahead {
-                return self.connections.close(to, "the requests behind a fenced one may be as old");
-            }
             probe = fence.begin(point, &request);
             self.repeated_deletions.handle_next_request(connection);
             self.groups.sender = fence.sender(connection);

@@ -91,7 +91,7 @@ impl Client {
                 if doubt {
                     self.locate(target).await?;
                 }
-                read(self.attempt(target, request, &mut was_sent).await?)
+                read(self.attempt(target, request, &mut was_sent).await?).inspect_err(|it| self.heed(it))
             };
             match attempt.await {
                 Err(error) if may_repeat(&error, was_sent) && Instant::now() < give_up => {
@@ -102,6 +102,14 @@ impl Client {
                 outcome => return outcome,
             }
             sleep(self.config().retry_backoff).await;
+        }
+    }
+
+    /// A broker that fences a change says NOT_CONTROLLER and hangs up. It would fence it over any other connection that is as old.
+    fn heed(&self, error: &Error) {
+        if error.code() == Some(kafka_protocol::ResponseError::NotController) {
+            self.0.idle.lock().unwrap().clear();
+            *self.0.informants.lock().unwrap() = Default::default();
         }
     }
 

@@ -17,7 +17,7 @@ use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
-use crate::fence::{CHANGE_AWAITS_CLOSE, Probe};
+use crate::fence::Probe;
 use crate::security::{AuditProgress, Rights, audit};
 use crate::{ConnectionId, Output, topics};
 
@@ -287,23 +287,15 @@ impl ForwardedRequests {
         }
     }
 
-    /// Probes the client for the forwarded request's fenced steps, or else lets their refusals stand. Those wait a moment, so that
-    /// what was stuck behind the request does not pass for its retry.
+    /// Probes the client for the forwarded request's fenced steps, or else lets their refusals stand.
     fn review_fenced(&mut self, now: Moment, connection: ConnectionId, connections: &mut Connections) {
-        if connections.fence(connection).is_none_or(|fence| fence.has_refused) {
-            return self.answered.push(connection);
-        }
         let fenced = self.forwarded_requests[&connection].fenced.iter();
         let probes: Option<Vec<_>> = connections
             .fence(connection)
             .and_then(|fence| fenced.map(|(_, step)| fence.probe_for_change(now, step)).collect());
         match probes.into_iter().flatten().reduce(Probe::and) {
             Some(probe) => connections.probe(connection, probe),
-            None => {
-                let refused = self.forwarded_requests.get_mut(&connection).expect("it has just been read");
-                (refused.unanswered, refused.held_until) = (1, now + CHANGE_AWAITS_CLOSE);
-                self.holds.set(refused.held_until, connection);
-            }
+            None => self.answered.push(connection),
         }
     }
 
@@ -399,9 +391,7 @@ impl ForwardedRequests {
             };
             connections.cancel_probe(connection);
             (forwarded_request.finish)(image, outcomes, connections);
-            if !forwarded_request.fenced.is_empty()
-                && connections.fence(connection).is_some_and(|it| it.has_backlog)
-            {
+            if !forwarded_request.fenced.is_empty() {
                 connections.hang_up(connection, "the requests behind a fenced one may be as old");
             }
         }

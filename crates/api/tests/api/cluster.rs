@@ -26,6 +26,8 @@ pub struct Cluster {
     /// While set, nothing passes between brokers.
     pub silent: bool,
     pub asked: VecDeque<(u64, Admin)>,
+    /// What each of those that had a fencing token said of its client's presence.
+    pub presences: Vec<u64>,
     pub password_checks: VecDeque<PasswordCheck>,
     pub closed: Vec<ConnectionId>,
     /// What control planes would have carried.
@@ -106,6 +108,7 @@ impl Cluster {
             password_checks,
             closed,
             gone: Vec::new(),
+            presences: Vec::new(),
             inquiries: Vec::new(),
             first_bytes: 0,
             in_flight,
@@ -230,7 +233,10 @@ impl Cluster {
                 }
                 Output::Welcome(..) | Output::Mute(..) => {}
                 Output::CheckPassword(check) => self.password_checks.push_back(check),
-                Output::Admin { token, admin, .. } => self.asked.push_back((token, admin)),
+                Output::Admin { token, admin, fencing_token } => {
+                    self.presences.extend(fencing_token.map(|it| it.present_at));
+                    self.asked.push_back((token, admin));
+                }
                 Output::Ask(_) | Output::Excuse(_) => {}
             }
         }

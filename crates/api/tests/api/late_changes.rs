@@ -47,31 +47,49 @@ fn goes_again(cluster: &mut Cluster, client: Client, is_grave: bool) -> bool {
 }
 
 #[test]
-fn an_overtaken_change_that_destroys_is_refused_once_even_behind_a_harmless_one() {
-    for is_behind in [false, true] {
-        let (mut cluster, client) = overtaken();
-        assert!(!is_behind || passes(&mut cluster, client, false));
-        assert_eq!([(); 2].map(|()| passes(&mut cluster, client, true)), [false, true]);
+fn a_change_that_destroys_is_refused_over_any_connection_that_is_older_than_the_decision() {
+    let read = |cluster: &mut Cluster, client| _ = cluster.call(client, 0, &ApiVersionsRequest::default());
+    let harmless = |cluster: &mut Cluster, client| assert!(passes(cluster, client, false));
+    for before in [|_: &mut Cluster, _| {}, read, harmless] {
+        for pause_ms in [0, 2000, 600_000] {
+            let (mut cluster, client) = overtaken();
+            before(&mut cluster, client);
+            cluster.wait(pause_ms);
+            before(&mut cluster, client);
+            assert!(!passes(&mut cluster, client, true));
+            let younger = cluster.connect(0);
+            assert!(passes(&mut cluster, younger, true));
+        }
     }
 }
 
 #[test]
-fn so_is_a_harmless_one_if_its_client_was_out_of_reach() {
+fn the_controller_is_told_of_no_presence_after_the_opening_until_it_has_judged_the_change() {
+    let mut cluster = Cluster::new(1);
+    let (client, opened) = (cluster.connect(0), cluster.image.index);
+    cluster.configure("retention.ms", "-1");
+    for _ in 0..2 {
+        assert!(passes(&mut cluster, client, false));
+        assert_eq!(std::mem::take(&mut cluster.presences), [opened, opened + 1]);
+    }
+}
+
+#[test]
+fn a_harmless_one_is_refused_if_its_client_was_out_of_reach() {
     let (mut cluster, client) = overtaken();
     let mut stuck = shoal_api::Request::parse(frame_of(&change(), 2)).unwrap();
     stuck.follows_outage = true;
     cluster.submit(client, stuck);
     assert!(!goes_again(&mut cluster, client, false));
-    assert!(passes(&mut cluster, client, false));
+    let next = cluster.connect(0);
+    assert!(passes(&mut cluster, next, false));
 }
 
 #[test]
 fn what_was_stuck_behind_a_refused_change_does_not_pass_for_its_retry() {
     let (mut cluster, client) = overtaken();
     assert!(!passes(&mut cluster, client, true));
-    let mut stuck = shoal_api::Request::parse(frame_of(&change(), 2)).unwrap();
-    stuck.was_sent_ahead = true;
-    cluster.submit(client, stuck);
+    cluster.send(client, 2, &change());
     assert_eq!((cluster.asked.len(), cluster.closed), (0, vec![client.id]));
 }
 
