@@ -69,8 +69,6 @@ pub enum Shown {
     /// Its producer looks like one that takes back the sequence of a send that has failed, even if its batch was stored.
     /// That is a guess, and never shows that a batch is new.
     WindsBack {
-        /// This connection's last batch here began with the same sequence and was stored, but its request failed for good.
-        has_given_up: bool,
         /// It is in its connection's first request, so it may be a retry whose records have been dealt out anew.
         is_first: bool,
     },

@@ -36,10 +36,6 @@ impl GivenUp {
         }
     }
 
-    pub fn has(&self, id: PartitionId, producer: i64) -> bool {
-        self.0.contains_key(&(id, producer))
-    }
-
     pub fn is_replaced_by(&self, id: PartitionId, batch: Sequence, first_record: u32) -> bool {
         self.0.get(&(id, batch.producer)).is_some_and(|it| {
             (batch.epoch, batch.first) == (it.epoch, it.first) && first_record != it.first_record

@@ -168,12 +168,8 @@ impl Produce {
         if !self.may_be_split || api.connections.is_of_sarama(connection) {
             return;
         }
-        for entry in &mut self.entries {
-            let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
-            if let Some((id, batch)) = id.ok().zip(entry.sequence) {
-                entry.guessed = api.split_sends.note_batch(connection, id, batch);
-            }
-        }
+        let shown = api.split_sends.shown(connection);
+        self.entries.iter_mut().for_each(|entry| entry.guessed = shown);
     }
 
     fn refuse_as_misdirected(&mut self) {
@@ -454,11 +450,8 @@ impl Entry {
             Some(log) => writers.shown(id, sequence, to.connection, log),
             None => Shown::None,
         };
-        let given_up = connections.given_up(to.connection).filter(|it| it.has(id, sequence.producer));
-        if given_up.is_some() {
-            replicas.handle_delivered_refusal(now, id, sequence.producer);
-        }
-        let given_up = given_up.filter(|it| it.is_replaced_by(id, sequence, first_record));
+        let given_up =
+            connections.given_up(to.connection).filter(|it| it.is_replaced_by(id, sequence, first_record));
         let shown = match shown {
             Shown::None if given_up.is_some() => Shown::Replacement,
             Shown::None => self.guessed,
@@ -536,7 +529,7 @@ impl Api {
         }
         // As a replacement, a wound-back batch of another length would be out of order, and its retry would lose records.
         if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome)
-            && !matches!(guessed, Shown::WindsBack { is_first: true, .. })
+            && *guessed != (Shown::WindsBack { is_first: true })
         {
             let given_up = self.connections.given_up(waiting.to.connection);
             given_up.into_iter().for_each(|it| it.note(id, batch, first_record));
@@ -647,10 +640,6 @@ impl Produce {
                 let note = |log| api.participant.writers.note_failure(id, batch, to.connection, log);
                 replicas.log(id).into_iter().for_each(note);
             }
-        }
-        if self.may_be_split && refused > 0 && errors().all(|it| !it.is_retriable()) {
-            let stored = self.entries.iter().filter(|it| it.error().is_none());
-            api.split_sends.note_failure(to.connection, stored.filter_map(|it| it.id.zip(it.sequence)));
         }
         let connections = &mut api.connections;
         if refused > 0 && !self.note_owed(&to, connections) {

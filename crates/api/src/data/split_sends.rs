@@ -15,7 +15,7 @@ use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHasher};
-use shoal_base::{BatchHeader, Frame, LeaderEpoch, Moment, PartitionId, ProducerEpoch, Sequence, TopicId};
+use shoal_base::{BatchHeader, Frame, LeaderEpoch, Moment, ProducerEpoch, TopicId};
 use shoal_metadata::{Delta, Image, Topic};
 use shoal_replication::{Replicas, Shown};
 
@@ -31,8 +31,6 @@ const DEFAULT_METADATA_AGE: Duration = Duration::from_mins(5);
 const REFUSAL_WAITS: Duration = Duration::from_millis(300);
 /// In a row. An old leader that does not hang up leaves the client no other way to new metadata than a retry.
 const MOST_REFUSALS: u8 = 3;
-/// Of one connection. Further batches are awaited, as if their answers had been lost.
-const MOST_GIVEN_UP: usize = 1024;
 
 /// Other clients give no epoch where they give no id. An idempotent one may be taken for it, but only if its version of
 /// Metadata agrees too does it meet more than a hang-up.
@@ -66,8 +64,6 @@ struct Sender {
     refusals: u8,
     /// Since its first to several partitions, and with that one.
     writes: u8,
-    /// Its last batch for a partition, if that was stored in a request that failed for good.
-    given_up: FxHashMap<PartitionId, Sequence>,
 }
 
 struct Leaders {
@@ -98,7 +94,6 @@ impl SplitSends {
                 has_written: true,
                 refusals: 0,
                 writes: 0,
-                given_up: FxHashMap::default(),
             });
         }
         self.senders
@@ -107,24 +102,9 @@ impl SplitSends {
             .is_some()
     }
 
-    /// These batches are stored, but their request has failed for good.
-    pub(super) fn note_failure(
-        &mut self,
-        connection: ConnectionId,
-        stored: impl Iterator<Item = (PartitionId, Sequence)>,
-    ) {
-        if let Some(Sender { given_up, .. }) = self.senders.get_mut(&connection) {
-            given_up.extend(stored.take(MOST_GIVEN_UP - given_up.len()));
-        }
-    }
-
-    /// Takes each batch of a connection that splits sends.
-    pub(super) fn note_batch(&mut self, connection: ConnectionId, id: PartitionId, batch: Sequence) -> Shown {
-        let last = self.senders.get_mut(&connection).and_then(|it| it.given_up.remove(&id));
-        Shown::WindsBack {
-            is_first: self.senders.get(&connection).is_some_and(|it| it.writes == 1),
-            has_given_up: last.is_some_and(|it| Sequence { last: batch.last, ..it } == batch),
-        }
+    /// Of the batches in the last write of a connection that splits sends.
+    pub(super) fn shown(&self, connection: ConnectionId) -> Shown {
+        Shown::WindsBack { is_first: self.senders.get(&connection).is_some_and(|it| it.writes == 1) }
     }
 
     /// When a leader of the topic may last have moved.

@@ -124,41 +124,17 @@ fn retry_after_the_deletion(before: &[(&str, &str)], after: &[(&str, &str)]) {
     assert_eq!(outcomes, [Ok(0), Err(ErrorCode::UnknownServerError.code())], "only the retry is recognised");
 }
 
+/// KafkaJS can give a retry a new sequence, and then nothing tells it from a new send of an equal record.
+/// See `journal/bugs/concurrent-kafkajs-stores-twice.md`.
 #[test]
-fn an_overtaken_batch_that_comes_again_under_a_later_sequence_is_refused_once() {
+fn an_equal_batch_under_a_later_sequence_is_stored() {
     let mut cluster = Cluster::new(1);
     let client = cluster.connect(0);
-    let sent = [(0, "a"), (0, "b"), (2, "c"), (4, "a"), (4, "d"), (6, "a")];
+    let sent = [(0, "a"), (0, "b"), (2, "a")];
     assert_eq!(
         sent.map(|(first, value)| write_over(&mut cluster, client, &pair(first, value, 1, Codec::None))),
-        [Ok(0), Ok(2), Ok(4), Err(ErrorCode::UnknownServerError.code()), Ok(6), Ok(8)]
+        [Ok(0), Ok(2), Ok(4)]
     );
-}
-
-#[test]
-fn an_overtaken_batch_is_refused_again_if_its_refusal_may_have_been_lost() {
-    let (mut cluster, refused) = (Cluster::new(1), Err(ErrorCode::UnknownServerError.code()));
-    let sent = [(0, "a"), (0, "b"), (2, "a"), (2, "a"), (2, "c"), (4, "a")];
-    assert_eq!(
-        sent.map(|(first, value)| write(&mut cluster, 0, &pair(first, value, 1, Codec::None))),
-        [Ok(0), Ok(2), refused, refused, Ok(4), refused]
-    );
-    let (client, again) = (cluster.connect(0), pair(4, "a", 1, Codec::None));
-    assert_eq!(write_over(&mut cluster, client, &again), refused);
-    cluster.wait(30_000);
-    assert_eq!(write_over(&mut cluster, client, &again), refused, "it may have timed out");
-    assert_eq!(write_over(&mut cluster, client, &again), Ok(6), "its application may send it anew");
-}
-
-/// A known bug: `journal/bugs/concurrent-kafkajs-stores-twice.md`.
-#[test]
-#[should_panic(expected = "it is stored twice")]
-fn the_next_leader_refuses_an_overtaken_batch_too() {
-    let mut cluster = Cluster::new(1);
-    assert_eq!(["a", "b"].map(|it| write(&mut cluster, 0, &pair(0, it, 1, Codec::None))), [Ok(0), Ok(2)]);
-    cluster.elect(0, 1);
-    cluster.wait(200);
-    assert!(write(&mut cluster, 1, &pair(2, "a", 1, Codec::None)).is_err(), "it is stored twice");
 }
 
 #[test]

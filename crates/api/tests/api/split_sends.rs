@@ -199,29 +199,3 @@ fn a_retry_that_is_dealt_out_anew_fails_for_good_and_the_next_send_is_stored() {
         assert_eq!(write_batches(&mut cluster, clients[client], batches).unwrap(), answers);
     }
 }
-
-#[test]
-fn the_refusal_of_one_part_leads_to_none_of_the_others() {
-    let mut cluster = Cluster::new(2);
-    let client = cluster.connect(0);
-    for (sent, offsets) in [
-        ([(0, "a"), (0, "v")], [0, 0]),
-        ([(0, "b"), (0, "w")], [1, 1]),
-        ([(1, "a"), (1, "x")], [-1, 2]),
-        ([(1, "c"), (1, "y")], [2, 3]),
-        ([(2, "d"), (2, "x")], [3, 4]),
-    ] {
-        assert_eq!(offsets_of(&mut cluster, client, sent.map(|(first, it)| letters(first, it))), offsets);
-    }
-}
-
-#[test]
-fn an_overtaken_batch_of_a_split_send_is_not_stored_again() {
-    let mut cluster = Cluster::new(2);
-    let client = cluster.connect(0);
-    let offsets = [(0, 5), (0, 6), (1, 5)].map(|(first, size)| {
-        let sequence = Sequence { producer: 5, epoch: 0, first, last: first };
-        write_sized(&mut cluster, client, &[0, 1], sequence, size).unwrap()[0].1
-    });
-    assert_ne!(offsets, [0, 1, 2], "it is stored twice");
-}

@@ -15,7 +15,6 @@ mod generations;
 mod in_sync;
 mod markers;
 mod matching;
-mod overtaken;
 mod prefix;
 mod progress;
 mod proposer;

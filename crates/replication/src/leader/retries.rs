@@ -22,8 +22,8 @@
 //! A batch is *apart* if it begins as the last one did, and is seen to share no record with any that it overlaps. Sarama
 //! can look like KafkaJS, and cuts its batches anew for a retry.
 //!
-//! What would be new is `Unknowable` if it repeats an [overtaken](super::overtaken) batch, until that refusal has got through.
-//! So is one that is wound back in its connection's first request: KafkaJS deals out records without keys anew for a retry.
+//! What would be new is `Unknowable` if it is wound back in its connection's first request, since KafkaJS deals out records
+//! without keys anew for a retry.
 //!
 //! Nearly every retry is its original byte for byte, which the checksum shows. Some clients date a retry anew, so if the
 //! checksums differ, the original is read and the records are compared. A write that is no retry pays for none of this.
@@ -33,7 +33,7 @@ use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 
-use shoal_base::{Batch, BrokerId, Moment, NewBatch, Offset, PartitionId, Sequence, Version};
+use shoal_base::{Batch, BrokerId, NewBatch, Offset, PartitionId, Sequence, Version};
 use shoal_records::{Likeness, RecordError, has_same_bytes, likeness, may_share_a_record};
 use shoal_storage::{Lookup, Original, SequenceCheck};
 
@@ -64,10 +64,12 @@ impl Leader {
         waiter: Waiter,
     ) -> Result<(), Refusal> {
         let mut check = self.decide(cx, &batch, shown)?;
-        if let Some((decided, sequence)) = check.zip(batch.header().sequence())
+        if check == Some(SequenceCheck::Next)
+            && shown == (Shown::WindsBack { is_first: true })
             && !batch.header().is_transactional()
+            && batch.header().sequence().is_some_and(|it| cx.log(self.id).begins_as_last(it))
         {
-            check = self.heed_overtaken(cx, &batch, shown, sequence, decided)?;
+            check = Some(SequenceCheck::Unknowable);
         }
         // After an error that it retries, librdkafka takes the next batch's success for this one's too.
         if check != Some(SequenceCheck::Reused) {
@@ -79,52 +81,6 @@ impl Leader {
         self.writes.doubted.push(Doubted { batch, shown, waiter, since: cx.now.at });
         self.watch(cx);
         Ok(())
-    }
-
-    pub fn handle_delivered_refusal(&mut self, now: Moment, producer: i64) {
-        self.writes.overtaken.iter_mut().for_each(|it| it.settle_last_refused(now, producer));
-    }
-
-    /// `None` while an original is read from the disk.
-    fn heed_overtaken(
-        &mut self,
-        cx: &mut Context,
-        batch: &NewBatch,
-        shown: Shown,
-        sequence: Sequence,
-        check: SequenceCheck,
-    ) -> Result<Option<SequenceCheck>, Refusal> {
-        let (now, log, producer) = (cx.now.at, cx.log(self.id), sequence.producer);
-        let is_new = check == SequenceCheck::Next;
-        if is_new && matches!(shown, Shown::WindsBack { is_first: true, .. }) && log.begins_as_last(sequence)
-        {
-            return Ok(Some(SequenceCheck::Unknowable));
-        }
-        // Or else each refusal of one part of a request would have its other parts awaited, and perhaps refused in turn.
-        let is_awaited = !matches!(shown, Shown::WindsBack { has_given_up: true, .. });
-        if is_new && is_awaited && log.check_sequence(sequence) != SequenceCheck::Next {
-            self.writes.overtaken.get_or_insert_default().note(
-                now,
-                producer,
-                log.last_at_each_leader(sequence),
-            );
-        }
-        let Some(overtaken) = &mut self.writes.overtaken else { return Ok(Some(check)) };
-        if let SequenceCheck::Duplicate { base_offset, .. } = check {
-            overtaken.settle(producer, base_offset);
-        }
-        let fits = |it: &Original| it.end_offset - it.base_offset <= batch.header().record_count().into();
-        for original in Vec::from_iter(overtaken.of(now, producer).filter(|it| is_new && fits(it))) {
-            let Poll::Ready(stored) = read(cx, self.id, &original) else { return Ok(None) };
-            let likeness = stored.map(|stored| compare(cx, batch, &stored)).transpose()?.flatten();
-            // One that has been deleted or compacted is too old to be awaited.
-            if likeness.is_some_and(|it| it < Likeness::OtherHeaders) {
-                cx.may_take(self.id, batch.len())?;
-                overtaken.note_refusal(now, producer, original.base_offset);
-                return Ok(Some(SequenceCheck::Unknowable));
-            }
-        }
-        Ok(Some(check))
     }
 
     /// `None` while an original is read from the disk.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use shoal_base::{Moment, NewBatch, Offset};
 
-use super::overtaken::Overtaken;
 use super::write_stall::WriteStall;
 use crate::context::Context;
 use crate::notice::{Notice, Refusal, Shown, Waiter, Written};
@@ -17,7 +16,6 @@ pub struct Writes {
     /// In the order of their ends, all above `acknowledged`.
     waiting: VecDeque<Waiting>,
     pub doubted: Vec<Doubted>,
-    pub overtaken: Option<Box<Overtaken>>,
     /// No later epoch had begun by this round of the read barrier, since a write that was taken then has been committed.
     pub confirmed_round: u64,
     /// Writes have waited too long, and new ones are refused until that changes.

@@ -59,13 +59,6 @@ impl Replicas {
         leader.append(cx, batch, shown, waiter)
     }
 
-    /// The producer writes again over a connection on which it has been given [`Refusal::EvictedProducer`].
-    pub fn handle_delivered_refusal(&mut self, now: Now, id: PartitionId, producer: i64) {
-        if let Ok((leader, _)) = self.leader(now, id) {
-            leader.handle_delivered_refusal(now.at, producer);
-        }
-    }
-
     /// As [`Self::append`]. Whether the log has the marker already is for the caller to find out.
     pub fn append_marker(
         &mut self,

@@ -252,11 +252,6 @@ impl Log {
         self.state.producers.check(sequence)
     }
 
-    /// The last batch that each recent leader took from its producer in its epoch, newest first.
-    pub fn last_at_each_leader(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
-        self.state.producers.last_at_each_leader(sequence)
-    }
-
     /// The remembered batches of its producer and epoch that have its first sequence or a later one, newest first.
     pub fn reaching(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
         self.state.producers.reaching(sequence)

@@ -418,14 +418,6 @@ impl Producers {
         self.awaited_in_epoch(sequence).filter(move |it| it.reaches(sequence.first)).map(Sent::original)
     }
 
-    pub fn last_at_each_leader(&self, sequence: Sequence) -> impl Iterator<Item = Original> {
-        let mut later = None;
-        let last = self
-            .awaited_in_epoch(sequence)
-            .filter(move |it| later.replace(it.leader_epoch) != Some(it.leader_epoch));
-        last.map(Sent::original)
-    }
-
     fn awaited_in_epoch(&self, Sequence { producer, epoch, .. }: Sequence) -> impl Iterator<Item = &Sent> {
         self.known.get(producer).into_iter().flat_map(Producer::awaited).filter(move |it| it.epoch == epoch)
     }
