@@ -46,6 +46,11 @@ pub(crate) trait Handler: Guarded + Send {
         false
     }
 
+    /// Whether it is a write with the bytes that KafkaJS would send.
+    fn may_be_of_kafkajs(&self) -> bool {
+        false
+    }
+
     fn as_produce(&mut self) -> Option<&mut Produce> {
         None
     }

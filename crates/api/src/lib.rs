@@ -49,7 +49,8 @@ use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed, RepeatedDeletions};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
 use crate::data::{
-    Fetches, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends,
+    Fetches, KafkajsWarnings, Lookups, Markers, Pace, Participant, ProduceQuota, Produces, Recompressing,
+    SplitSends,
 };
 use crate::fence::{Point, Probe};
 use crate::groups::{Arrivals, Groups, PastEnds, Referrals, Unlogged};
@@ -129,6 +130,7 @@ pub struct Api {
     lease: Lease,
     produces: Produces,
     split_sends: SplitSends,
+    kafkajs_warnings: KafkajsWarnings,
     participant: Participant,
     pace: Pace,
     fetches: Fetches,
@@ -169,6 +171,7 @@ impl Api {
             lease: Lease::default(),
             produces: Produces::default(),
             split_sends: SplitSends::default(),
+            kafkajs_warnings: KafkajsWarnings::default(),
             participant: Participant::new(seed),
             pace: Pace::default(),
             fetches: Fetches::new(seed),
@@ -248,6 +251,12 @@ impl Api {
     ) {
         let read_index = self.gate.leave(connection, replicas);
         let Some(to) = self.connections.admit(connection, &request, read_index) else { return };
+        if request.handler.may_be_of_kafkajs()
+            && !self.connections.has_named_software(connection)
+            && !self.connections.is_of_sarama(connection)
+        {
+            self.kafkajs_warnings.warn_of(&request.client_id);
+        }
         let mut probe = None;
         if !request.pipelines()
             && let point = self.point(now.at)

@@ -57,6 +57,8 @@ pub(crate) struct Produce {
     transactional_id: Option<Box<str>>,
     acks: i16,
     timeout: Duration,
+    /// By its bytes.
+    may_be_of_kafkajs: bool,
     /// Whether it may be part of a [split send](super::split_sends): first by its bytes, and then by its connection too.
     may_be_split: bool,
     /// Of the whole request, which is what a quota counts.
@@ -104,6 +106,7 @@ impl Produce {
             transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
+            may_be_of_kafkajs: false,
             may_be_split: false,
             bytes: frame.len(),
             quota: None,
@@ -134,9 +137,8 @@ impl Produce {
                 let stage = stage.unwrap_or_else(Stage::Failed);
                 let batch = if let Stage::Checked(it) = &stage { Some(it.batch.header()) } else { None };
                 let sequence = batch.and_then(BatchHeader::sequence);
-                request.may_be_split |= acks != 0
-                    && transactional_id.is_none()
-                    && batch.is_some_and(|it| may_be_of_kafkajs(header.version, request.timeout, it));
+                request.may_be_of_kafkajs |=
+                    batch.is_some_and(|it| may_be_of_kafkajs(header.version, request.timeout, it));
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -151,6 +153,7 @@ impl Produce {
             body.skip_tags()?;
         }
         body.skip_tags()?;
+        request.may_be_split = request.may_be_of_kafkajs && acks != 0 && transactional_id.is_none();
         Ok(Decoded { memory: request.entries.len() * ENTRY_BYTES, message: request })
     }
 
@@ -278,6 +281,10 @@ impl Handler for Produce {
 
     fn write_timeout(&self) -> Option<Duration> {
         (self.acks != 0).then_some(self.timeout)
+    }
+
+    fn may_be_of_kafkajs(&self) -> bool {
+        self.may_be_of_kafkajs
     }
 
     fn as_produce(&mut self) -> Option<&mut Produce> {
