@@ -62,7 +62,7 @@ use crate::transactions::{OffsetPermits, Passage, Transactions};
 pub use connections::{ConnectionId, Origin};
 pub use data::{GAP_MESSAGE, Recompression};
 pub use failure::EVICTED_MESSAGE;
-pub use request::Request;
+pub use request::{Expected, Request};
 pub use security::{AuditProgress, CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_kafka_codec::Malformed;
 pub use table::supported_versions;
@@ -75,7 +75,7 @@ const NOTICES_AHEAD: usize = 32;
 
 #[derive(Debug)]
 pub enum Output {
-    /// One for each request, in the order of the requests. An empty frame is not to be sent.
+    /// One for each request, in the order of the requests. [Silence](Frame::is_silence) is not to be sent.
     Reply(ConnectionId, Frame),
     /// It has logged in as this user. This comes before the reply that tells it so.
     Welcome(ConnectionId, String),

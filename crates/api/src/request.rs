@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_base::prefetch_value;
-use shoal_kafka_codec::messages::ApiKey;
+use shoal_kafka_codec::messages::{ApiKey, SaslAuthenticateRequest};
 use shoal_kafka_codec::{Decoded, Header, Malformed, Reader};
 use shoal_replication::Replicas;
 use shoal_storage::Log;
@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use crate::admin::ReadIndexNeed;
 use crate::cluster::TooNew;
 use crate::handler::Handler;
-use crate::security::is_for_strangers;
+use crate::security::{BARE_TOKEN, is_for_strangers};
 use crate::table;
 
 /// What any request takes in memory, however short it is. With this, limits on bytes bound numbers too.
@@ -40,6 +40,16 @@ pub struct Request {
     growth: usize,
     /// Whether it was too slow to parse on the data thread. The scheduler sets this.
     pub was_costly: bool,
+}
+
+/// What a connection's next frame may be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Expected {
+    AnyRequest,
+    /// It is a stranger, who must not be able to have records unpacked and checked.
+    Login,
+    /// It is logging in after version 0 of SaslHandshake, whose tokens have no header.
+    BareToken,
 }
 
 /// What an API's parser is given.
@@ -84,37 +94,28 @@ impl Request {
             if header.key != ApiKey::ApiVersions {
                 return Err(header.unsupported());
             }
-            let header = Header { version: 0, ..header };
-            return Ok(Self {
-                header,
-                handler: Box::new(TooNew),
-                client_id,
-                read_index_need: ReadIndexNeed::None,
-                memory: OVERHEAD_BYTES,
-                decoded_memory: 0,
-                growth: 0,
-                was_costly: false,
-                is_followed: false,
-                was_sent_ahead: false,
-                follows_outage: false,
-            });
+            let request = Self::new(Header { version: 0, ..header }, Box::new(TooNew), 0, 0);
+            return Ok(Self { client_id, ..request });
         };
         let unparsed = Unparsed { header, body, frame, keep, longest_field: api.longest_field, is_overdue };
         let Decoded { message, memory } = (api.parse)(unparsed)?;
-        let read_index_need = message.read_index_need();
-        Ok(Self {
+        Ok(Self { client_id, ..Self::new(header, message, frame.len(), memory) })
+    }
+
+    fn new(header: Header, handler: Box<dyn Handler>, frame_bytes: usize, decoded_memory: usize) -> Self {
+        Self {
             header,
-            handler: message,
-            client_id,
-            read_index_need,
-            memory: OVERHEAD_BYTES + frame.len() + memory,
-            decoded_memory: memory,
+            read_index_need: handler.read_index_need(),
+            handler,
+            client_id: SmallVec::new(),
+            memory: OVERHEAD_BYTES + frame_bytes + decoded_memory,
+            decoded_memory,
             growth: 0,
             was_costly: false,
             is_followed: false,
             was_sent_ahead: false,
             follows_outage: false,
-        })
+        }
     }
 
     /// A hint that it will soon be looked at, for one that another core has parsed.
@@ -178,13 +179,26 @@ impl Request {
         Some((&client_id[..client_id.len().min(table::LONGEST_CLIENT_NAME)], timeout))
     }
 
-    /// For a stranger, who must not be able to have records unpacked and checked.
-    pub fn parse_login(frame: Bytes) -> Result<Self, Malformed> {
-        if is_for_strangers(Header::read(&frame)?.0.key) {
-            Self::parse(frame)
-        } else {
-            Err(Malformed::Premature)
+    /// As [`Self::parse`], but only for what is expected.
+    pub fn parse_as(expected: Expected, frame: Bytes) -> Result<Self, Malformed> {
+        match expected {
+            Expected::Login if !is_for_strangers(Header::read(&frame)?.0.key) => Err(Malformed::Premature),
+            Expected::Login | Expected::AnyRequest => Self::parse(frame),
+            Expected::BareToken => {
+                let bytes = frame.len();
+                Ok(Self::new(
+                    BARE_TOKEN,
+                    Box::new(SaslAuthenticateRequest::default().with_auth_bytes(frame)),
+                    bytes,
+                    0,
+                ))
+            }
         }
+    }
+
+    /// Whether [bare tokens](Expected::BareToken) follow it, until its connection is welcomed or closed.
+    pub fn announces_bare_tokens(&self) -> bool {
+        (self.header.key, self.header.version) == (ApiKey::SaslHandshake, 0)
     }
 
     /// Whether it may be handled while earlier requests of its connection wait for their answers.

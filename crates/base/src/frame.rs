@@ -56,6 +56,11 @@ impl Frame {
         self.len == 0
     }
 
+    /// Whether it stands for no answer at all.
+    pub fn is_silence(&self) -> bool {
+        self.pieces.is_empty()
+    }
+
     pub fn pieces(&self) -> &[Bytes] {
         &self.pieces
     }

@@ -61,7 +61,7 @@ pub enum DataOutput {
     Serve,
     /// One for each request, in order. An empty one is not sent.
     Reply(ConnectionId, Frame),
-    /// It has logged in as this user, so its requests are no longer for [`api::Request::parse_login`].
+    /// It has logged in as this user, so its requests are no longer [a stranger's](api::Expected::Login).
     Welcome(ConnectionId, String),
     /// It is over its quota, so none of its requests should be read until then.
     Mute(ConnectionId, Moment),

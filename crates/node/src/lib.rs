@@ -27,7 +27,8 @@ pub use scheduler::{
     Socket, Tenant, TenantId, line_of,
 };
 pub use shoal_api::{
-    AuditProgress, ConnectionId, Malformed, Origin, PasswordCheck, Passwords, Policy, Recompression, Request,
+    AuditProgress, ConnectionId, Expected, Malformed, Origin, PasswordCheck, Passwords, Policy,
+    Recompression, Request,
 };
 use shoal_base::{ClusterId, Versions};
 pub use shoal_membership::Knock;

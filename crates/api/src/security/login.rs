@@ -1,6 +1,8 @@
 //! SaslHandshake and SaslAuthenticate: how a stranger becomes a caller. It has one try and a few seconds.
 //!
 //! A login lasts only as long as the credential that it was checked against, or as its token.
+//!
+//! After version 0 of the handshake the tokens travel bare, in both directions, and a failure can only be told by hanging up.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -11,10 +13,10 @@ use bytes::Bytes;
 use shoal_auth::scram::{Challenge, Opening};
 use shoal_auth::{Decoys, Hash, Nonces, oauth, plain};
 use shoal_base::{Moment, Network, Now, Strangers, earliest};
-use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{
     ApiKey, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
 };
+use shoal_kafka_codec::{ErrorCode, Header};
 use shoal_metadata::{Access, Admin, Image};
 
 use super::audit::Denials;
@@ -32,6 +34,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const MAX_STRANGERS: usize = 16_384;
 const WARN_EVERY: Duration = Duration::from_secs(10);
 const KNOWS_NO_USERS: &str = "this broker does not know who the users are now";
+/// Stands in for the header that such a token lacks. No request has that version.
+pub(crate) const BARE_TOKEN: Header = Header { key: ApiKey::SaslAuthenticate, version: -1, correlation: 0 };
 
 pub(crate) fn is_for_strangers(key: ApiKey) -> bool {
     matches!(key, ApiKey::ApiVersions | ApiKey::SaslHandshake | ApiKey::SaslAuthenticate)
@@ -301,16 +305,19 @@ impl Logins {
                             self.sessions.begin(now.at, to.connection, user, end, key);
                     }
                 }
-                connections.respond(to, &response);
+                say(to, response, connections);
             }
             Err(why) => {
                 self.note_failure(now, from, why);
                 if is_unsure {
                     return connections.close(to, KNOWS_NO_USERS);
                 }
-                let response =
-                    failing(ErrorCode::SaslAuthenticationFailed, format!("Authentication failed: {why}."));
-                connections.respond_and_hang_up(to, &response);
+                fail(
+                    to,
+                    ErrorCode::SaslAuthenticationFailed,
+                    format!("Authentication failed: {why}."),
+                    connections,
+                );
             }
         }
     }
@@ -326,8 +333,15 @@ impl Handler for SaslHandshakeRequest {
             Some(login) => matches!(login.stage, Stage::Unannounced),
             None => is_renewal || !connections.has_logged_in(connection),
         };
-        if !may_begin || logins.policy.passwords.is_none() {
-            return connections.respond(to, &response.with_error_code(ErrorCode::IllegalSaslState.code()));
+        let is_bare = to.header.version == 0;
+        if !may_begin || logins.policy.passwords.is_none() || is_renewal && is_bare {
+            let response = response.with_error_code(ErrorCode::IllegalSaslState.code());
+            // Its next frames would be read as tokens.
+            return if is_bare {
+                connections.respond_and_hang_up(to, &response)
+            } else {
+                connections.respond(to, &response)
+            };
         }
         let scram = Hash::ALL.map(|hash| (hash.mechanism(), Stage::Scram(hash)));
         let by_password =
@@ -336,16 +350,12 @@ impl Handler for SaslHandshakeRequest {
             (origin.encrypted && logins.policy.tokens.is_some()).then_some((oauth::MECHANISM, Stage::Bearer));
         let offered = Vec::from_iter(by_password.filter(|_| !is_renewal).chain(by_token));
         let response = response.with_mechanisms(offered.iter().map(|&(name, _)| name.into()).collect());
-        let error = match offered.into_iter().find(|(name, _)| self.mechanism == **name) {
-            None => ErrorCode::UnsupportedSaslMechanism,
-            // What follows version 0 is not framed as requests are.
-            Some(_) if to.header.version == 0 => ErrorCode::UnsupportedVersion,
-            Some((_, stage)) => {
-                logins.login_of(now, connection, origin).stage = stage;
-                return connections.respond(to, &response);
-            }
+        let Some((_, stage)) = offered.into_iter().find(|(name, _)| self.mechanism == **name) else {
+            let response = response.with_error_code(ErrorCode::UnsupportedSaslMechanism.code());
+            return connections.respond_and_hang_up(to, &response);
         };
-        connections.respond_and_hang_up(to, &response.with_error_code(error.code()));
+        logins.login_of(now, connection, origin).stage = stage;
+        connections.respond(to, &response);
     }
 }
 
@@ -360,8 +370,11 @@ impl Handler for SaslAuthenticateRequest {
             &logins.decoys,
             connections.origin(to.connection),
         ) else {
-            return connections
-                .respond(to, &failing(ErrorCode::IllegalSaslState, "No login is under way.".into()));
+            return say(
+                to,
+                failing(ErrorCode::IllegalSaslState, "No login is under way.".into()),
+                connections,
+            );
         };
         // Clients give up for good on a failed login, and try again after a hang-up.
         let is_unsure =
@@ -378,7 +391,7 @@ impl Handler for SaslAuthenticateRequest {
                     let claim = Claim { user: opening.user.clone(), credential: credential.clone() };
                     let (said, challenge) = opening.challenge(credential, &nonces.draw());
                     login.stage = Stage::Challenged(Box::new(challenge), claim);
-                    return connections.respond(to, &saying(said));
+                    return say(to, saying(said), connections);
                 }
                 Err(why) => Err(why),
             },
@@ -455,13 +468,31 @@ impl Handler for SaslAuthenticateRequest {
                 }
             }
             Stage::Unannounced | Stage::Checking(..) | Stage::Judged(..) => {
-                let response = failing(ErrorCode::IllegalSaslState, "SaslHandshake comes first.".into());
-                return connections.respond_and_hang_up(to, &response);
+                return fail(
+                    to,
+                    ErrorCode::IllegalSaslState,
+                    "SaslHandshake comes first.".into(),
+                    connections,
+                );
             }
         };
         let is_unsure = login.is_unsure;
         logins.conclude(now, replicas.image(), to, outcome, is_unsure, connections);
     }
+}
+
+fn say(to: Responder, response: SaslAuthenticateResponse, connections: &mut Connections) {
+    match (to.header == BARE_TOKEN, response.error_code) {
+        (false, _) => connections.respond(to, &response),
+        (true, 0) => connections.reply(to, response.auth_bytes.into()),
+        (true, _) => connections.close(to, "its login failed"),
+    }
+}
+
+fn fail(to: Responder, error: ErrorCode, message: String, connections: &mut Connections) {
+    let connection = to.connection;
+    say(to, failing(error, message), connections);
+    connections.hang_up(connection, "its login failed");
 }
 
 fn saying(words: String) -> SaslAuthenticateResponse {

@@ -20,7 +20,7 @@ mod users;
 pub use audit_progress::AuditProgress;
 pub(crate) use guards::Guarded;
 pub(crate) use lease::Lease;
-pub(crate) use login::{Logins, is_for_strangers};
+pub(crate) use login::{BARE_TOKEN, Logins, is_for_strangers};
 pub use password_checks::{CheckedPassword, PasswordCheck};
 pub use policy::{Passwords, Policy};
 pub(crate) use rights::Rights;

@@ -1,6 +1,6 @@
 //! How strangers log in, and what they can cost meanwhile.
 
-use shoal_api::Troubles;
+use shoal_api::{Expected, Request, Troubles};
 use shoal_status::Question;
 use std::num::NonZero;
 
@@ -104,6 +104,39 @@ fn scram_lets_in_the_right_password_as_its_own_user_for_good() {
         cluster.wait(11_000);
         assert_eq!(cluster.announce(ann, hash.mechanism()), ErrorCode::IllegalSaslState.code());
         assert_eq!([cluster.topics_seen(ann), cluster.topics_seen(admin)], [0, 1]);
+    }
+}
+
+#[test]
+fn after_version_0_of_the_handshake_tokens_travel_bare_and_a_failure_is_a_hang_up() {
+    for (password, is_right) in [(ADMIN_PASSWORD, true), ("wrong", false)] {
+        let mut cluster = Cluster::locked(1);
+        let [by_scram, by_plain] = ["SCRAM-SHA-256", "PLAIN"].map(|mechanism| {
+            let client = cluster.connect_from(0, origin(1, true));
+            let handshake = SaslHandshakeRequest::default().with_mechanism(mechanism.into());
+            assert_eq!(cluster.call(client, 0, &handshake).error_code, 0);
+            client
+        });
+        let mut exchange = |client, token: Bytes| {
+            cluster.submit(client, Request::parse_as(Expected::BareToken, token).unwrap());
+            if !cluster.password_checks.is_empty() {
+                cluster.check_one_password();
+            }
+            cluster.wait(1000);
+            cluster.frame(client).inspect(|it| assert!(!it.is_silence())).map(|it| it.to_bytes())
+        };
+        let (opening, password) = (Opening::new("admin", "nonce".into()), Password::new(password));
+        let challenge = exchange(by_scram, opening.write().into()).unwrap();
+        let stretch = |salt: &[u8], rounds| Hash::Sha256.stretch(&password, salt, rounds);
+        let (proof, signature) = opening.prove(Hash::Sha256, &challenge, stretch).unwrap();
+        assert_eq!(
+            exchange(by_scram, proof.into()).map(|it| signature.check(&it).is_ok()),
+            is_right.then_some(true)
+        );
+        assert_eq!(exchange(by_plain, plain::write("admin", &password).into()), is_right.then(Bytes::new));
+        for client in [by_scram, by_plain] {
+            assert!(if is_right { cluster.topics_seen(client) == 1 } else { cluster.has_closed(client) });
+        }
     }
 }
 

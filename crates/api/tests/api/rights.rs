@@ -170,7 +170,10 @@ fn a_stranger_can_only_log_in() {
     struct Stranger(Cluster, i16);
     impl Visitor for Stranger {
         fn visit<R: shoal_kafka_codec::Request>(&mut self, request: R) {
-            assert_eq!(Request::parse_login(frame_of(&request, self.1)).unwrap_err(), Malformed::Premature);
+            assert_eq!(
+                Request::parse_as(shoal_api::Expected::Login, frame_of(&request, self.1)).unwrap_err(),
+                Malformed::Premature
+            );
             // Nor does it matter if a transport lets the request through.
             let client = self.0.connect_from(0, origin(1, true));
             self.0.send(client, self.1, &request);

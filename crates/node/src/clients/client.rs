@@ -10,7 +10,7 @@ use shoal_base::{Frame, Moment, mark};
 
 use super::messages::{Order, Reading, Status};
 use super::{ALLOWANCE, SHORT_ALLOWANCE, Threads, Transport};
-use crate::{ConnectionId, Incoming, Request, Socket, TenantId};
+use crate::{ConnectionId, Expected, Incoming, Request, Socket, TenantId};
 
 pub struct Client<T> {
     pub id: ConnectionId,
@@ -97,14 +97,14 @@ impl<T: Transport> Client<T> {
         }
     }
 
-    pub fn take(&mut self, is_stranger: bool) -> io::Result<Option<Incoming>> {
+    pub fn take(&mut self, expected: Expected) -> io::Result<Option<Incoming>> {
         if let Some(request) = self.ahead.pop_front() {
             self.ahead_bytes -= request.memory();
             return Ok(Some(Incoming::Request(request)));
         }
         let Place::Here(connection) = &mut self.place else { return Ok(None) };
         let was_costly = connection.has_frame() && mem::take(&mut self.was_costly);
-        let incoming = connection.take(is_stranger, if was_costly { SHORT_ALLOWANCE } else { ALLOWANCE })?;
+        let incoming = connection.take(expected, if was_costly { SHORT_ALLOWANCE } else { ALLOWANCE })?;
         if let Some(incoming) = &incoming {
             self.is_streaming =
                 matches!(incoming, Incoming::Request(it) if it.is_about_records() && !was_costly);

@@ -122,11 +122,11 @@ impl<T: Transport> Clients<T> {
         }
     }
 
-    /// Only queues the reply. An empty one answers without a word, and one for a client that has gone is dropped.
+    /// Only queues the reply. [Silence](Frame::is_silence) answers without a word, and one for a client that has gone is dropped.
     pub fn reply(&mut self, now: Moment, id: ConnectionId, frame: Frame, threads: &mut impl Threads<T>) {
         self.moves.leaving.extend((frame.len() >= LONG_WRITE_BYTES).then_some(id));
         self.scheduler.handle_reply(now, id, |client| {
-            if !frame.is_empty() {
+            if !frame.is_silence() {
                 client.send(frame, threads);
                 self.unflushed.extend(client.must_be_listed().then_some(id));
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use shoal_base::Frame;
 
 use super::Orders;
-use crate::{ConnectionId, Incoming, Request};
+use crate::{ConnectionId, Expected, Incoming, Request};
 
 /// For how long a request's batches are tried. Most honest ones need a hundredth of this.
 pub const ALLOWANCE: Duration = Duration::from_millis(3);
@@ -28,7 +28,7 @@ pub trait Transport {
     /// The next read gives this error.
     fn fail(&mut self, error: io::Error);
     /// The oldest request that has been read whole. Its batches are tried for `allowance`.
-    fn take(&mut self, is_stranger: bool, allowance: Duration) -> io::Result<Option<Incoming>>;
+    fn take(&mut self, expected: Expected, allowance: Duration) -> io::Result<Option<Incoming>>;
     /// Takes only a write or a fetch that is well formed, and quick to parse.
     fn parse_ahead(&mut self, allowance: Duration) -> Ahead;
 

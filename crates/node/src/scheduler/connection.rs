@@ -7,11 +7,12 @@
 //! A client that has hung up waits for nothing. Its writes that want no answer still go in, and all else is skipped.
 
 use std::collections::VecDeque;
+use std::io;
 
-use shoal_api::{ConnectionId, Malformed, Request};
+use shoal_api::{ConnectionId, Expected, Malformed, Request};
 use shoal_base::Moment;
 
-use super::driver::{Incoming, Socket};
+use super::driver::{Driver, Incoming, Socket};
 use super::intake::Input;
 use super::light::Allowance;
 use super::tenants::TenantId;
@@ -88,6 +89,8 @@ pub struct Connection<S> {
     pub has_sent_ahead: bool,
     /// Since when its request has waited for the client's kernel to acknowledge all that was sent.
     pub probed_at: Option<Moment>,
+    /// See [`Expected::BareToken`].
+    pub sends_bare_tokens: bool,
     /// How many of its requests have gone in. One that is larger than any step of a login counts as several.
     pub requests: u64,
     /// Its last request was a write that wanted an answer, so what is unread probably is too. An admin request
@@ -124,6 +127,7 @@ impl<S: Socket> Connection<S> {
             is_abandoned: false,
             has_sent_ahead: false,
             probed_at: None,
+            sends_bare_tokens: false,
             requests: 0,
             awaits_writes: false,
             muted_until: now,
@@ -193,6 +197,16 @@ impl<S: Socket> Connection<S> {
         (self.next.is_some() || self.socket.has_input() || self.is_drained()) && !self.is_blocked()
     }
 
+    /// The oldest request that its socket has read whole.
+    pub fn take(&mut self, driver: &mut impl Driver<S>, is_stranger: bool) -> io::Result<Option<Incoming>> {
+        let expected = match (self.sends_bare_tokens, is_stranger) {
+            (true, _) => Expected::BareToken,
+            (false, true) => Expected::Login,
+            (false, false) => Expected::AnyRequest,
+        };
+        driver.take(&mut self.socket, expected)
+    }
+
     /// Takes over what was next in the socket.
     pub fn hold(&mut self, incoming: Incoming) {
         if let Incoming::Request(request) = &incoming {
@@ -204,6 +218,7 @@ impl<S: Socket> Connection<S> {
 
     pub fn begin(&mut self, now: Moment, request: &Request) {
         self.requests += request.memory().div_ceil(LARGEST_STEP_OF_A_LOGIN) as u64;
+        self.sends_bare_tokens |= request.announces_bare_tokens();
         if request.pipelines() {
             self.producing.push_back((request.memory(), now));
             self.producing_bytes += request.memory();

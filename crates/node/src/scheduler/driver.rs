@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_api::{ConnectionId, Recompression, Request};
+use shoal_api::{ConnectionId, Expected, Recompression, Request};
 use shoal_base::Moment;
 
 /// The driver's own part of a connection. The scheduler keeps it, and so sees every change to it.
@@ -83,7 +83,7 @@ pub trait Driver<S> {
     /// Reads once, up to so many bytes, or lets the thread that has the socket go on reading.
     fn read(&mut self, id: ConnectionId, socket: &mut S, most: usize) -> io::Result<()>;
     /// The oldest request that has been read whole.
-    fn take(&mut self, socket: &mut S, is_stranger: bool) -> io::Result<Option<Incoming>>;
+    fn take(&mut self, socket: &mut S, expected: Expected) -> io::Result<Option<Incoming>>;
     /// See [`DataPlane::recompression`](crate::DataPlane::recompression).
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
     /// See [`DataPlane::delay`](crate::DataPlane::delay).

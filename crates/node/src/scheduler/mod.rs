@@ -196,6 +196,7 @@ impl<S: Socket> Scheduler<S> {
         let Some(&slot) = self.slots.get(&id) else { return };
         self.leave_tenant(slot);
         self.strangers.note_proof(self.connections[slot].socket.address());
+        self.connections[slot].sends_bare_tokens = false;
         self.connections[slot].tenant = self.tenants.join(Tenant::User(user), id);
         self.settle(now, slot);
     }

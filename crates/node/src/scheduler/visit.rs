@@ -186,7 +186,7 @@ impl<S: Socket> Scheduler<S> {
                     self.enqueue(now, key.slot, Resource::Parser, Priority::UrgentTenant);
                     return Ok(());
                 }
-                None => match driver.take(&mut connection.socket, is_stranger)? {
+                None => match connection.take(driver, is_stranger)? {
                     Some(incoming) => connection.hold(incoming),
                     None if has_read || !connection.socket.has_input() => return Ok(()),
                     None => {

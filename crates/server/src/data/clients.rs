@@ -12,8 +12,8 @@ use mio::Registry;
 use shoal_base::{Moment, Now};
 use shoal_node::clients::{self, Moves};
 use shoal_node::{
-    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, Recompression, Request,
-    Tenant,
+    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Expected, Incoming, Lap, Origin, Recompression,
+    Request, Tenant,
 };
 
 use super::connection::Connection;
@@ -221,8 +221,8 @@ impl<P: Plane> Driver<Client> for Visitor<'_, P> {
         self.moves.read(self.now.at, client, self.scratch, most, self.threads)
     }
 
-    fn take(&mut self, client: &mut Client, is_stranger: bool) -> io::Result<Option<Incoming>> {
-        client.take(is_stranger)
+    fn take(&mut self, client: &mut Client, expected: Expected) -> io::Result<Option<Incoming>> {
+        client.take(expected)
     }
 
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression> {

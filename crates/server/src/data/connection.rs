@@ -12,7 +12,7 @@ use std::time::Duration;
 use mio::Registry;
 use shoal_base::Frame;
 use shoal_node::clients::{Ahead, Transport};
-use shoal_node::{ConnectionId, Incoming, Malformed, Request};
+use shoal_node::{ConnectionId, Expected, Incoming, Malformed, Request};
 
 use crate::certified_clients::Shown;
 use crate::clock;
@@ -78,10 +78,10 @@ impl Transport for Connection {
         self.failure.take().map_or_else(|| self.framed.fill(scratch, most).map(drop), Err)
     }
 
-    fn take(&mut self, is_stranger: bool, allowance: Duration) -> io::Result<Option<Incoming>> {
-        if is_stranger {
+    fn take(&mut self, expected: Expected, allowance: Duration) -> io::Result<Option<Incoming>> {
+        if expected != Expected::AnyRequest {
             let Some(frame) = self.framed.next_frame(MAX_STRANGERS_REQUEST_BYTES)? else { return Ok(None) };
-            return Ok(Some(Incoming::Request(Request::parse_login(frame).map_err(malformed)?)));
+            return Ok(Some(Incoming::Request(Request::parse_as(expected, frame).map_err(malformed)?)));
         }
         if let Some(parsed) = self.framed.peek_frame().and_then(|frame| try_for(allowance, frame)) {
             self.framed.skip_frame();

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use shoal_base::{BrokerId, Frame, Moment, Now, earliest};
 use shoal_node::clients::{self, Client, Moves};
 use shoal_node::{
-    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Incoming, Lap, Origin, ParseJob, Recompression,
-    Request, Socket as _, Tenant,
+    ClientLimits, ConnectionId, DataInput, DataPlane, Driver, Expected, Incoming, Lap, Origin, ParseJob,
+    Recompression, Request, Socket as _, Tenant,
 };
 
 use super::io_threads::IoThreads;
@@ -118,8 +118,8 @@ impl Driver<Client<Queues>> for Visitor<'_> {
         self.moves.read(self.now.at, client, &mut (), most, self.threads)
     }
 
-    fn take(&mut self, client: &mut Client<Queues>, is_stranger: bool) -> io::Result<Option<Incoming>> {
-        let incoming = client.take(is_stranger)?;
+    fn take(&mut self, client: &mut Client<Queues>, expected: Expected) -> io::Result<Option<Incoming>> {
+        let incoming = client.take(expected)?;
         let wait = self.port(client.id).wait.take_if(|_| incoming.is_some());
         self.shares.check(wait);
         Ok(incoming)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shoal_base::Frame;
 use shoal_node::clients::{Ahead, Transport};
-use shoal_node::{ConnectionId, Incoming, Request};
+use shoal_node::{ConnectionId, Expected, Incoming, Request};
 
 use crate::promise::broken;
 
@@ -75,12 +75,12 @@ impl Transport for Queues {
         assert!(self.has_hung_up(), "a socket was read in vain: {why}");
     }
 
-    fn take(&mut self, is_stranger: bool, _: Duration) -> io::Result<Option<Incoming>> {
+    fn take(&mut self, expected: Expected, _: Duration) -> io::Result<Option<Incoming>> {
         let Some(Asked { frame, is_costly }) = self.read.pop_front() else { return Ok(None) };
-        if is_costly && !is_stranger {
+        if is_costly && expected == Expected::AnyRequest {
             return Ok(Some(Incoming::Costly(frame)));
         }
-        let request = if is_stranger { Request::parse_login(frame) } else { Request::parse(frame) };
+        let request = Request::parse_as(expected, frame);
         Ok(Some(Incoming::Request(request.map_err(io::Error::other)?)))
     }
 

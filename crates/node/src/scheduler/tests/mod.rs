@@ -137,7 +137,7 @@ impl Driver<Pipe> for Turn {
         Err(io::ErrorKind::UnexpectedEof.into())
     }
 
-    fn take(&mut self, pipe: &mut Pipe, _: bool) -> io::Result<Option<Incoming>> {
+    fn take(&mut self, pipe: &mut Pipe, _: shoal_api::Expected) -> io::Result<Option<Incoming>> {
         Ok(pipe.frames.pop_front().map(|frame| {
             pipe.unpaid += pipe.takes;
             if pipe.is_costly {
