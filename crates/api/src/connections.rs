@@ -16,6 +16,7 @@ use crate::alarms::Alarms;
 use crate::data::{Gaps, GivenUp, Owed};
 use crate::failure::Failure;
 use crate::fence::{Fence, Point, Probe};
+use crate::lists::Listed;
 use crate::quotas::{Limits, Throttle, Throttles};
 use crate::security::{Rights, is_for_strangers};
 use crate::{Output, Request};
@@ -101,6 +102,8 @@ struct Connection {
     given_up: GivenUp,
     owed: Owed,
     is_of_java: bool,
+    /// For each [`Listed`], a bit for each shard that its next list must cover.
+    owed_shards: [u64; 2],
     fence: Box<Fence>,
     /// Of the next answer, as a probe.
     has_sent_first_byte: bool,
@@ -160,6 +163,7 @@ impl Connections {
             given_up: GivenUp::default(),
             owed: Owed::default(),
             is_of_java: false,
+            owed_shards: [0; 2],
             fence: Box::new(Fence::new(now)),
             has_sent_first_byte: false,
             asked: 0,
@@ -331,6 +335,29 @@ impl Connections {
         let mut writer = Writer::responding(to.header, 1);
         writer.bool(false);
         self.reply(to, writer.finish());
+    }
+
+    /// Adds to the shards that the connection's next list must cover, and returns all of those.
+    pub fn owe_shards(&mut self, id: ConnectionId, listed: Listed, shards: u64) -> u64 {
+        let Some(owed) = self.open.get_mut(&id).map(|it| &mut it.owed_shards[listed as usize]) else {
+            return shards;
+        };
+        *owed |= shards;
+        *owed
+    }
+
+    /// As [`Self::respond_with_list`]. A success covers the shards that were owed.
+    pub fn respond_with_shards(
+        &mut self,
+        to: Responder,
+        listed: Listed,
+        code: i16,
+        response: &impl Encodable,
+    ) {
+        if let Some(connection) = self.open.get_mut(&to.connection).filter(|_| code == 0) {
+            connection.owed_shards[listed as usize] = 0;
+        }
+        self.respond_with_list(to, code, response);
     }
 
     /// `code` is the response's own.

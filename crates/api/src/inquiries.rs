@@ -24,6 +24,9 @@ const LARGE_BYTES: usize = 256 << 10;
 /// No client sees this error. Its connection is closed instead, so that it asks again over a new one.
 pub(crate) const LEFT_CONNECTION: ErrorCode = ErrorCode::NetworkException;
 
+/// Marks the ticket of a question that another broker has asked. The rest of it is that question's key.
+pub(crate) const OF_A_PEER: u64 = 1 << 63;
+
 type Finish<A> = Box<dyn FnOnce(&Image, Vec<Result<A, Failure>>, Responder, &mut Connections) + Send>;
 
 struct Inquiry<A> {
@@ -47,11 +50,20 @@ pub(crate) struct Inquiries<A> {
     bytes_left: usize,
     /// The sum of the open inquiries' bytes.
     bytes: usize,
+    /// The answers to [other brokers](OF_A_PEER), by key.
+    pub for_peers: Vec<(usize, Result<A, Failure>)>,
 }
 
 impl<A> Default for Inquiries<A> {
     fn default() -> Self {
-        Self { open: Slab::new(), complete: VecDeque::new(), large: VecDeque::new(), bytes_left: 0, bytes: 0 }
+        Self {
+            open: Slab::new(),
+            complete: VecDeque::new(),
+            large: VecDeque::new(),
+            bytes_left: 0,
+            bytes: 0,
+            for_peers: Vec::new(),
+        }
     }
 }
 
@@ -110,6 +122,9 @@ impl<A> Inquiries<A> {
     }
 
     pub fn handle_answer(&mut self, Ticket(ticket): Ticket, answer: Result<A, Failure>) {
+        if ticket & OF_A_PEER != 0 {
+            return self.for_peers.push(((ticket ^ OF_A_PEER) as usize, answer));
+        }
         let (key, position) = ((ticket >> 32) as usize, ticket as u32);
         let inquiry = &mut self.open[key];
         inquiry.answers.insert(position, answer);

@@ -55,7 +55,7 @@ use crate::data::{
 use crate::fence::{Point, Probe};
 use crate::groups::{Arrivals, Groups, PastEnds, Referrals, Unlogged};
 use crate::handler::{Call, Handler};
-use crate::lists::Lists;
+use crate::lists::{Lists, PeerLists};
 use crate::security::{Lease, Logins, Rights};
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
@@ -146,6 +146,7 @@ pub struct Api {
     forwarded_requests: ForwardedRequests,
     repeated_deletions: RepeatedDeletions,
     lists: Lists,
+    peer_lists: PeerLists,
     groups: Groups,
     arrivals: Arrivals,
     past_ends: PastEnds,
@@ -184,6 +185,7 @@ impl Api {
             probed: BTreeMap::new(),
             repeated_deletions: RepeatedDeletions::default(),
             lists: Lists::default(),
+            peer_lists: PeerLists::new(seed),
             groups: Groups::new(seed),
             arrivals: Arrivals::default(),
             past_ends: PastEnds::new(seed),
@@ -486,6 +488,7 @@ impl Api {
             self.groups.poll(now, replicas, &mut self.connections);
             self.poll_offset_permits(now, replicas);
             self.transactions.poll(now, replicas, &mut self.connections);
+            self.poll_peer_lists(now, replicas);
             self.fetches.poll(now, replicas, &mut self.connections);
             self.lookups.poll(now, replicas, &mut self.connections);
             if !self.take_notices(now, replicas) {
@@ -531,6 +534,7 @@ impl Api {
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.lease.deadline(),
+            self.peer_lists.deadline(),
             self.groups.deadline(),
             self.arrivals.deadline(),
             self.past_ends.deadline(),

@@ -84,6 +84,16 @@ pub enum TransactionMessage {
         query: Query,
         marker: Option<Marker>,
     },
+    /// Since version 12: to the leader of a partition of either coordinator's topic, from a broker that has just lost it.
+    AskList {
+        serial: u64,
+        partition: PartitionId,
+    },
+    /// Its groups or transactional ids, each with its coordinator's summary. `None` if they cannot be listed now.
+    List {
+        serial: u64,
+        entries: Option<Vec<u8>>,
+    },
 }
 
 /// Whether an earlier coordinator has let a transaction into a partition without writing that down.

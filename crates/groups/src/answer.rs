@@ -155,7 +155,7 @@ pub enum Kind {
 }
 
 /// Under Kafka's names, which tools show and filter by.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
     Empty,
     PreparingRebalance,
@@ -164,7 +164,7 @@ pub enum State {
     Stable,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub kind: Kind,
     pub state: State,
@@ -205,3 +205,6 @@ pub struct ConsumerMember {
     pub assigned: Partitions,
     pub target: Partitions,
 }
+
+#[cfg(test)]
+shoal_golden::pin!("groups-summary": Summary);

@@ -122,6 +122,14 @@ impl Coordinator {
         self.runtime.shard(home_of(image, group)?.index)?.shard.offsets_of(group)
     }
 
+    /// Asks one shard for its list, whether or not this broker leads it.
+    pub fn list_shard(&mut self, replicas: &Replicas, index: u32, ticket: Ticket) {
+        match self.runtime.shard_mut(replicas, index) {
+            Some((Readiness::Serving, hosted)) => _ = hosted.shard.list(ticket),
+            _ => self.shared.answers.push_back((ticket, Err(Refusal::Loading))),
+        }
+    }
+
     /// Asks each shard for its groups. One answer follows for each ticket taken. Returns their size.
     pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) -> usize {
         let mut bytes = 0;

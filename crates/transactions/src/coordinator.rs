@@ -91,6 +91,14 @@ impl Coordinator {
         self.shared.answers.push_back((ticket, Err(refusal)));
     }
 
+    /// Asks one shard for its list, whether or not this broker leads it.
+    pub fn list_shard(&mut self, replicas: &Replicas, index: u32, ticket: Ticket) {
+        match self.runtime.shard_mut(replicas, index) {
+            Some((Readiness::Serving, shard)) => shard.list(ticket),
+            _ => self.shared.answers.push_back((ticket, Err(Refusal::Loading))),
+        }
+    }
+
     /// Asks each shard for its ids. One answer follows for each ticket taken. Returns their size.
     pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) -> usize {
         for (readiness, shard) in self.runtime.shards_mut(replicas) {

@@ -85,7 +85,7 @@ pub enum Answer {
     Paused(Option<Standstill>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     Empty,
     Ongoing,
@@ -95,7 +95,7 @@ pub enum Phase {
     CompleteAbort,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub producer: ProducerEpoch,
     pub phase: Phase,
@@ -143,3 +143,6 @@ pub enum Refusal {
     #[error("The request may be a late one, since its producer has gone on over a newer connection.")]
     LeftConnection,
 }
+
+#[cfg(test)]
+shoal_golden::pin!("transactions-summary": Summary);

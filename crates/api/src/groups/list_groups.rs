@@ -5,23 +5,34 @@ use shoal_kafka_codec::messages::list_groups_response::ListedGroup;
 use shoal_kafka_codec::messages::{GroupId, ListGroupsRequest, ListGroupsResponse};
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, Operation, ResourceKind};
+use shoal_replication::Replicas;
 use shoal_status::UNLISTED_TAG;
 
 use super::name_of_state;
 use crate::Api;
 use crate::handler::{Call, Handler};
+use crate::inquiries::Parts;
+use crate::lists::Listed;
 
 impl Handler for ListGroupsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        if let Err(error) = api.lists.check(&call, shoal_groups::TOPIC, &self.unknown_tagged_fields) {
-            return api.connections.respond_with_list(
-                call.to,
-                error.code(),
-                &ListGroupsResponse::default().with_error_code(error.code()),
-            );
-        }
-        let rights = call.to.rights.clone();
-        api.groups.list(call, move |image, answers| {
+        let elsewhere = match api.lists.shards_elsewhere(
+            &call,
+            Listed::Groups,
+            &self.unknown_tagged_fields,
+            &mut api.connections,
+        ) {
+            Ok(shards) => (Listed::Groups, shards),
+            Err(error) => {
+                let response = ListGroupsResponse::default().with_error_code(error.code());
+                return api.connections.respond_with_shards(call.to, Listed::Groups, error.code(), &response);
+            }
+        };
+        let (now, rights) = (call.now, call.to.rights.clone());
+        let ask_peers = |parts: &mut Parts<Answer>, replicas: &mut Replicas| {
+            api.peer_lists.ask(now, elsewhere, parts, replicas)
+        };
+        api.groups.list(call, ask_peers, move |image, answers| {
             let sees_all =
                 rights.may(image, Operation::Describe, ResourceKind::Cluster, ResourceKind::CLUSTER_NAME);
             let (mut groups, mut covered) = (Vec::new(), 0_u64);

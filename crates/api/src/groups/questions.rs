@@ -12,6 +12,7 @@ use crate::connections::Connections;
 use crate::failure::Failure;
 use crate::handler::Call;
 use crate::inquiries::{Inquiries, Parts};
+use crate::lists::Listed;
 
 /// A group up to this size is always answered, if it is the first that a request names.
 const SMALL_GROUP_BYTES: usize = 64 << 10;
@@ -86,6 +87,7 @@ impl Groups {
     pub(super) fn list(
         &mut self,
         call: Call<'_>,
+        ask_peers: impl FnOnce(&mut Parts<Answer>, &mut Replicas),
         response: impl FnOnce(&Image, Vec<Answered>) -> ListGroupsResponse + Send + 'static,
     ) {
         let put = |parts: &mut Parts<Answer>| {
@@ -94,10 +96,11 @@ impl Groups {
             }
             let bytes = self.coordinator.list(call.replicas, || parts.ticket());
             parts.charge(bytes);
+            ask_peers(parts, call.replicas);
         };
         self.inquiries.begin(call.to, put, |image, answers, to, connections| {
             let response = response(image, answers);
-            connections.respond_with_list(to, response.error_code, &response)
+            connections.respond_with_shards(to, Listed::Groups, response.error_code, &response)
         });
     }
 

@@ -13,6 +13,7 @@ use shoal_transactions::{Answer, Asked, Description, Phase, Question, Summary};
 use super::Transactions;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
+use crate::lists::Listed;
 use crate::security::Rights;
 use crate::{Api, topics};
 
@@ -102,13 +103,19 @@ impl Handler for ListTransactionsRequest {
         if let Some(tag) = self.unknown_tagged_fields.get(&Standstill::TAG) {
             return super::pause::pause(tag, api, call);
         }
-        if let Err(error) = api.lists.check(&call, shoal_transactions::TOPIC, &self.unknown_tagged_fields) {
-            return api.connections.respond_with_list(
-                call.to,
-                error.code(),
-                &ListTransactionsResponse::default().with_error_code(error.code()),
-            );
-        }
+        let listed = Listed::Transactions;
+        let elsewhere = match api.lists.shards_elsewhere(
+            &call,
+            listed,
+            &self.unknown_tagged_fields,
+            &mut api.connections,
+        ) {
+            Ok(shards) => (listed, shards),
+            Err(error) => {
+                let response = ListTransactionsResponse::default().with_error_code(error.code());
+                return api.connections.respond_with_shards(call.to, listed, error.code(), &response);
+            }
+        };
         let Call { now, replicas, to } = call;
         let unix_ms = replicas.timekeeper().time(now).unix_ms;
         let Transactions { coordinator, inquiries, .. } = &mut api.transactions;
@@ -119,11 +126,12 @@ impl Handler for ListTransactionsRequest {
                 false => {
                     let bytes = coordinator.list(replicas, || parts.ticket());
                     parts.charge(bytes);
+                    api.peer_lists.ask(now, elsewhere, parts, replicas);
                 }
             },
             move |image, answers, to, connections| {
                 let response = list(image, &to.rights, &self, unix_ms, answers);
-                connections.respond_with_list(to, response.error_code, &response);
+                connections.respond_with_shards(to, listed, response.error_code, &response);
             },
         );
     }

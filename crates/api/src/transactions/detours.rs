@@ -25,7 +25,10 @@ pub(super) fn addressee(
         TransactionMessage::Marked { partition, marker } => {
             (leader(partition)?, coordinator(marker.producer)?)
         }
-        TransactionMessage::AskEnd { .. } | TransactionMessage::End { .. } => return None,
+        TransactionMessage::AskEnd { .. }
+        | TransactionMessage::End { .. }
+        | TransactionMessage::AskList { .. }
+        | TransactionMessage::List { .. } => return None,
         TransactionMessage::Query(query) | TransactionMessage::AskLastMarker(query) => {
             (coordinator(query.producer)?, leader(&query.partition)?)
         }

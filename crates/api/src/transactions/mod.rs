@@ -124,6 +124,10 @@ impl Api {
             TransactionMessage::End { serial, partition, end } => {
                 self.handle_end(now, serial, partition, end, replicas)
             }
+            TransactionMessage::AskList { serial, partition } => {
+                self.handle_ask_list(from, serial, partition, replicas)
+            }
+            TransactionMessage::List { serial, entries } => self.handle_list(serial, entries.as_deref()),
             _ => self.handle_transaction_for_partition(now, from, message, replicas),
         }
     }

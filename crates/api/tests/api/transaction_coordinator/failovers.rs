@@ -86,6 +86,77 @@ fn a_stock_client_is_told_if_the_brokers_lists_may_not_add_up() {
     }
 }
 
+/// How many groups and transactional ids broker 0 lists.
+fn lists(cluster: &mut Cluster, client: Client) -> [Outcome<usize>; 2] {
+    cluster.send(client, 4, &ListGroupsRequest::default());
+    let groups = cluster.receive::<ListGroupsRequest>(client, 4).unwrap();
+    cluster.send(client, 0, &ListTransactionsRequest::default());
+    let ids = cluster.receive::<ListTransactionsRequest>(client, 0).unwrap();
+    [(groups.error_code, groups.groups.len()), (ids.error_code, ids.transaction_states.len())]
+        .map(|(code, count)| outcome(code).map(|()| count))
+}
+
+fn java_and_a_group_and_an_id(mut cluster: Cluster) -> (Cluster, Client) {
+    let mut producer = Producer::new(&mut cluster, Explicit);
+    producer.commit_offset(&mut cluster, 0).unwrap();
+    producer.end(&mut cluster, true).unwrap();
+    let java = cluster.connect(0);
+    cluster.call(
+        java,
+        3,
+        &ApiVersionsRequest::default().with_client_software_name("apache-kafka-java".into()),
+    );
+    assert_eq!(lists(&mut cluster, java), [Ok(1); 2]);
+    (cluster, java)
+}
+
+fn hand_both_over(cluster: &mut Cluster, leader: Option<i32>) {
+    [cluster.home(), cluster.home_of_group()].into_iter().for_each(|id| cluster.hand_over(id, leader));
+}
+
+#[test]
+fn java_is_given_the_shards_that_the_broker_has_just_lost() {
+    let (mut cluster, java) = java_and_a_group_and_an_id(cluster());
+    hand_both_over(&mut cluster, Some(1));
+    assert_eq!(lists(&mut cluster, java), [Ok(1); 2]);
+    cluster.wait(2000);
+    assert_eq!(lists(&mut cluster, java), [Ok(0); 2]);
+}
+
+#[test]
+fn they_stay_owed_for_as_long_as_it_is_told_to_ask_again() {
+    for lacks_leader in [true, false] {
+        let (mut cluster, java) = java_and_a_group_and_an_id(cluster());
+        if lacks_leader {
+            hand_both_over(&mut cluster, None);
+        } else {
+            // The new leader has yet to hear of it.
+            let moves = [cluster.home(), cluster.home_of_group()].map(|id| {
+                let before = cluster.image.partition(id).unwrap().clone();
+                let (leader, epoch) = (Some(BrokerId(1)), before.epoch.next());
+                Record::PartitionChanged(
+                    id,
+                    Partition { leader, epoch, version: before.version + 1, ..before },
+                )
+            });
+            cluster.commit_at(&[0], moves);
+        }
+        assert_eq!(lists(&mut cluster, java), [Err(CoordinatorLoadInProgress); 2]);
+        hand_both_over(&mut cluster, Some(1));
+        cluster.wait(5000);
+        assert_eq!([(); 2].map(|()| lists(&mut cluster, java)), [[Ok(1); 2], [Ok(0); 2]]);
+    }
+}
+
+#[test]
+fn no_peer_is_asked_for_a_list_before_cluster_version_12() {
+    let mut cluster = Cluster::new(3);
+    cluster.commit([Record::VersionRaised(shoal_base::Version::V11)]);
+    let (mut cluster, java) = java_and_a_group_and_an_id(with_coordinators(cluster));
+    hand_both_over(&mut cluster, Some(1));
+    assert_eq!(lists(&mut cluster, java), [Err(NotCoordinator); 2]);
+}
+
 #[test]
 fn a_client_that_may_overlook_the_error_of_a_list_gets_no_list() {
     for (version, software, is_told) in

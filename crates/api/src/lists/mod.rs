@@ -1,0 +1,102 @@
+//! A stock client adds up the brokers' lists of groups or transactions, and cannot tell if a shard is in none of them.
+//!
+//! That happens when a shard moves: its new leader may answer before it has the shard, and the old one after. So a broker that has
+//! just lost a shard refuses its list, with an error on which the client must ask all brokers again. Java has no such error. It
+//! either fails the call, or asks only that broker again. So for Java the old leader [fetches](peers) the shard's list from the new one,
+//! and the sum may name something twice. Shoal's own tools [can tell a gap](UNLISTED_TAG), and are always answered.
+
+mod peers;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shoal_base::{BrokerId, Moment, PartitionId, Version};
+use shoal_kafka_codec::ErrorCode;
+use shoal_metadata::{Image, Partition, Topic};
+use shoal_status::UNLISTED_TAG;
+
+pub(crate) use self::peers::PeerLists;
+use crate::connections::Connections;
+use crate::handler::Call;
+
+/// A client asks all brokers at once, and asks one that is away again within a second.
+const GATHERED_WITHIN: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Listed {
+    Groups,
+    Transactions,
+}
+
+impl Listed {
+    const BOTH: [Self; 2] = [Self::Groups, Self::Transactions];
+
+    fn topic(self, image: &Image) -> Option<&Topic> {
+        image.topic_named([Topic::OF_GROUPS, Topic::OF_TRANSACTIONS][self as usize])
+    }
+
+    fn shards(self, image: &Image) -> impl Iterator<Item = (PartitionId, &Partition)> {
+        self.topic(image).into_iter().flat_map(Topic::partitions)
+    }
+
+    /// A bit for each shard that fits.
+    fn bits(self, image: &Image, fits: impl Fn(&Partition) -> bool) -> u64 {
+        self.shards(image).filter(|(_, it)| fits(it)).map(|(id, _)| 1 << id.index).sum()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lists {
+    shares: [Option<Share>; 2],
+}
+
+/// This broker's part of one list.
+struct Share {
+    /// A bit for each shard that it leads.
+    led: u64,
+    /// When it last lost each shard.
+    lost: BTreeMap<u32, Moment>,
+}
+
+impl Lists {
+    pub fn handle_image(&mut self, now: Moment, me: BrokerId, image: &Image) {
+        for listed in Listed::BOTH {
+            // An earlier run may have led any shard of which this broker has a replica.
+            let first =
+                || Share { led: listed.bits(image, |it| it.replica(me).is_some()), lost: BTreeMap::new() };
+            let share = self.shares[listed as usize].get_or_insert_with(first);
+            let led = listed.bits(image, |it| it.leader == Some(me));
+            let lost = std::mem::replace(&mut share.led, led) & !led;
+            share
+                .lost
+                .extend((0..u64::BITS).filter(|index| lost & 1 << index != 0).map(|index| (index, now)));
+        }
+    }
+
+    /// The shards that the answer must cover although others lead them, with those leaders.
+    pub fn shards_elsewhere(
+        &self,
+        call: &Call<'_>,
+        listed: Listed,
+        tags: &BTreeMap<i32, Bytes>,
+        connections: &mut Connections,
+    ) -> Result<Vec<(PartitionId, BrokerId)>, ErrorCode> {
+        let (image, connection) = (call.replicas.image(), call.to.connection);
+        let share = self.shares[listed as usize].as_ref();
+        let Some(share) = share.filter(|_| !tags.contains_key(&UNLISTED_TAG)) else { return Ok(Vec::new()) };
+        let lately = share.lost.iter().filter(|&(_, &at)| call.now.at - at < GATHERED_WITHIN);
+        let lost: u64 = lately.map(|(index, _)| 1 << index).sum::<u64>() & !share.led;
+        let lacks_leader = listed.bits(image, |it| it.leader.is_none()) != 0;
+        if image.version < Version::V12 || !connections.is_of_java(connection) {
+            return if lost != 0 || lacks_leader { Err(ErrorCode::NotCoordinator) } else { Ok(Vec::new()) };
+        }
+        // However often it is told to ask again, it keeps the answers that the other brokers have given.
+        let elsewhere = connections.owe_shards(connection, listed, lost | share.led) & !share.led;
+        if lacks_leader {
+            return Err(ErrorCode::CoordinatorLoadInProgress);
+        }
+        let shards = listed.shards(image).filter(|(id, _)| elsewhere & 1 << id.index != 0);
+        Ok(shards.filter_map(|(id, it)| Some((id, it.leader?))).collect())
+    }
+}
