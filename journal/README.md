@@ -124,6 +124,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [house](house.md): moving and renaming, with a table from the old words to the new.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
+- [fence-by-opening](fence-by-opening.md): a change that destroys or grants is refused over a connection that is older than the last decision.
+- [faults-of-clients](faults-of-clients.md): no new guess about a client where Kafka fails the same history, and the remedies for KafkaJS.
+- [whole-lists](whole-lists.md): a broker that has just lost a shard lists it for Java.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
 - [needless-stops](needless-stops.md): restarting while a voter is dead, and going on below a topic's minimum.
 - [placement](placement.md): a copy in each rack, and few peers for each broker.

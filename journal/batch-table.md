@@ -10,7 +10,7 @@ and [a late write](bugs/librdkafkas-aborted-write-joins-the-next-transaction.md)
 
 The table heads `replication/src/leader/retries.rs`, and one function follows it. It goes by the epoch, the sequence, the open transaction and the contents. What is shown neither a retry nor new is refused.
 What only a connection can show reaches it as one value, `Shown`. No new byte is stored or sent.
-Concurrent sends of KafkaJS added a rule for [a retry under another sequence](bugs/concurrent-kafkajs-stores-twice.md). One for [a count that is lost](bugs/concurrent-kafkajs-is-refused-for-good.md) was undone.
+Concurrent sends of KafkaJS added a rule for [a retry under another sequence](bugs/concurrent-kafkajs-stores-twice.md). It was undone, as was one for [a count that is lost](bugs/concurrent-kafkajs-is-refused-for-good.md).
 A guess about the client [never shows that a batch is new](bugs/wide-sarama-stores-twice.md). Only its records do.
 
 A late write of an aborted transaction, in the same epoch, meets one of two guards:

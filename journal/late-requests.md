@@ -36,7 +36,7 @@ But its socket stays open, because a proxy holds it. The broker gets the same pa
 It must obey in the first, or plain use fails as under the second option above. So it obeys in the second.
 
 Durations remain only against that history, in which a close usually follows soon. A request that looks late waits 200 ms for it, or 500 ms if it is a commit. A fenced change is refused if it lay at its broker for over a second before it was overtaken,
-or if it [destroys or grants](bugs/timed-out-retention-of-librdkafka-undoes-a-later-one.md) and was overtaken during its connection's silence. These keep the cases that held before. A wrong guess costs an innocent client a wait or a retry.
+and one that destroys or grants is [fenced by its connection's opening](fence-by-opening.md). These keep the cases that held before. A wrong guess costs an innocent client a wait or a retry.
 
 ## Outages
 

@@ -1,18 +1,21 @@
 # abandoned-commit
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** limit. **Kind:** B.
 
-**What is left:** A commit of offsets that its client has given up can undo a later one, if its socket stays open, as at a proxy that does not pass the close on. A consumer that starts just then reads records again, or skips what it was to read again.
+**What is left:** A commit of offsets that its client has given up can undo a later one, if a proxy holds it and does not pass the close on. A consumer that starts just then reads records again, or skips what it was to read again.
 
 **Met:** in rare faults.
 
-**Test:** `first-timed-out-commit-undoes-a-later-one`.
+**Test:** `commit-is-held-at-a-proxy`.
+
+**On Kafka:** In `commit-is-held-at-a-proxy` 30 becomes 20 there too.
+
+**Two histories:** A client commits after another commit, and waits. Or it committed before and gave up, but the proxy's socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
 
 **Found by:** the storm. An independent check of the first fix found what that left.
 
 **What is fixed.** A commit whose socket has been closed undoes no later one, whether or not the close ever arrives: [it is fenced, and its client is probed](../late-requests.md). `late_commits.rs` and the cases of `late_resets.py` and `late_requests.py` show it.
 Over an open socket, a commit is dropped if its admin client [was out of reach](timed-out-commit-of-librdkafka-undoes-a-later-one.md) meanwhile.
-Behind a proxy no rule can tell. In one history the client sends the commit after the other change, and waits. In the other it sent that before, and gave up, but its socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
 
 ## The bug, and the fixes before that
 

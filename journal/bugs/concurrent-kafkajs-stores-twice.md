@@ -1,12 +1,16 @@
 # concurrent-kafkajs-stores-twice
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** client's fault. **Kind:** B.
 
-**What is left:** An idempotent KafkaJS with concurrent sends can store a record twice if the leader changes again before the retry.
+**What is left:** An idempotent KafkaJS with concurrent sends can store a record twice if an answer is lost.
 
 **Met:** in one fault.
 
-**Test:** `the_next_leader_refuses_an_overtaken_batch_too`.
+**Test:** `concurrent-kafkajs-stores-twice`.
+
+**On Kafka:** `concurrent-kafkajs-stores-twice` loses confirmed records there. In each of two exact histories of `stock-kafkajs-in-exact-histories`, Kafka stored one record twice and lost another, and Shoal stored one twice.
+
+**Remedy:** Use `@confluentinc/kafka-javascript` with idempotence.
 
 **Found by:** an independent check of the fixes.
 
@@ -14,13 +18,13 @@
 
 **The cause.** A batch was stored and its answer lost. KafkaJS wound back, and another send took its sequence. Its retry then came under the next free sequence, and was compared with nothing.
 
-**The fix.** A leader that stores a batch out of sequence remembers, for two minutes, the last batch that each recent leader took from that producer. A batch that repeats one of them fails with UNKNOWN_SERVER_ERROR, [until that answer has got through](lost-refusal-lets-kafkajs-store-twice.md) (`replication/src/leader/overtaken.rs`). It is only in that leader's memory. A split send has nothing remembered if its connection was told that the overtaken batch's request failed for good. Otherwise each refusal could lead to one of its other parts.
+**The guard that was deleted.** In 0.4.0 a leader that stored a batch out of sequence remembered, for two minutes, the last batch that each recent leader took from that producer. A batch that repeated one of them failed with UNKNOWN_SERVER_ERROR. [That did more harm than good](../faults-of-clients.md#the-guard-that-was-deleted).
 
 | Option that lost, on reasoning | Why |
 |---|---|
 | Confirm it as a retry | It may be a new record with the same contents, which would be lost. |
 | Have the other sends retry until the first has come again | Each needless retry can [lose records without keys](reminder-makes-kafkajs-lose-records.md). |
 
-**The tests.** The case, which failed before, `an_overtaken_batch_of_a_split_send_is_not_stored_again`, `the_refusal_of_one_part_leads_to_none_of_the_others` and `an_overtaken_batch_that_comes_again_under_a_later_sequence_is_refused_once`.
+**The tests.** `an_equal_batch_under_a_later_sequence_is_stored` has the bytes that the broker sees.
 
-**The cost.** That send fails although its records are stored, so an application that repeats it stores them twice. For two minutes the producer's batches are compared, and such a leader may need its disk for that.
+**The remedies** are [shown on both brokers](../faults-of-clients.md#the-remedies).

@@ -12,4 +12,4 @@
 
 **The tests.** The case `deleted-batches-fail-new-sends-of-kafkajs`, which failed before.
 
-**The cost.** An overtaken batch that is deleted before its retry is stored again, as in 0.3.0.
+**Since then** [the whole guard has been deleted](../faults-of-clients.md#the-guard-that-was-deleted).

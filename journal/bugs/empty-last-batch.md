@@ -16,7 +16,7 @@ It passes over no more bytes than the client has asked for, so KafkaJS could sti
 
 **The cost.** A consumer that fetches just that last batch reaches the end later, by its own `fetch.max.wait.ms`.
 
-**kafka-go** still went back whenever the partition ended in that batch, since it takes an answer without a record to have ended at offset 0. It now gets an empty answer instead (`api/src/data/fetch/kafka_go.rs`), and waits before the gap until a record follows.
+**kafka-go** still went back whenever the partition ended in that batch, since it takes an answer without a record to have ended at offset 0. It now gets an empty answer instead (`api/src/data/fetch/emptied_batches.rs`), and waits before the gap until a record follows.
 It is known by the shape of its fetch, which is that of version 0.4.51: version 10, no session, one partition, and the same limit for that as for the whole. A later kafka-go that fetches otherwise and keeps the flaw would meet it again.
 The case `empty-last-batch-rewinds-kafka-go` got a record twice on `4cce615`, and `fetch::kafka_go_never_gets_only_an_emptied_batch_…` was seen to fail without the fix. The cost is that a client with such fetches lags by the gap, as KafkaJS does. kafka-go too would stop at a run of 17,000 such batches.
 

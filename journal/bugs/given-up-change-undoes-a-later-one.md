@@ -1,20 +1,23 @@
 # given-up-change-undoes-a-later-one
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** limit. **Kind:** A.
 
-**What is left:** A change that its client has given up can undo a later one, if its socket stays open and the broker has seen no outage, as behind a proxy or before a connection's first admin request. One that destroys or grants does so only if a proxy opens its connection as late, or holds it back amid other requests.
+**What is left:** A change that has timed out can still take effect and undo a later one, while its socket stays open, as at a proxy. One that destroys or grants can do so only if its client sends it without any handshake, and a proxy opens that connection late. Close an admin client after a time-out.
 
-**Met:** in one fault.
+**Met:** in rare faults.
 
-**Test:** `first-timed-out-retention-undoes-a-later-one`.
+**Test:** `first-timed-out-retention-undoes-a-later-one`, `a_change_that_destroys_is_refused_over_any_connection_that_is_older_than_the_decision`.
+
+**On Kafka:** `first-timed-out-retention-undoes-a-later-one` ends the same. So does `timed-out-retention-of-librdkafka-undoes-a-later-one`, which loses all 100 records there and none on Shoal.
+
+**Two histories:** A client sends its change after another's, and waits. Or it sent it before and gave up, but its socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
 
 **Found by:** an independent check of the promises, at `d6bdc8e`.
 
 **What is fixed.** A request whose socket has been closed undoes no later one, whether or not the close ever arrives: [it is fenced, and its client is probed](../late-requests.md).
 The cases are `late-change-undoes-a-later-one`, `repeat-within-one-and-a-half-seconds`, `late-deletion-takes-a-new-topic` and `late-requests-without-a-close`.
-Over an open socket, [what destroys or grants is refused](timed-out-retention-of-librdkafka-undoes-a-later-one.md). To refuse all would fail two admin clients that take turns.
+Over an open socket, [what destroys or grants is refused](short-retention-is-held-behind-a-read.md) if its connection is older than the decision. Over a younger one it is obeyed, as the Rust test shows, and that is all that a broker sees of a proxy that connects late. To refuse all would fail two admin clients that take turns.
 Any overtaken change is refused if its client [was out of reach](../late-requests.md#outages), as in `timed-out-long-retention-undoes-a-later-one`.
-Behind a proxy no rule can tell. In one history the client sends the request after the other change, and waits. In the other it sent that before, and gave up, but its socket still acknowledges. The broker gets the same packets in both, and must obey in the first.
 
 ## The bug, and the fixes before that
 

@@ -1,12 +1,16 @@
 # kafkajs-loses-records-in-a-rolling-restart
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** client's fault. **Kind:** A.
 
-**What is left:** In a rolling restart, KafkaJS can confirm a `send()` of which a part was refused, if it is in a transaction, or some broker only ever gets one partition of a call. Write to one partition in each call.
+**What is left:** In a rolling restart, KafkaJS can confirm a `send()` of which a part was refused, if it is in a transaction, or some broker only ever gets one partition of a call.
 
 **Met:** in one fault.
 
-**Test:** `thinly-split-send-loses-records`, `kafkajs-commits-half-a-split-send`.
+**Test:** `thinly-split-send-loses-records`, `kafkajs-commits-half-a-split-send`, `stock-kafkajs-in-exact-histories`.
+
+**On Kafka:** `thinly-split-send-loses-records` lost 4 of 40,056 confirmed records, and 5 of 22,278 on Shoal. In `kafkajs-commits-half-a-split-send` 6 of 12 transactions lacked a record, and 12 on Shoal.
+
+**Remedy:** Use `@confluentinc/kafka-javascript` with idempotence. Or set `retry: { retries: 0 }` without idempotence and repeat failed calls, which loses nothing but can store records twice.
 
 **Found by:** an independent check of 0.3.0.
 
@@ -23,4 +27,6 @@ If it renews its metadata within five minutes of a move, each broker may fail up
 
 **Why the rest stays.** A broker that gets one partition in each request sees the same bytes from a producer that is safe. To fail its sends too would break applications that lose nothing today.
 
-**Not explained.** `split-sends-lose-records-in-a-rolling-restart`, which is to hold, failed once beside many builds before release 0.4.0. A producer without idempotence or keys, with parallel sends, lost 2 confirmed records. Four later runs held.
+**Not explained.** `split-sends-lose-records-in-a-rolling-restart`, which is to hold, failed once beside many builds before release 0.4.0. A producer without idempotence or keys, with parallel sends, lost 2 confirmed records. Four later runs held. It may have been [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md).
+
+**The remedies** are [shown on both brokers](../faults-of-clients.md#the-remedies).

@@ -1,12 +1,16 @@
 # kafkajs-skips-records
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** client's fault. **Kind:** A.
 
-**What is left:** When a leader crashes, KafkaJS 2.2.4 can confirm a `send()` to several partitions that was stored only in part, if it is in a transaction, its request times out or some broker only ever gets one partition of a call. Write to one partition in each call.
+**What is left:** When a leader crashes, KafkaJS 2.2.4 can confirm a `send()` to several partitions that was stored only in part, if it is in a transaction, its request times out or some broker only ever gets one partition of a call.
 
 **Met:** in one fault.
 
 **Test:** `thinly-split-send-skips-records`.
+
+**On Kafka:** `kafkajs-skips-records` lost 12 of 23,208 confirmed records on three brokers. Shoal's guard makes that case hold, and its thinly split form lost 2 of 40,812 on six.
+
+**Remedy:** Use `@confluentinc/kafka-javascript` with idempotence. Or set `retry: { retries: 0 }` without idempotence and repeat failed calls, which loses nothing but can store records twice.
 
 **Found by:** an independent check of `cfeff3c`.
 
@@ -20,3 +24,5 @@ One partition for each call lost nothing in eleven soaks.
 
 **Why the rest stays.** No broker can see [a thin split](kafkajs-loses-records-in-a-rolling-restart.md). After a time-out, as when a machine loses power, the client retries without asking anybody.
 Records without keys are also at risk in a retry that no move has caused, as after NOT_ENOUGH_REPLICAS. No fix of that was built. To fail such sends too would turn each passing refusal into an error, also for producers with keys, which lose nothing there.
+
+**The remedies** are [shown on both brokers](../faults-of-clients.md#the-remedies).

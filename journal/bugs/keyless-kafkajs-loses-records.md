@@ -1,12 +1,16 @@
 # keyless-kafkajs-loses-records
 
-**Status:** open, no time. **Kind:** A.
+**Status:** client's fault. **Kind:** A.
 
-**What is left:** If a connection breaks before one broker has its part of a `send()` with records without keys, even an idempotent KafkaJS confirms it, with some records lost and others stored twice. Give records keys or partitions.
+**What is left:** If a connection breaks before one broker has its part of a `send()` with records without keys, even an idempotent KafkaJS confirms it, with some records lost and others stored twice.
 
 **Met:** in one fault.
 
 **Test:** `keyless-kafkajs-loses-records`.
+
+**On Kafka:** `keyless-kafkajs-loses-records` lost 54 records and stored 51 twice. On Shoal it was 51 and 55.
+
+**Remedy:** Use `@confluentinc/kafka-javascript` with idempotence. Or set `retry: { retries: 0 }` without idempotence and repeat failed calls, which loses nothing but can store records twice.
 
 **Found by:** an independent check of the fixes.
 
@@ -14,4 +18,6 @@
 
 **The cause.** The client's retry runs the partitioner again, and [leaves out the brokers that have answered](kafkajs-skips-records.md). The remaining broker has stored nothing of the first attempt, so the batches are in sequence, and [its check](keyless-kafkajs-stores-twice.md) does not apply.
 
-**A fix to try:** Fail a connection's first request to several partitions if it has records without keys, and its producer has written before. That also fails harmless sends after an idle connection was closed.
+**Not built.** A broker could fail a connection's first request to several partitions if it has records without keys, and its producer has written before. That is [a guess about a client](../faults-of-clients.md), and fails harmless sends after an idle connection was closed.
+
+**The remedies** are [shown on both brokers](../faults-of-clients.md#the-remedies).

@@ -1,12 +1,16 @@
 # librdkafka-rereads
 
-**Status:** limit. **Kind:** B.
+**Status:** client's fault. **Kind:** B.
 
-**What is left:** Two races inside librdkafka (2.16.2) can give a consumer records again after a rebalance: its last record, or a partition from its start if the group had no committed offset when that member first got it. Nothing is lost. Commit a starting offset before the group's first member joins, which avoids the second. The case `librdkafka-rereads` is expected to fail.
+**What is left:** Two races inside librdkafka (2.16.2) can give a consumer records again after a rebalance: its last record, or a partition from its start if the group had no committed offset when that member first got it. Nothing is lost.
 
 **Met:** in one fault.
 
 **Test:** `librdkafka-rereads`.
+
+**On Kafka:** `librdkafka-rereads` goes back to offset 0 there too. The race of the last record was seen once, with no broker taking part, and has no case.
+
+**Remedy:** Commit a starting offset before the group's first member joins, which avoids the second race.
 
 **Found by:** a run of the tests.
 
@@ -29,3 +33,5 @@ application has told it to seek to the beginning. ListOffsets and Fetch name no 
 
 **The search on our side** found no way for OffsetFetch to answer -1, or for Fetch to answer OFFSET_OUT_OF_RANGE, wrongly. It did find [another answer](deposed-leader-knows-no-epoch.md) that makes this client
 start over, which is fixed. The test now avoids both races, and fails on any reset of an offset ([replaced tests](../replaced-tests.md#answers-to-clients)).
+
+**The remedy** is shown by `librdkafka-that-starts-at-a-number-rereads-nothing`.

@@ -1,25 +1,24 @@
 # lost-refusal-lets-kafkajs-store-twice
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** client's fault. **Kind:** B.
 
-**What is left:** If two answers in a row are lost, an idempotent KafkaJS with concurrent sends can store a record twice, if its `requestTimeout` is under 10 s or its retries take over two minutes.
+**What is left:** If the answer to one of two concurrent sends is lost, an idempotent KafkaJS can store a record twice, even though no leader moves.
 
-**Met:** in rare faults.
+**Met:** in one fault.
 
-**Test:** `late-refusal-lets-a-hasty-kafkajs-store-twice`.
+**Test:** `lost-refusal-lets-kafkajs-store-twice`, `late-refusal-lets-kafkajs-store-twice`, `late-refusal-lets-a-hasty-kafkajs-store-twice`.
+
+**On Kafka:** In `late-refusal-lets-a-hasty-kafkajs-store-twice` the sends a and b leave b, b, so a is lost. On Shoal they leave b, a, b.
+
+**Remedy:** Use `@confluentinc/kafka-javascript` with idempotence.
 
 **Found by:** an independent check of the fixes.
 
 **How it showed.** Two sends were confirmed, and the log held three records.
 
-**The cause.** The retry of an [overtaken batch](concurrent-kafkajs-stores-twice.md) was refused only once. If that refusal was lost, the next retry was compared with nothing.
+**The cause.** KafkaJS gives a retry a new sequence (`producer/sendMessages.js`), and it then equals a new send of the same record. [The guard against that](concurrent-kafkajs-stores-twice.md) refused such a retry only once, and that refusal could be lost too.
 
-**The fix.** The leader forgets the batch only if the producer writes again within 10 s of the refusal, over a connection that has carried one (`replication/src/leader/overtaken.rs`).
-The connection alone was not enough: KafkaJS keeps it open after a time-out, and still stored the record twice.
+**What was tried.** In 0.4.0 the leader forgot the batch only if the producer wrote again within 10 s of the refusal, over a connection that had carried one. A `requestTimeout` under 10 s defeated that.
+It also refused sound records: an application that sent an equal one every 11 s failed ten sends in a row. [The guard has been deleted](../faults-of-clients.md#the-guard-that-was-deleted).
 
-**Why the rest stays.** A retry after a quick time-out has the same bytes as a new send of the same record. To refuse both would fail, for two minutes, an application that repeats a failed send or often sends equal records.
-
-**The tests.** `an_overtaken_batch_is_refused_again_if_its_refusal_may_have_been_lost`. The cases `lost-refusal-lets-kafkajs-store-twice` and `late-refusal-lets-kafkajs-store-twice` hold now.
-
-**The cost.** An application that connects anew, or waits 10 s, before it repeats such a failed send is refused again, for up to two minutes. The records of a true repeat are in the log. But a new send of an equal record is refused too, and is not stored:
-an application that sent one every 11 s failed ten sends in a row, and those are not in the log. At 5 s none failed, nor did any in 0.3.0.
+**The remedies** are [shown on both brokers](../faults-of-clients.md#the-remedies).

@@ -2,11 +2,15 @@
 
 **Status:** limit. **Kind:** B.
 
-**What is left:** A client that takes a new epoch, as after a delivery time-out, can store unacknowledged records twice. Make the delivery time-out longer than any outage, or set librdkafka's `enable.gapless.guarantee`.
+**What is left:** A client that takes a new epoch, as after a delivery time-out, can store unacknowledged records twice. Make the delivery time-out longer than any outage, or set librdkafka's `message.timeout.ms=0`.
 
 **Met:** in rare faults.
 
-**Test:** `stored-again-in-a-new-epoch`.
+**Test:** `stored-again-in-a-new-epoch`, `stored-again-in-spite-of-the-gapless-guarantee`, `the_same_records_in_a_new_epoch_are_a_new_write`.
+
+**On Kafka:** `stored-again-in-a-new-epoch` stores the record twice there too. `stored-once-without-a-delivery-time-out` shows the remedy on both. We used to advise librdkafka's gapless guarantee, which helps on neither.
+
+**Two histories:** A batch's answer is lost, and the client sends it again in a new epoch. Or the answer arrives, the client takes a new epoch for another reason, and the application sends an equal record. The bytes are the same, and the second must be stored.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 

@@ -1,12 +1,16 @@
 # stock-client-repeats-a-deletion-unnoticed
 
-**Status:** open, tried. **Kind:** A.
+**Status:** limit. **Kind:** A.
 
-**What is left:** A stock admin client that loses an answer repeats its request, and the broker notices only most repeats of DeleteTopics. Delete topics by their ids, and records by their offsets.
+**What is left:** A stock admin client that loses an answer repeats its request, so one call can also delete a new topic of the same name. Delete topics by their ids, and records by their offsets.
 
 **Met:** in rare faults.
 
 **Test:** `stock-client-repeats-a-deletion-unnoticed`.
+
+**On Kafka:** `stock-client-repeats-a-deletion-unnoticed` deletes the new topic there too. `deletion-by-id-spares-a-new-topic` shows the remedy.
+
+**Two histories:** A proxy takes the answer to a deletion and fails, and the client repeats it over a new connection. Or a tool reads its answer, exits, and is run again for the next topic of that name. The packets are the same.
 
 **Found by:** reading the fix of [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md).
 

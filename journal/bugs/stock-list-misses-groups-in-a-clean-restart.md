@@ -14,3 +14,5 @@ COORDINATOR_LOAD_IN_PROGRESS would not do: Java asks only that broker again, and
 **The tests.** The case, and `crates/api/tests/api/transaction_coordinator/failovers.rs`.
 
 **The cost.** A stock client's list has an error at those times. The protocol cannot help a client that takes longer to ask all brokers, or does not know them all.
+
+**Since then** Java [gets a whole list](lists-fail-in-a-clean-restart.md) in place of that error.

@@ -1,12 +1,16 @@
 # timed-out-commit-of-librdkafka-undoes-a-later-one
 
-**Status:** partly fixed. **Kind:** B.
+**Status:** limit. **Kind:** B.
 
 **What is left:** A change of offsets that has timed out in librdkafka's admin client, whose socket stays open, can undo a later commit if it was the first admin request on its connection, or passed a proxy. Close that client after a time-out.
 
 **Met:** in one fault.
 
 **Test:** `first-timed-out-commit-undoes-a-later-one`.
+
+**On Kafka:** In `first-timed-out-commit-undoes-a-later-one` 10 becomes 90 there too. `timed-out-commit-of-a-closed-client-undoes-nothing` shows the remedy.
+
+**Two histories:** A commit was sent before another's and has timed out, but its socket is open. Or it was sent after the other, and its client waits. The broker gets the same request, over a socket that acknowledges.
 
 **Found by:** an independent check of 0.3.0.
 

@@ -17,3 +17,5 @@ So the doubt lasts for a second after the silence, a refusal waits 200 ms, and a
 
 **The cost.** An innocent client gets NOT_CONTROLLER once for such a change, if another connection has changed the same thing while its own was idle. Some libraries hand that to the application.
 No byte is new: the field for a namesake's deletion says it. [Other changes](given-up-change-undoes-a-later-one.md) are still obeyed.
+
+**Since then** one held read [has defeated the rule of the silence](short-retention-is-held-behind-a-read.md), and the connection's opening has replaced it.

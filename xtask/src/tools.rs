@@ -94,11 +94,12 @@ pub fn install(tools: &[Tool]) -> Result<()> {
 /// Puts each Kafka client and tool that the tests run in a folder of `target`.
 fn fetch_clients() -> Result<()> {
     type Fetch = fn(&Path, &Path) -> Command;
-    let wanted: [(&str, &str, Fetch); 4] = [
+    let wanted: [(&str, &str, Fetch); 5] = [
         ("../../../lab/yardstick/pom.xml", "yardstick/lib", maven),
         ("java/pom.xml", "java-client", maven),
         ("java/tools/pom.xml", "java-tools", maven),
         ("clients/node/package.json", "node-client", npm),
+        ("clients/python/old.txt", "old-python-clients", pip),
     ];
     let (tests, target) = (root().join("crates/shoal/tests"), root().join("target"));
     // Go keeps track for itself of what it has fetched and built.

@@ -14,8 +14,9 @@ from support.batches import WEEK_MS
 from support.commands import do
 from support.groups import commit_body, committed_offset_at
 from support.network import CLIENTS, lose_one_answer, lose_open_connections, mend_for_peers_first, through_proxy
+from support.proxy import DOOR, Hold, Proxy
 from support.requests import call_broker, deletion, make_anew_and_write, missing, put, retention, set_retention
-from support.rig import FAULT, ask, case, connect, frame, hundred_records
+from support.rig import FAULT, ask, case, connect, frame, host, hundred_records
 from support.stock_clients import servers
 
 
@@ -192,17 +193,16 @@ def repeated_command_shortens_a_later_retention(cluster):
         return f"the command set its value twice, and ended with {first.returncode}; {len(cluster.read('t'))} of 100 records are left"
 
 
+def failure(admin, ms, seconds=3):
+    """Whether librdkafka fails to set the retention of t."""
+    entry = ConfigEntry("retention.ms", str(ms), incremental_operation=AlterConfigOpType.SET)
+    resource = ConfigResource("topic", "t", incremental_configs=[entry])
+    return bool(admin.incremental_alter_configs([resource], request_timeout=seconds)[resource].exception(20))
+
+
 def retentions_time_out(cluster, values, is_first=False):
     cluster.segment(3), cluster.grow(3), cluster.create("t", "--partitions 1 --set segment.ms=1000")
     admin = AdminClient(servers(cluster))
-
-    def failure(admin, ms):
-        entry = ConfigEntry("retention.ms", str(ms), incremental_operation=AlterConfigOpType.SET)
-        (future,) = admin.incremental_alter_configs(
-            [ConfigResource("topic", "t", incremental_configs=[entry])], request_timeout=3
-        ).values()
-        return bool(future.exception(20))
-
     assert admin.list_consumer_groups().result(20) if is_first else until(20, lambda: not failure(admin, 10**9))
     for broker in 1, 2, 3:
         lose_open_connections(cluster, broker)
@@ -242,7 +242,58 @@ def timed_out_long_retention_undoes_a_later_one(cluster):
     return retentions_time_out(cluster, [2 * 10**9])
 
 
-@case(fails="the change that timed out has replaced the confirmed one, and")
+@case
 def first_timed_out_retention_undoes_a_later_one(cluster):
-    """The same, but the client had only asked for metadata and groups before."""
-    return retentions_time_out(cluster, [2 * 10**9], is_first=True)
+    """A limit: the same, but the client had only asked for metadata and groups before. The harmless change is obeyed."""
+    undone = "the change that timed out has replaced the confirmed one, and 100 of 100 records are left"
+    outcome = retentions_time_out(cluster, [2 * 10**9], is_first=True)
+    return outcome != (undone if FAULT else None) and (outcome or "the change that timed out was not obeyed")
+
+
+@case(ci=True)
+def short_retention_is_held_behind_a_read(cluster):
+    """P16, P20. Two calls of librdkafka time out at a proxy: a read, and a short retention. A week is confirmed, and records are
+    written. The two then go on, 2 s apart. In the control the second is never made."""
+    proxy = Proxy(cluster)
+    cluster.create("t", "--partitions 1 --set segment.ms=1000")
+    proxy.faults["held"] = hold = Hold()
+    admin = AdminClient({"bootstrap.servers": f"{host(1)}:{DOOR}", "client.id": "held", "log_level": 0})
+    assert until(20, lambda: not failure(admin, 10**9))
+    hold.is_on = True
+    (read,) = admin.describe_configs([ConfigResource("topic", "t")], request_timeout=2).values()
+    assert read.exception(20) and (not FAULT or failure(admin, 1234, 2)), "they did not time out"
+    do(cluster, "topic set t retention.ms=604800001")
+    assert put(cluster, "t", batch(b"k", b"v", 100))
+    time.sleep(2), hold.let_one_through(), time.sleep(2), hold.end(), time.sleep(3)
+    if not has_config(604800001):
+        until(40, lambda: not cluster.read("t"))
+        return f"the held change has replaced the confirmed one, and {len(cluster.read('t'))} of 100 records are left"
+
+
+@case(ci=True)
+def own_commands_connect_again_after_a_fence(cluster):
+    """A command's change waits at a proxy while another decides the same thing. It is fenced once, and must then succeed over
+    a new connection. In the control nothing happens meanwhile."""
+    proxy = Proxy(cluster)
+    cluster.create("t")
+    for words, api, meanwhile in (
+        ("topic set t retention.ms=86400000", 44, ["topic set t retention.ms=604800001"]),
+        ("settings set offsets.retention.minutes=1000", 44, ["settings set offsets.retention.minutes=2000"]),
+    ):
+        links = []
+
+        def overtake(broker, its, link):
+            if its == api and not links:
+                links.append(link)
+                del proxy.faults["shoal"]
+                [do(cluster, it) for it in meanwhile if FAULT]
+                proxy.faults["shoal"] = overtake
+            elif its == api:
+                links.append(link)
+
+        proxy.faults["shoal"] = overtake
+        if (done := cluster.cli(words)).returncode:
+            return f"`shoal {words}` has failed: {done.stderr}"
+        if len(set(links)) != 1 + FAULT:
+            return f"`shoal {words}` has sent its change over {len(set(links))} connections"
+        proxy.faults.clear()

@@ -7,6 +7,7 @@ from confluent_kafka.admin import AdminClient
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
 from support.network import lose_one_answer, through_proxy
+from support.paths import TARGET
 from support.requests import put
 from support.rig import FAULT, case, host
 from support.stock_clients import ADMIN_PROGRAMS, server_list
@@ -52,10 +53,10 @@ def answered_deletion_bars_the_next(cluster):
     return error and f"the second deletion fails with {error.args[0].name()}"
 
 
-def repeats_a_deletion(cluster, library, closes):
+def repeats_a_deletion(cluster, program, closes):
     lose_one_answer(cluster, 20, closes), cluster.create("t")
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-    admin = subprocess.Popen([*ADMIN_PROGRAMS[library], f"{host(1)}:9192"], text=True, **pipes)
+    admin = subprocess.Popen([*program, f"{host(1)}:9192"], text=True, **pipes)
     print("delete t 0", file=admin.stdin, flush=True)
     assert until(150, lambda: cluster.cli("topic create t --partitions 1").returncode == 0), "the first topic stays"
     assert put(cluster, "t", batch(b"k", b"new", 100))
@@ -70,10 +71,26 @@ def repeats_a_deletion(cluster, library, closes):
 @case
 def franz_go_deletes_two_topics(cluster):
     """P7, P16. The answer to one DeleteTopics of franz-go is lost. The application makes the topic again, and writes to it."""
-    return repeats_a_deletion(cluster, "franz-go", closes=False)
+    return repeats_a_deletion(cluster, ADMIN_PROGRAMS["franz-go"], closes=False)
 
 
-@case(fails="the new topic and its 100 acknowledged records are gone")
+@case
 def stock_client_repeats_a_deletion_unnoticed(cluster):
-    """The same with Java, but a proxy takes the answer, and closes both its connections at once."""
-    return repeats_a_deletion(cluster, "Java", closes=True)
+    """A limit: the same with Java, but a proxy takes the answer, and closes both its connections at once. The new topic goes."""
+    is_gone = bool(repeats_a_deletion(cluster, ADMIN_PROGRAMS["Java"], closes=True))
+    return is_gone != FAULT and f"the new topic {'is gone' if is_gone else 'has stayed'}"
+
+
+DELETION_BY_ID = """import java.util.*; import org.apache.kafka.clients.admin.*; import org.apache.kafka.common.*;
+public class ById { public static void main(String[] words) throws Exception {
+  try (var admin = Admin.create(Map.<String, Object>of("bootstrap.servers", words[0]))) {
+    var id = admin.describeTopics(List.of("t")).allTopicNames().get().get("t").topicId();
+    admin.deleteTopics(TopicCollection.ofTopicIds(List.of(id))).all().get();
+}}}"""
+
+
+@case
+def deletion_by_id_spares_a_new_topic(cluster):
+    """The same, but Java names the topic by its id."""
+    (source := cluster.folder / "ById.java").write_text(DELETION_BY_ID)
+    return repeats_a_deletion(cluster, ["java", "-cp", TARGET / "java-client/*", source], closes=True)

@@ -117,7 +117,12 @@ def deleted_batches_fail_new_sends_of_kafkajs(cluster):
     return missing and f"{missing} were refused for good, although they repeat nothing"
 
 
-@case
+def unless_each_once(cluster, said):
+    is_wrong = sorted(log := cluster.read("t")) != ["a0", "b0", "early0"]
+    return is_wrong and f"the sends said {said}, and the log holds {log}"
+
+
+@case(fails="the sends said ok,ok, and the log holds", flaky=True)
 def lost_refusal_lets_kafkajs_store_twice(cluster):
     """P12. Two sends of one record are under way, and the leader never changes. The first one's answer is lost with its
     connection, and so is the answer to its retry. In the control only the first answer is lost."""
@@ -132,7 +137,7 @@ def lost_refusal_lets_kafkajs_store_twice(cluster):
     if FAULT:
         cluster.drop(1, answers), time.sleep(6), reset(), sh("nft flush ruleset")
     said = step("connect().then(() => Promise.all(both)).then(it => { throw Error(it) })")
-    return len(log := cluster.read("t")) > 3 and f"the sends said {said}, and the log holds {log}"
+    return unless_each_once(cluster, said)
 
 
 REDEALING_SENDER = """const [broker, keyed] = process.argv.slice(1)
@@ -230,17 +235,17 @@ def with_a_time_out_of(cluster, seconds):
     if FAULT:
         cluster.drop(1, answers), time.sleep(seconds + 6), sh("nft flush ruleset")
     said = step("connect().then(() => Promise.all(both)).then(it => { throw Error(it) })")
-    return len(log := cluster.read("t")) > 3 and f"the sends said {said}, and the log holds {log}"
+    return unless_each_once(cluster, said)
 
 
-@case
+@case(fails="the sends said ok,ok, and the log holds", flaky=True)
 def late_refusal_lets_kafkajs_store_twice(cluster):
     """P12. As lost-refusal-lets-kafkajs-store-twice, but the retry times out, and its connection stays open. In the control
     only the first answer is lost."""
     return with_a_time_out_of(cluster, 30)
 
 
-@case(fails="and the log holds", flaky=True)
+@case(fails="the sends said ok,ok, and the log holds", flaky=True)
 def late_refusal_lets_a_hasty_kafkajs_store_twice(cluster):
     """The same with a `requestTimeout` of 2 s."""
     return with_a_time_out_of(cluster, 2)
@@ -259,7 +264,7 @@ for (let n = 0; n < 8; n++) {
 }"""
 
 
-@case
+@case(fails=r"confirmed records are stored twice", flaky=True)
 def concurrent_kafkajs_stores_twice(cluster):
     """P12. Eight idempotent producers each have 12 calls of send() under way, of one record for one partition. A
     leader is killed. No call is repeated. In the control each has one call under way, and the leader is killed too."""
@@ -273,7 +278,8 @@ def concurrent_kafkajs_stores_twice(cluster):
         time.sleep(3)
     node.kill()
     stored, confirmed = Counter(cluster.read("t")), said.read_text().split()
-    assert all(stored[it] for it in confirmed), "confirmed records are missing"
+    if lost := [it for it in confirmed if not stored[it]]:
+        return f"{len(lost)} of {len(confirmed)} confirmed records are missing"
     twice = [it for it in confirmed if stored[it] > 1]
     return twice and f"{len(twice)} of {len(confirmed)} confirmed records are stored twice"
 

@@ -1,19 +1,20 @@
 """A `send()` of KafkaJS that goes to several brokers."""
 
 import os
+import re
 import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from shoal_rig.codec import pack, string
-from shoal_rig.shell import until
+from shoal_rig.codec import METADATA, pack, string, view
+from shoal_rig.shell import sh, until
 from support.commands import addresses
 from support.groups import coordinator
 from support.paths import PROGRAMS, TARGET
 from support.placement import hand_over, lay_out, lead, place
-from support.rig import FAULT, ask, case
-from support.stock_clients import kafkajs
+from support.rig import FAULT, ask, case, connect
+from support.stock_clients import kafkajs, pour
 
 TRANSACT_AFTER_A_MOVE = "transaction().then(it => it.send({{ topic: 't', messages: {} }}).then(() => it.commit()))"
 SENDER = """const { Kafka, Partitioners, logLevel } = require('kafkajs')
@@ -317,3 +318,82 @@ def send_after_a_refusal_commits_half_a_transaction(cluster):
         cluster.end(1), time.sleep(1), transact("failed"), transact("failed"), cluster.start(1)
         assert until(20, lambda: cluster.http(1, "/readyz"))
     return loses_records(cluster, transact)
+
+
+def wide_sender(cluster, options="{}", brokers=3):
+    """Gives a function that sends 120 records with keys to twelve partitions, or one record to a given one, until that succeeds."""
+    cluster.grow(brokers), cluster.create("t", "--partitions 12")
+    step = kafkajs(cluster.running, options)
+
+    def send(name, partition=None):
+        wide = f"Array.from({{ length: 120 }}, (_, n) => ({{ key: `truck-${{n}}`, value: `{name}:${{n}}` }}))"
+        call = f"{{ topic: 't', messages: {wide} }}" if partition is None else f"to('t', '{name}', {partition})"
+        assert until(40, lambda: step(f"send({call})") == "ok"), "no send succeeds"
+
+    return send
+
+
+def unless_all_stored(cluster, name):
+    missing = 120 - len({it for it in cluster.read("t") if it.startswith(f"{name}:")})
+    return missing > 0 and f"the call has succeeded, but {missing} of its 120 records are not in the log"
+
+
+def twelve_leaders(cluster):
+    partitions = view(ask(list(cluster.running)[-1], *METADATA).data).partitions
+    return [partitions["t", index].leader for index in range(12)]
+
+
+@case
+def quiet_kafkajs_loses_records_in_a_rolling_restart(cluster):
+    """P2, P15. An idempotent KafkaJS is quiet while three brokers are restarted cleanly in turn, and sends as the last comes back.
+    Every broker gets four partitions of each call. In the control it also sends before the last one stops."""
+    send = wide_sender(cluster, '{"idempotent": true}')
+    send("first")
+    before = twelve_leaders(cluster)
+    for broker in (1, 2):
+        cluster.stop(broker), cluster.start(broker)
+        assert cluster.healthy() and until(90, lambda: twelve_leaders(cluster) == before), "the leaders did not return"
+    FAULT or send("between")
+    cluster.stop(3), cluster.start(3)
+    assert until(10, lambda: not connect(3).close()), "the broker did not start"
+    send("last")
+    return unless_all_stored(cluster, "last")
+
+
+def drain_and_send(cluster, send):
+    cluster.cli("drain 4 --no-wait")
+    assert until(60, lambda: 4 not in twelve_leaders(cluster)), "the leaders did not move"
+    time.sleep(1), send("last")
+    return unless_all_stored(cluster, "last")
+
+
+@case(ci=True)
+def kafkajs_with_new_connections_loses_records(cluster):
+    """P2. No fault. A stock KafkaJS has written one record, to broker 4, which is then drained. Its next call has keys, and
+    gives every broker three partitions. In the control its first call is like that one, so it is connected to all before."""
+    send = wide_sender(cluster, brokers=4)
+    send("first", twelve_leaders(cluster).index(4) if FAULT else None)
+    return drain_and_send(cluster, send)
+
+
+@case
+def reconnected_kafkajs_loses_records(cluster):
+    """P2. The same, but both calls are wide, and its idle connections are reset between them. In the control they stay."""
+    send = wide_sender(cluster, brokers=4)
+    send("first")
+    FAULT and sh("ss -K -t state connected sport = 9092 > /dev/null 2>&1")
+    return drain_and_send(cluster, send)
+
+
+@case(ci=True)
+def kafkajs_is_named_in_the_log(cluster):
+    """A broker warns once of each client id of KafkaJS, with or without transactions, and not of librdkafka."""
+    cluster.grow(1), cluster.create("t")
+    for name in "pings", "pings":
+        step = kafkajs([1], f'{{"client": {{"clientId": "{name}"}}}}')
+        assert [step("send(to('t', 'v', 0))") for _ in range(2)] == ["ok"] * 2
+    step = kafkajs([1], '{"transactionalId": "x", "idempotent": true, "client": {"clientId": "bills"}}')
+    assert step(TRANSACT_AFTER_A_MOVE.format("[{ value: 'v' }]")) == "ok"
+    pour(cluster, "t", 3, 10)
+    named = re.findall(r'client id "(\w+)" writes as KafkaJS', (cluster.folder / "1.log").read_text())
+    return named != ["pings", "bills"] and f"the log names {named}"

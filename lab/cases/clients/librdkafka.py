@@ -17,9 +17,7 @@ from support.rig import FAULT, HERE, case, host, hundred_records
 from support.transactions import transactional
 
 
-@case(ci=True, fails="it goes back to offset", flaky=True)
-def librdkafka_rereads(cluster):
-    """A consumer loses a partition while it asks for the earliest offset, and is given it back at offset 80."""
+def unless_it_resumes(cluster, first_position):
     hundred_records(cluster)
     cluster.create("other")
     consumer = Consumer(stock(cluster, group_id="g", enable_auto_commit=False))
@@ -27,12 +25,36 @@ def librdkafka_rereads(cluster):
     consumer.assign([TopicPartition("other", 0, 0)]), consumer.poll(2)
     leader = cluster.running[cluster.leader("t")]
     FAULT and leader.send_signal(signal.SIGSTOP)
-    consumer.assign([TopicPartition("t", 0, OFFSET_BEGINNING)]), time.sleep(0.3)
+    consumer.assign([TopicPartition("t", 0, first_position)]), time.sleep(0.3)
     consumer.assign([TopicPartition("t", 0, 80)]), time.sleep(0.1)
     leader.send_signal(signal.SIGCONT)
     offsets = [record.offset() for record in consumer.consume(200, timeout=5)]
     assert offsets, "nothing was read"
     return min(offsets) < 80 and f"it goes back to offset {min(offsets)}"
+
+
+@case(ci=True, fails="it goes back to offset", flaky=True)
+def librdkafka_rereads(cluster):
+    """A consumer loses a partition while it asks for the earliest offset, and is given it back at offset 80."""
+    return unless_it_resumes(cluster, OFFSET_BEGINNING)
+
+
+@case
+def librdkafka_that_starts_at_a_number_rereads_nothing(cluster):
+    """The same, but its first position is a number, as it is after a commit."""
+    return unless_it_resumes(cluster, 0)
+
+
+@case
+def librdkafka_reads_no_markers(cluster):
+    """The topic of kafka-go-reads-markers-as-records: two commits, and an abort between them."""
+    cluster.grow(3), place_partitions(cluster, "t", [1, 2, 3])
+    (producer := Producer(stock(cluster, transactional_id="x"))).init_transactions(60)
+    for value in "abc":
+        producer.begin_transaction(), producer.produce("t", value), producer.flush()
+        producer.abort_transaction() if value == "b" else producer.commit_transaction()
+    (reader := Consumer(stock(cluster, group_id="g"))).assign([TopicPartition("t", 0, OFFSET_BEGINNING)])
+    return (read := [it.value() for it in reader.consume(10, 8)]) != [b"a", b"c"] and f"it has read {read}"
 
 
 VALIDATING_CONSUMERS = """

@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+import sys
 import time
 
 from shoal_rig.client import call
@@ -10,7 +11,7 @@ from shoal_rig.codec import batch, pack
 from shoal_rig.shell import each, until
 from support.commands import addresses, do
 from support.logins import enter
-from support.paths import FETCHED, PROGRAMS, TARGET
+from support.paths import FETCHED, OLD_PYTHON, PROGRAMS, TARGET
 from support.requests import produce_frame, put, write
 from support.rig import FAULT, HERE, case, connect, frame, host
 from support.stock_clients import EAGER_CONFIGS
@@ -85,6 +86,27 @@ def empty_last_batch_rewinds_kafka_go(cluster):
     until(25, lambda: "new" in said.read_text().split()), reader.kill()
     keys = said.read_text().split()
     return keys != ["a", "c", *["b"] * (not FAULT), "new"] and f"it has delivered {len(keys)} records: {keys[:8]}"
+
+
+OLD_KAFKA_PYTHON = """
+import kafka, sys
+for record in kafka.KafkaConsumer("t", bootstrap_servers=sys.argv[1], auto_offset_reset="earliest"):
+    print(record.key.decode(), flush=True)
+"""
+
+
+@case
+def emptied_batch_makes_old_kafka_python_throw(cluster):
+    """The same for kafka-python 2.0.2."""
+    end_with_a_purged_tombstone(cluster)
+    line, said = [sys.executable, "-c", OLD_KAFKA_PYTHON, f"{host(1)}:9092"], cluster.folder / "said"
+    reader = subprocess.Popen(line, env=os.environ | OLD_PYTHON, stdout=said.open("w"), stderr=subprocess.STDOUT)
+    assert until(30, lambda: "c" in said.read_text().split())
+    time.sleep(5)
+    assert cluster.write("t", batch(b"new", b"1"))
+    until(25, lambda: "new" in said.read_text().split()), reader.kill()
+    keys = said.read_text().splitlines()
+    return keys != ["a", "c", *["b"] * (not FAULT), "new"] and f"its last words were {keys[-1]!r}"
 
 
 @case

@@ -5,8 +5,9 @@ import os
 import struct
 import termios
 import time
+from contextlib import suppress
 
-from confluent_kafka import ConsumerGroupTopicPartitions, TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
 from shoal_rig.client import call
 from shoal_rig.codec import about, batch, string
@@ -20,11 +21,13 @@ from support.groups import (
     committed_at,
     committed_by_group,
     committed_offset_at,
+    coordinator,
     committing,
     group_at,
 )
 from support.network import lose_open_connections
 from support.placement import three_on_a_segment
+from support.proxy import Hold, Proxy
 from support.requests import call_broker, put
 from support.rig import FAULT, ask, case, connect, frame
 from support.stock_clients import servers
@@ -161,7 +164,7 @@ def commit_arrives_late(cluster):
     return undone and f"{undone} of 10 confirmed commits were undone by an earlier one"
 
 
-def commit_times_out(cluster, is_first):
+def commit_times_out(cluster, is_first, closes=not FAULT):
     cluster.segment(3), cluster.grow(3), cluster.create("t")
     assert put(cluster, "t", batch(b"k", b"v", 100))
     commit(servers(cluster), 1)
@@ -173,22 +176,52 @@ def commit_times_out(cluster, is_first):
         admin.alter_consumer_group_offsets(to(5))["g"].result(20)
     lose_open_connections(cluster, ask(1, 10, 0, string("g")).take("hi")[1])
     assert admin.alter_consumer_group_offsets(to(90), request_timeout=2)["g"].exception(20), "it did not time out"
-    if not FAULT:
+    if closes:
         del admin
     commit(servers(cluster), 10), cluster.mend(), time.sleep(15)
-    return (
-        found := committed(servers(cluster))[0]
-    ) != 10 and f"10 was the last commit to be confirmed, and the offset is {found}"
+    return committed(servers(cluster))[0]
+
+
+def unless_at(offset, due):
+    return offset != due and f"the offset is {offset}, not {due}"
 
 
 @case(ci=True)
 def timed_out_commit_of_librdkafka_undoes_a_later_one(cluster):
     """P55, P16. A client's packets are lost for some seconds, so its change of an offset to 90 times out. It stays connected.
     Another client's commit of 10 is then confirmed. In the control the first has ended by then."""
-    return commit_times_out(cluster, is_first=False)
+    return unless_at(commit_times_out(cluster, is_first=False), 10)
 
 
-@case(fails="was the last commit to be confirmed, and the offset is")
+@case
 def first_timed_out_commit_undoes_a_later_one(cluster):
-    """The same, but the client had only read the offset before."""
-    return commit_times_out(cluster, is_first=True)
+    """A limit: the same, but the client had only read the offset before. The commit that timed out counts."""
+    return unless_at(commit_times_out(cluster, is_first=True), 90 if FAULT else 10)
+
+
+@case
+def timed_out_commit_of_a_closed_client_undoes_nothing(cluster):
+    """The same, but the application closes its client after the time-out."""
+    return unless_at(commit_times_out(cluster, is_first=True, closes=True), 10)
+
+
+@case
+def commit_is_held_at_a_proxy(cluster):
+    """A limit: a consumer's commit of 20 is held. It times out and connects again, and 30 is confirmed. The proxy then passes the
+    first on, which counts. In the control the proxy never does."""
+    proxy = Proxy(cluster)
+    cluster.create("t")
+    assert put(cluster, "t", batch(b"k", b"v", 100))
+    proxy.faults["held"] = hold = Hold(coordinator(cluster, "g", 0))
+    settings = {"group.id": "g", "client.id": "held", "socket.timeout.ms": 2000, "enable.auto.commit": False}
+    consumer = Consumer(servers(cluster) | settings)
+
+    def commit_offset(offset):
+        consumer.commit(offsets=[TopicPartition("t", 0, offset)], asynchronous=False)
+
+    commit_offset(10)
+    hold.is_on = True
+    with suppress(KafkaException):
+        commit_offset(20)
+    commit_offset(30), time.sleep(1), FAULT and hold.end(), time.sleep(3)
+    return unless_at(committed(servers(cluster))[0], 20 if FAULT else 30)

@@ -3,10 +3,11 @@
 import struct
 import subprocess
 import time
+from collections import Counter
 from contextlib import suppress
 from threading import Thread
 
-from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, TopicPartition
+from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 from shoal_rig.codec import crc32c, pack, string
 from shoal_rig.shell import each, until
@@ -14,6 +15,7 @@ from support.batches import SEAL, SEALED, with_seal
 from support.commands import cli_at
 from support.disks import segments_with
 from support.groups import commit_as_outsider, commit_group, commit_partitions, coordinator
+from support.paths import TARGET
 from support.placement import SEEDS
 from support.rig import FAULT, ask, case, connect, host, hundred_records
 from support.stock_clients import build_go, servers
@@ -155,3 +157,44 @@ def stock_list_misses_groups_in_a_clean_restart(cluster):
 
     each(lambda work: work(), [restarts, lists])
     return min(counts) < 200 and f"list {len(counts)} has {min(counts)} of the 200 groups, and no error"
+
+
+JAVA_LISTER = """import java.util.*; import org.apache.kafka.clients.admin.*;
+public class Lister { public static void main(String[] words) {
+  for (String kind : List.of("transactions", "groups")) new Thread(() -> {
+    Admin admin = Admin.create(Map.of("bootstrap.servers", words[0]));
+    while (true) try {
+      Thread.sleep(5);
+      var names = kind.equals("groups")
+        ? admin.listGroups().all().get().stream().map(GroupListing::groupId)
+        : admin.listTransactions().all().get().stream().map(TransactionListing::transactionalId);
+      System.out.println(kind + ":" + names.distinct().count());
+    } catch (Exception e) { System.out.println(kind + ":" + e.getCause().getClass().getSimpleName()); }
+  }).start();
+}}"""
+
+
+@case(ci=True)
+def lists_fail_in_a_clean_restart(cluster):
+    """P15. Java's admin client lists 40 groups and 40 transactional ids again and again, while three brokers restart cleanly one
+    by one. Every list must name all. In the control no broker restarts."""
+    cluster.grow(3), cluster.create("t")
+    for number in range(40):
+        commit_group(cluster, f"g{number}", 0)
+    each(
+        lambda number: Producer(servers(cluster) | {"transactional.id": f"x{number}"}).init_transactions(60), range(40)
+    )
+    (source := cluster.folder / "Lister.java").write_text(JAVA_LISTER)
+    line, said = ["java", "-XX:-UsePerfData", "-cp", TARGET / "java-client/*", source, SEEDS], cluster.folder / "lists"
+    lister = subprocess.Popen(line, stdout=said.open("w"), stderr=subprocess.DEVNULL)
+    whole = {"groups:40", "transactions:40"}
+    assert until(90, lambda: whole <= set(said.read_text().split())), "the lister did not start"
+    for broker in (1, 2, 3) * FAULT:
+        cluster.stop(broker), time.sleep(1), cluster.start(broker)
+        assert cluster.healthy()
+        time.sleep(3)
+    before = len(said.read_text())
+    assert until(30, lambda: whole <= set(said.read_text()[before:].split())), "the lists have stopped"
+    lister.kill()
+    answers = Counter(said.read_text().split("\n")[:-1])
+    return answers.keys() != whole and f"the lists were {dict(answers)}"

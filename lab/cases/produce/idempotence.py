@@ -13,15 +13,15 @@ from shoal_rig.client import call
 from shoal_rig.codec import about, batch, batch_of
 from shoal_rig.shell import sh, until
 from support.commands import do
+from support.paths import TARGET
 from support.placement import move, place, place_with_configs, stock
 from support.requests import new_producer, produce_batches, produce_body, produce_frame, put, write_error
 from support.rig import FAULT, ask, case, connect, frame, host, hundred_records
 from support.stock_clients import bootstrap, build_stock
 
 
-@case(ci=True, fails="sent once is stored")
-def stored_again_in_a_new_epoch(cluster):
-    """P12. The answer to one write is lost, while a record of the same producer for another topic runs out of time."""
+def times_stored(cluster, settings):
+    """The answer to one write is lost, while a record of the same producer for another topic waits for a stopped broker."""
     (
         cluster.segment(3),
         cluster.grow(3),
@@ -39,6 +39,7 @@ def stored_again_in_a_new_epoch(cluster):
             "reconnect.backoff.max.ms": 500,
             "log_level": 0,
         }
+        | settings
     )
     producer.produce("t", b"first"), producer.produce("stopped", b"first")
     assert producer.flush(10) == 0
@@ -46,7 +47,29 @@ def stored_again_in_a_new_epoch(cluster):
     producer.produce("stopped", b"late"), time.sleep(14)
     sh(f"nft 'table ip cases {{ chain in {{ type filter hook input priority 0; ip saddr {host(1)} drop; }}; }}'")
     producer.produce("t", b"once"), time.sleep(11), sh("nft flush ruleset"), producer.flush(20)
-    return (times := cluster.read("t").count("once")) != 1 and f"a record that was sent once is stored {times} times"
+    return cluster.read("t").count("once")
+
+
+def unless_stored(times, due):
+    return times != due and f"a record that was sent once is stored {times} times, not {due}"
+
+
+@case(ci=True)
+def stored_again_in_a_new_epoch(cluster):
+    """A limit: the other record times out, so librdkafka takes a new epoch, and the first is stored twice."""
+    return unless_stored(times_stored(cluster, {}), 1 + FAULT)
+
+
+@case
+def stored_again_in_spite_of_the_gapless_guarantee(cluster):
+    """The same limit: `enable.gapless.guarantee` does not avoid it."""
+    return unless_stored(times_stored(cluster, {"enable.gapless.guarantee": True}), 1 + FAULT)
+
+
+@case
+def stored_once_without_a_delivery_time_out(cluster):
+    """`message.timeout.ms=0` avoids it."""
+    return unless_stored(times_stored(cluster, {"message.timeout.ms": 0}), 1)
 
 
 @case
@@ -272,3 +295,31 @@ def eviction_without_evicting(cluster):
         blamed
         and f"the cluster has had one producer, and status says that a broker is evicting them; the batch got error {error}"
     )
+
+
+OVERSIZED_RECORDS = """import java.util.*; import org.apache.kafka.clients.producer.*; import org.apache.kafka.common.serialization.*;
+public class Oversized { public static void main(String[] words) throws Exception {
+  Map<String, Object> settings = Map.of("bootstrap.servers", words[0], "batch.size", 65536, "linger.ms", 0);
+  var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+  var dice = new Random(1);
+  for (long end = System.nanoTime() + 100_000_000_000L; System.nanoTime() < end; ) {
+    long began = System.nanoTime();
+    for (int n = 0; n < 300; n++) {
+      producer.send(new ProducerRecord<>("t", new byte[dice.nextInt(60) == 0 ? 30000 : 100 + dice.nextInt(1500)]));
+      if (dice.nextInt(8) == 0) Thread.sleep(dice.nextInt(3));
+    }
+    producer.flush();
+    System.out.println((System.nanoTime() - began) / 1e9);
+  }
+}}"""
+
+
+@case
+def oversized_record_stalls_its_producer(cluster):
+    """P15. For 100 s Java sends rounds of 300 records, with a `batch.size` above the topic's limit. One record in 60 is too
+    large by itself. Without the fix about one round in 200 waited 12 s. In the control the topic takes all."""
+    cluster.grow(3), cluster.create("t", f"--partitions 1 --set max.message.bytes={20_000 if FAULT else 200_000}")
+    (source := cluster.folder / "Oversized.java").write_text(OVERSIZED_RECORDS)
+    line = ["java", "-XX:-UsePerfData", "-cp", TARGET / "java-client/*", source, bootstrap()]
+    rounds = list(map(float, subprocess.check_output(line, stderr=subprocess.DEVNULL).split()))
+    return max(rounds) > 10 and f"one of {len(rounds)} rounds has taken {max(rounds):.0f} s"

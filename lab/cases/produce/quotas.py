@@ -1,18 +1,22 @@
 """Quotas on producers and consumers."""
 
+import os
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import pairwise
 
 from confluent_kafka import Producer
-from shoal_rig.codec import batch
+from shoal_rig.client import call
+from shoal_rig.codec import NO_ANSWER, about, batch, blob, pack
 from shoal_rig.shell import until
 from support.commands import succeeds
 from support.logins import locked_three, login_at, write_small
-from support.placement import place_with_configs, reassign, stock
+from support.placement import place, place_with_configs, reassign, stock
 from support.requests import fill_megabytes, in_sync
-from support.rig import FAULT, case
-from support.stock_clients import fill_by_librdkafka, skipped_by_brod
+from support.rig import FAULT, case, connect, frame
+from support.stock_clients import fill_by_librdkafka, server_list, skipped_by_brod
 
 
 @case(in_memory=True)
@@ -96,3 +100,41 @@ def quota_refuses_writes(cluster):
         wrong = "; ".join(filter(None, pool.map(write, 8 * list(kinds), range(16))))
     # Of 64 MB, one is the burst, fifteen may be owed, and one is the write that passes those.
     return wrong or (FAULT and time.monotonic() - began < 47 and "the quota did not hold")
+
+
+@case
+def quota_of_a_crowd_holds_back_another_client(cluster):
+    """P61. 450 connections with the client id `bulk` share a quota of 20 MB a second. Each has one write of 1 MB under way, and
+    none times out. A stock librdkafka without a quota writes 50 KB at a time from their address. The control has 250 of them."""
+    cluster.grow(3), place(cluster, "bulk", [1, 2, 3]), place(cluster, "t", [1, 2, 3])
+    for words in (
+        "topic set bulk retention.bytes=50MB segment.bytes=20MB",
+        "quota set --for-client bulk --produce 20MB",
+    ):
+        assert (done := cluster.cli(words)).returncode == 0, done.stderr
+    trucks = Producer(
+        {"bootstrap.servers": server_list(cluster), "client.id": "trucks", "enable.idempotence": True, "log_level": 0}
+    )
+    write = frame(0, 3, pack("hhi", -1, -1, 30_000) + about("bulk", blob(batch(b"k", os.urandom(1_000_000)))), "bulk")
+
+    def wait_of_a_write():
+        began = time.monotonic()
+        trucks.produce("t", os.urandom(50_000)), trucks.flush(60)
+        return time.monotonic() - began
+
+    def flood():
+        with suppress(*NO_ANSWER), connect(1, timeout=120) as link:
+            while True:
+                call(link, write)
+
+    assert until(10, lambda: wait_of_a_write() < 0.2), "the cluster is slow without a crowd"
+    for _ in range(450 if FAULT else 250):
+        threading.Thread(target=flood, daemon=True).start()
+    time.sleep(20)  # By then the quota's credit of 15 s has been written.
+    end, waits = time.monotonic() + 20, []
+    while time.monotonic() < end:
+        waits.append(wait_of_a_write()), time.sleep(0.2)
+    return (
+        max(waits) > 3
+        and f"a client without a quota has got {len(waits)} writes in, and has waited up to {max(waits):.0f} s"
+    )

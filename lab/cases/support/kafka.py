@@ -1,12 +1,19 @@
 """Apache Kafka, as a source of mirrors and as a twin."""
 
 import os
+import re
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
-from confluent_kafka.admin import AdminClient
+from confluent_kafka import KafkaException
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic
+from shoal_rig.broker import launch
 from shoal_rig.shell import until
-from support.rig import HERE, host
+from support.rig import HERE, Cluster, connect, host
+from support.stock_clients import everything, servers
 
+JAVA = ["java", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1", "-cp", f"{HERE.parents[1]}/target/java-tools/*"]
 KAFKA = {"bootstrap.servers": f"{host(9)}:9092", "log_level": 0}
 PROPERTIES = f"""
 process.roles=broker,controller
@@ -25,13 +32,16 @@ log.retention.hours=720
 """
 
 
+def format_kafka(properties):
+    form = ["kafka.tools.StorageTool", "format", "-t", "casescasescasescasesca", "-c", properties]
+    subprocess.run([*JAVA, *form], check=True, capture_output=True)
+
+
 def launch_kafka(cluster, name, settings, environment=None):
     (properties := cluster.folder / f"{name}.properties").write_text(f"{settings}log.dirs={cluster.folder}/{name}")
-    java = ["java", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1", "-cp", f"{HERE.parents[1]}/target/java-tools/*"]
-    form = ["kafka.tools.StorageTool", "format", "-t", "casescasescasescasesca", "-c", properties]
-    subprocess.run([*java, *form], check=True, capture_output=True)
+    format_kafka(properties)
     with open(cluster.folder / f"{name}.log", "w") as log:
-        return subprocess.Popen([*java, "kafka.Kafka", properties], stdout=log, stderr=log, env=environment)
+        return subprocess.Popen([*JAVA, "kafka.Kafka", properties], stdout=log, stderr=log, env=environment)
 
 
 def start_kafka(cluster, properties=PROPERTIES):
@@ -71,3 +81,85 @@ def start_three_kafkas(cluster):
     admin = AdminClient({"bootstrap.servers": host(1), "log_level": 0, "reconnect.backoff.max.ms": 500})
     assert until(90, lambda: len(admin.list_topics(timeout=90).brokers) == 3), "Kafka did not start"
     return admin
+
+
+class KafkaCluster(Cluster):
+    """Kafka under an unchanged case. As in Shoal, the first three brokers vote, and topics have three replicas with two in sync."""
+
+    def grow(self, size):
+        new, self.size = range(self.size + 1, size + 1), size
+        with ThreadPoolExecutor(size) as pool:
+            list(pool.map(self.format, new))
+        for broker in new:
+            self.start(broker)
+        assert self.healthy(150), "Kafka did not start"
+
+    def format(self, broker):
+        here, votes, replicas = host(broker), broker <= 3, min(self.size, 3)
+        told = re.search(r"--advertise (\S+)", self.flags.get(broker, ""))
+        configs = {
+            "process.roles": "broker" + ",controller" * votes,
+            "node.id": broker,
+            "log.dirs": self.data(broker),
+            "controller.quorum.voters": ",".join(f"{it}@{host(it)}:9093" for it in range(1, replicas + 1)),
+            "controller.listener.names": "CONTROLLER",
+            "inter.broker.listener.name": "PEERS",
+            "listener.security.protocol.map": "CLIENTS:PLAINTEXT,PEERS:PLAINTEXT,CONTROLLER:PLAINTEXT",
+            "listeners": f"CLIENTS://{here}:9092,PEERS://{here}:9095" + f",CONTROLLER://{here}:9093" * votes,
+            "advertised.listeners": f"CLIENTS://{told[1] if told else here + ':9092'},PEERS://{here}:9095",
+            "broker.session.timeout.ms": 5000,
+            "broker.heartbeat.interval.ms": 500,
+            "auto.create.topics.enable": "false",
+            "default.replication.factor": replicas,
+            "min.insync.replicas": min(replicas, 2),
+            "offsets.topic.replication.factor": replicas,
+            "transaction.state.log.replication.factor": replicas,
+            "transaction.state.log.min.isr": min(replicas, 2),
+            "offsets.topic.num.partitions": 6,
+            "transaction.state.log.num.partitions": 6,
+            "log.retention.check.interval.ms": 2000,
+            "log.initial.task.delay.ms": 2000,
+            "leader.imbalance.check.interval.seconds": 5,
+            "log.cleaner.dedupe.buffer.size": 4 << 20,
+        }
+        self.properties(broker).write_text("".join(f"{name}={value}\n" for name, value in configs.items()))
+        format_kafka(self.properties(broker))
+
+    def properties(self, broker):
+        return self.folder / f"{broker}.properties"
+
+    def start(self, broker):
+        small = ["-Xmx512m", "-XX:+UseSerialGC"]
+        words = [*self.inside(broker).split(), *JAVA, *small, "kafka.Kafka", str(self.properties(broker))]
+        self.running[broker] = launch(words, self.folder / f"{broker}.log", os.environ)
+
+    def healthy(self, seconds=90):
+        admin = AdminClient(servers(self))
+
+        def is_whole():
+            for broker in self.running:
+                connect(broker).close()
+            try:
+                seen = admin.list_topics(timeout=3)
+            except KafkaException:
+                return False
+            partitions = [it for topic in seen.topics.values() for it in topic.partitions.values()]
+            return len(seen.brokers) == self.size and all(len(it.isrs) == len(it.replicas) for it in partitions)
+
+        return until(seconds, is_whole) and not time.sleep(1)
+
+    def cli(self, words, feed=None, seconds=40):
+        noun, verb, topic, *_ = words.split()
+        assert noun == "topic" and verb in ("create", "set"), f"`shoal {noun} {verb}` has no twin on Kafka"
+        configs, admin = dict(re.findall(r"(\S+)=(\S+)", words)), AdminClient(servers(self))
+        if verb == "create":
+            partitions = int(re.search(r"--partitions (\d+)", words)[1])
+            futures = admin.create_topics([NewTopic(topic, partitions, config=configs)])
+        else:
+            entries = [ConfigEntry(*it, incremental_operation=AlterConfigOpType.SET) for it in configs.items()]
+            futures = admin.incremental_alter_configs([ConfigResource("topic", topic, incremental_configs=entries)])
+        error = next(iter(futures.values())).exception(seconds)
+        return subprocess.CompletedProcess(words, int(bool(error)), "", str(error))
+
+    def read(self, topic):
+        return [value.decode() for _, (_, _, value, _) in sorted(everything(servers(self), topic).items())]

@@ -6,6 +6,7 @@ PROGRAMS = HERE / "programs"
 TRANSACTION_PROGRAMS = PROGRAMS / "transactions"
 TARGET = HERE.parents[1] / "target"
 NODE = {"NODE_PATH": f"{TARGET}/node-client/node_modules"}
+OLD_PYTHON = {"PYTHONPATH": f"{TARGET}/old-python-clients"}
 NEAR_PROGRAMS = PROGRAMS / "near"
 LAST_RELEASE = str(HERE.parents[1] / "target/last-release/shoal")
 OF_VERSION_9 = str(HERE.parents[1] / "target/release-0.2.0/shoal")

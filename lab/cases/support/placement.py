@@ -91,15 +91,15 @@ def topic_led_by(cluster, is_wanted):
     assert False, "no topic was placed as needed"
 
 
-def lead(cluster, replicas):
+def lead(cluster, replicas, topic="t"):
     named = pack("iB", 0, len(replicas) + 1) + b"".join(pack("i", it) for it in replicas)
-    ask(replicas[0], 45, 0, b"\0" + pack("i", 5000) + b"\2" + compact_string("t") + b"\2" + named + bytes(3))
-    assert until(20, lambda: cluster.layout("t")[1] == replicas)
+    ask(replicas[0], 45, 0, b"\0" + pack("i", 5000) + b"\2" + compact_string(topic) + b"\2" + named + bytes(3))
+    assert until(20, lambda: cluster.layout(topic)[1] == replicas)
     assert until(
         20,
         lambda: (
-            ask(replicas[0], 43, 0, pack("i", 1) + string("t") + pack("iii", 1, 0, 5000))
-            and cluster.leader("t") == replicas[0]
+            ask(replicas[0], 43, 0, pack("i", 1) + string(topic) + pack("iii", 1, 0, 5000))
+            and cluster.leader(topic) == replicas[0]
         ),
     )
 

@@ -73,19 +73,42 @@ def redone_write_lets_an_aborted_one_in(cluster):
     return cluster.read("t") != ["first", "invoice"] and f"a committed reader gets {cluster.read('t')}"
 
 
-@case(ci=True)
-def abort_after_a_lost_request_ends_librdkafka(cluster):
-    """X1. The coordinator dies before it has read a transaction's first request. The producer aborts, and does the work again."""
-    biller, _ = librdkafka_apart_from_its_leader(cluster)
+def abort_after_a_lost_request(cluster, biller):
+    """The coordinator dies before it has read a transaction's first request. Gives the error of the abort, if any."""
     broker = coordinator(cluster, "biller", 1)
     FAULT and cluster.running[broker].send_signal(signal.SIGSTOP)
     biller.begin_transaction(), biller.produce("t", b"aborted"), biller.flush(0.3)
     with ThreadPoolExecutor() as pool:
         abort = pool.submit(biller.abort_transaction, 30)
         FAULT and (time.sleep(0.2), cluster.end(broker))
-        if error := abort.exception():
-            return f"the abort fails with {error}"
+        return abort.exception()
+
+
+@case(ci=True)
+def abort_after_a_lost_request_ends_librdkafka(cluster):
+    """X1. The producer's last transaction was aborted. It aborts the lost one, and does the work again."""
+    biller, _ = librdkafka_apart_from_its_leader(cluster)
+    biller.begin_transaction(), biller.produce("t", b"aborted"), biller.flush(20), biller.abort_transaction(20)
+    if error := abort_after_a_lost_request(cluster, biller):
+        return f"the abort fails with {error}"
     biller.begin_transaction(), biller.produce("t", b"redone"), biller.commit_transaction(30)
+    return not until(10, lambda: cluster.read("t")[1:] == ["redone"]) and f"the topic reads {cluster.read('t')}"
+
+
+@case(ci=True)
+def abort_after_a_commit_ends_librdkafka(cluster):
+    """A limit: the same, but its last transaction was committed. The abort is refused, and a new producer does the work again."""
+    biller, _ = librdkafka_apart_from_its_leader(cluster)
+    error = abort_after_a_lost_request(cluster, biller)
+    if (error and error.args[0].name()) != ("INVALID_TXN_STATE" if FAULT else None):
+        return f"the abort ends with {error}"
+    biller = Producer({"bootstrap.servers": server_list(cluster), "transactional.id": "biller", "log_level": 0})
+    (
+        biller.init_transactions(60),
+        biller.begin_transaction(),
+        biller.produce("t", "redone"),
+        biller.commit_transaction(30),
+    )
     return not until(10, lambda: cluster.read("t")[1:] == ["redone"]) and f"the topic reads {cluster.read('t')}"
 
 

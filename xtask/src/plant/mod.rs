@@ -18,7 +18,7 @@ use crate::root;
 
 const BUGS: &str = "testing/planted";
 const SCRATCH: &str = "target/plant";
-const CLIENTS: [&str; 9] = [
+const CLIENTS: [&str; 10] = [
     "last-release",
     "release-0.3.0",
     "release-0.2.0",
@@ -28,6 +28,7 @@ const CLIENTS: [&str; 9] = [
     "java-tools",
     "node-client",
     "python-client",
+    "old-python-clients",
 ];
 
 #[derive(Clone, Copy, PartialEq)]

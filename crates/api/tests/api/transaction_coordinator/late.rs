@@ -239,14 +239,10 @@ fn other_offsets_that_kafkajs_gave_up_do_not_pass_for_a_repeat() {
     assert_eq!(offset_after_two_that_were_given_up([50, 60]), Ok(-1));
 }
 
-/// `journal/bugs/second-given-up-offsets-count.md`
+/// A limit: `journal/bugs/second-given-up-offsets-count.md`
 #[test]
-#[should_panic(expected = "offsets that were given up twice have counted")]
-fn the_same_offsets_that_kafkajs_gave_up_twice_do_not_count() {
-    assert!(
-        offset_after_two_that_were_given_up([50, 50]) == Ok(-1),
-        "offsets that were given up twice have counted"
-    );
+fn the_same_offsets_that_kafkajs_gave_up_twice_count() {
+    assert_eq!(offset_after_two_that_were_given_up([50, 50]), Ok(50));
 }
 
 /// Whether an end counts that comes over an old connection, once the coordinator is back and has the next transaction open.
@@ -288,22 +284,14 @@ fn an_end_that_lay_at_a_proxy_while_its_coordinator_moved_away_and_back_ends_no_
     );
 }
 
-/// `journal/bugs/late-end-of-kafkajs-outlasts-its-coordinator.md`
+/// A limit: `journal/bugs/late-end-of-kafkajs-outlasts-its-coordinator.md`
 #[test]
-#[should_panic(expected = "a late end has committed the next transaction")]
-fn nor_does_one_whose_client_may_be_kafkajs() {
-    assert!(
-        !end_counts_after_a_move_away_and_back("", true, false),
-        "a late end has committed the next transaction"
-    );
+fn one_counts_whose_client_may_be_kafkajs() {
+    assert!(end_counts_after_a_move_away_and_back("", true, false));
 }
 
-/// `journal/bugs/late-end-of-kafkajs-outlasts-its-coordinator.md`
+/// The same limit.
 #[test]
-#[should_panic(expected = "a late end has committed the next transaction")]
-fn nor_does_one_that_is_its_producers_first_request_there() {
-    assert!(
-        !end_counts_after_a_move_away_and_back("sarama", false, false),
-        "a late end has committed the next transaction"
-    );
+fn so_does_one_that_is_its_producers_first_request_there() {
+    assert!(end_counts_after_a_move_away_and_back("sarama", false, false));
 }
