@@ -30,6 +30,7 @@ The check tried each in a proxy.
 
 - Two admin clients that shorten a retention in turn: Java and KafkaJS see no error. librdkafka and franz-go see one for each turn, which in 0.4.0 they did only after a pause. Sarama needed up to six calls, and 1.45 must be made anew.
 - A harmless change of something that another has decided takes a second trip to the controller, for as long as its connection lives.
+- The wait of 200 ms had a second use that we had overlooked. It let the broker's metadata catch up, so that [an overwritten change could be confirmed](bugs/concurrent-changes-are-refused.md). The answer now waits for that index instead, and such a confirmation closes nothing.
 - A broker whose metadata lags can take a decision from just before the opening for a later one. The retry succeeds.
 - Shoal's own client drops all its idle connections on NOT_CONTROLLER. It would otherwise have repeated the change over the closed one, and then said that it may have taken effect.
 

@@ -7,6 +7,8 @@
 | The last two, and `late-refusal-lets-a-hasty-kafkajs-store-twice` | They compare the whole log, and not only its length. | Stricter. Kafka's b, b passed for a, b. |
 | `an_overtaken_batch_that_comes_again_under_a_later_sequence_is_refused_once`, `an_overtaken_batch_is_refused_again_if_its_refusal_may_have_been_lost`, `the_next_leader_refuses_an_overtaken_batch_too`, `an_overtaken_batch_of_a_split_send_is_not_stored_again`, `the_refusal_of_one_part_leads_to_none_of_the_others` | Deleted. `an_equal_batch_under_a_later_sequence_is_stored` says what happens. | They tested that guard. |
 | `an_overtaken_change_that_destroys_is_refused_once_even_behind_a_harmless_one` | Replaced by `a_change_that_destroys_is_refused_over_any_connection_that_is_older_than_the_decision` | Stricter: also behind a read, and after any pause. The retry needs a new connection. |
+| `concurrent-changes-of-a-list-are-refused` | It sets a harmless list. Its old load is `concurrent-changes-that-destroy-succeed-when-repeated`, which allows NOT_CONTROLLER and a retry. | **Weaker for `cleanup.policy`,** whose changes can destroy, and so are [fenced by the opening](../fence-by-opening.md). |
+| `concurrent-changes-are-refused`, `overlapping-changes-are-refused` | Their clients connect again after a refusal, which still counts against the case. | A refusal now closes the connection. |
 | `so_is_a_harmless_one_if_its_client_was_out_of_reach` | Renamed, and its retry takes a new connection. | A refusal now closes the connection. |
 | `what_was_stuck_behind_a_refused_change_does_not_pass_for_its_retry` | The second request need not have been sent ahead. | Stricter |
 | `stored-again-in-a-new-epoch`, `first-timed-out-retention-undoes-a-later-one`, `first-timed-out-commit-undoes-a-later-one`, `stock-client-repeats-a-deletion-unnoticed` | They were expected to fail. They now pass by demanding that same outcome. | They are limits. The second also demands that no record goes. |

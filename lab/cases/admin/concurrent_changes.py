@@ -13,6 +13,8 @@ from shoal_rig.client import call
 from shoal_rig.codec import array, string
 from support.rig import FAULT, ask, case, connect, frame, host
 
+NOT_CONTROLLER = 41
+
 
 @case
 def crossed_list_changes(cluster):
@@ -135,18 +137,24 @@ def raw_window_refused(cluster):
     return any(it[1] for at, it in seen.items() if at >= 15) and f"[done, refused] by second: {dict(seen)}"
 
 
-def set_at_once(cluster, name, value, beside=()):
+def set_at_once(cluster, name, value, beside=(), tries=1):
+    """A refusal closes the connection, so the client then opens another."""
     cluster.grow(3), cluster.create("t")
 
     def change(client):
-        with connect(client % 3 + 1) as link:
-            settings = (string(name) + b"\0" + string(value(client * 100 + n)) for n in range(100))
-            own = [string(it) + b"\0" + string(str(10**9)) for it in beside[client : client + 1]]
-            bodies = (array([b"\2" + string("t") + array([setting, *own])]) + b"\0" for setting in settings)
-            return [call(link, frame(44, 0, body)).take("iih")[2] for body in bodies]
+        link, own = connect(client % 3 + 1), [string(it) + b"\0" + string(str(10**9)) for it in beside[client:][:1]]
+        for n in range(100):
+            setting = string(name) + b"\0" + string(value(client * 100 + n))
+            request = frame(44, 0, array([b"\2" + string("t") + array([setting, *own])]) + b"\0")
+            for _ in range(tries):
+                if (code := call(link, request).take("iih")[2]) != NOT_CONTROLLER:
+                    break
+                assert link.recv(1) == b"", "the connection stays open"
+                link = connect(client % 3 + 1)
+            yield code
 
     with ThreadPoolExecutor(4 if FAULT else 1) as pool:
-        errors = [code for codes in pool.map(change, range(4)) for code in codes if code]
+        errors = [code for codes in pool.map(list, map(change, range(4))) for code in codes if code]
     return errors and f"{len(errors)} of 400 are refused, with the codes {sorted(set(errors))}"
 
 
@@ -159,7 +167,13 @@ def concurrent_changes_are_refused(cluster):
 @case(ci=True)
 def concurrent_changes_of_a_list_are_refused(cluster):
     """The same for a config that is a list."""
-    return set_at_once(cluster, "cleanup.policy", lambda n: ["delete", "compact", "compact,delete"][n % 3])
+    return set_at_once(cluster, "leader.replication.throttled.replicas", lambda n: f"0:{n},0:{n + 1}")
+
+
+@case(ci=True)
+def concurrent_changes_that_destroy_succeed_when_repeated(cluster):
+    """The same for `cleanup.policy`, most of whose changes may be fenced. Each must succeed in ten tries."""
+    return set_at_once(cluster, "cleanup.policy", lambda n: ["delete", "compact", "compact,delete"][n % 3], tries=10)
 
 
 @case(fails="are refused, with the codes", flaky=True)

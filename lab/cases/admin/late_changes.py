@@ -292,8 +292,9 @@ def own_commands_connect_again_after_a_fence(cluster):
                 links.append(link)
 
         proxy.faults["shoal"] = overtake
-        if (done := cluster.cli(words)).returncode:
-            return f"`shoal {words}` has failed: {done.stderr}"
+        said = (command := through_proxy(words, cluster)).communicate()[0]
+        if command.returncode:
+            return f"`shoal {words}` has failed: {said}"
         if len(set(links)) != 1 + FAULT:
             return f"`shoal {words}` has sent its change over {len(set(links))} connections"
         proxy.faults.clear()

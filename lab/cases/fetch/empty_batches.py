@@ -90,23 +90,25 @@ def empty_last_batch_rewinds_kafka_go(cluster):
 
 OLD_KAFKA_PYTHON = """
 import kafka, sys
-for record in kafka.KafkaConsumer("t", bootstrap_servers=sys.argv[1], auto_offset_reset="earliest"):
+consumer, partition = kafka.KafkaConsumer(bootstrap_servers=sys.argv[1]), kafka.TopicPartition("t", 0)
+consumer.assign([partition]), consumer.seek(partition, 3), print("ready", flush=True)
+for record in consumer:
     print(record.key.decode(), flush=True)
 """
 
 
 @case
 def emptied_batch_makes_old_kafka_python_throw(cluster):
-    """The same for kafka-python 2.0.2."""
+    """The same for kafka-python 2.0.2, which resumes behind the last value."""
     end_with_a_purged_tombstone(cluster)
     line, said = [sys.executable, "-c", OLD_KAFKA_PYTHON, f"{host(1)}:9092"], cluster.folder / "said"
     reader = subprocess.Popen(line, env=os.environ | OLD_PYTHON, stdout=said.open("w"), stderr=subprocess.STDOUT)
-    assert until(30, lambda: "c" in said.read_text().split())
+    assert until(30, lambda: "ready" in said.read_text().split())
     time.sleep(5)
     assert cluster.write("t", batch(b"new", b"1"))
     until(25, lambda: "new" in said.read_text().split()), reader.kill()
     keys = said.read_text().splitlines()
-    return keys != ["a", "c", *["b"] * (not FAULT), "new"] and f"its last words were {keys[-1]!r}"
+    return keys != ["ready", *["b"] * (not FAULT), "new"] and f"its last words were {keys[-1]!r}"
 
 
 @case

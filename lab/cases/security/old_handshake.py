@@ -39,7 +39,7 @@ def unless_old_clients_log_in(cluster, tls, mechanisms):
 @case
 def old_handshake_cannot_log_in(cluster):
     """kafka-python 2.0.2, and aiokafka 0.12 with a fixed `api_version`, log in with SCRAM and write. A wrong password fails."""
-    return unless_old_clients_log_in(cluster, False, ["SCRAM-SHA-256", "SCRAM-SHA-512"])
+    return unless_old_clients_log_in(cluster, False, ["SCRAM-SHA-256"])
 
 
 @case

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from confluent_kafka import KafkaException, Producer
 from shoal_rig.shell import sh
+from support.groups import coordinator
 from support.placement import lay_out, place
 from support.rig import FAULT, case, host
 from support.stock_clients import build_go, server_list
@@ -135,7 +136,8 @@ def restart_fails_the_transaction_after_an_abort(cluster):
 
 def reset_after_an_abort(cluster, is_first_confirmed):
     cluster.segment(3), cluster.grow(3), lay_out(cluster, "t", [1, 2, 3], [1, 2, 3])
-    biller = Producer({"bootstrap.servers": server_list(cluster), "transactional.id": "biller", "log_level": 0})
+    name = next(it for it in map("biller-{}".format, range(99)) if coordinator(cluster, it, 1) != 1)
+    biller = Producer({"bootstrap.servers": server_list(cluster), "transactional.id": name, "log_level": 0})
 
     def send(*partitions):
         for partition in partitions:

@@ -63,7 +63,7 @@ struct ForwardedRequest {
     /// Its steps that the controller has yet to answer, and one more while it is held.
     unanswered: usize,
     held_until: Moment,
-    /// Of the first image that shows every success.
+    /// Of the first image that shows every outcome.
     index: u64,
     expires: Moment,
     memory: usize,
@@ -74,10 +74,10 @@ impl ForwardedRequest {
     /// A fenced step that has been overwritten while it was here counts as done, and then undone.
     fn confirm_overwritten(&mut self, image: &Image, arrived_by: u64) {
         let Some(FencingToken { author, .. }) = self.fencing_token else { return };
-        for (token, Fenced { admin, .. }) in &self.fenced {
-            if Subjects::are_overwritten(image, admin, author, arrived_by) {
-                self.outcomes[(token - self.first_token) as usize] = Ok(());
-            }
+        let is_overwritten =
+            |(_, it): &mut (u64, Fenced)| Subjects::are_overwritten(image, &it.admin, author, arrived_by);
+        for (token, _) in self.fenced.extract_if(.., is_overwritten) {
+            self.outcomes[(token - self.first_token) as usize] = Ok(());
         }
     }
 }
@@ -295,7 +295,13 @@ impl ForwardedRequests {
             .and_then(|fence| fenced.map(|(_, step)| fence.probe_for_change(now, step)).collect());
         match probes.into_iter().flatten().reduce(Probe::and) {
             Some(probe) => connections.probe(connection, probe),
-            None => self.answered.push(connection),
+            None => {
+                let refused = self.forwarded_requests.get_mut(&connection).expect("it has just been read");
+                // Only an image with the decisions that have fenced its steps can show that they are overwritten.
+                refused.index =
+                    refused.fenced.iter().map(|(_, step)| step.index).fold(refused.index, u64::max);
+                self.answered.push(connection);
+            }
         }
     }
 
