@@ -42,8 +42,7 @@ impl Replicas {
     /// What to tell the controller, if the metadata does not show whether a compaction waits for room.
     pub fn unreported_cramped_log(&self) -> Option<Request> {
         let (image, first) = (&self.cx.image, self.cx.disk.store.cramped_logs().next());
-        (image.version >= Version::V11 && image.cramped_logs.get(&self.cx.me.id) != first.as_ref())
-            .then_some(Request::ReportCrampedLog(first))
+        (image.cramped_logs.get(&self.cx.me.id) != first.as_ref()).then_some(Request::ReportCrampedLog(first))
     }
 
     pub(super) fn take_owed_compactions(&mut self) -> Option<Request> {
@@ -95,6 +94,15 @@ impl Replicas {
     /// What to tell the controller, if the metadata does not show what we cannot read.
     pub fn unreported_damage(&self) -> Option<Request> {
         self.repairs.unreported(&self.cx, &self.own_registration()?.unreadable)
+    }
+
+    /// What to tell the controller, if a log that was late for its election remembers skips that the metadata lacks.
+    pub fn unreported_skips(&mut self) -> Option<Request> {
+        let (cx, ids) = (&self.cx, &mut self.with_forgotten_skips);
+        ids.retain(|&id| self.roles.contains_key(&id) && cx.forgotten_skips(id).next().is_some());
+        let skips = Vec::from_iter(ids.iter().flat_map(|&id| cx.forgotten_skips(id)));
+        (!skips.is_empty() && cx.image.version >= Version::V12)
+            .then_some(Request::ReportLogsAndDeletions { logs: Vec::new(), skips })
     }
 
     pub fn review_strays(&mut self, now: Now) -> Vec<Request> {

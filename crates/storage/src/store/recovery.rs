@@ -106,6 +106,7 @@ impl Store {
             tier_starts,
             fingerprints,
             untiered_starts,
+            skips,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -155,6 +156,9 @@ impl Store {
         }
         for (id, transactions) in transactions {
             store.logs.entry(id).and_modify(|log| log.set_transactions(transactions));
+        }
+        for (id, skips) in skips {
+            store.logs.entry(id).and_modify(|log| _ = log.apply(&Change::Skips(skips)));
         }
         for (id, start) in untiered_starts {
             store.logs.entry(id).and_modify(|log| log.logged_untiered_start = Some(start));
@@ -257,7 +261,7 @@ impl Store {
     /// Blocks. It is for a clean stop, after which damage to the last write cannot pass for a write that was torn.
     pub fn note_stop(&self, disk: &dyn Disk) -> io::Result<()> {
         self.wal.note_reach(disk)?;
-        // Only a run that has registered knows the cluster version.
+        // Until a run has registered, its folder may have to go back to a release that knows no seals.
         let run = self.memo.run().filter(|_| self.wal.version() >= shoal_base::Version::V11);
         run.map_or(Ok(()), |run| Identity::seal(disk, run, self.frames()))
     }
