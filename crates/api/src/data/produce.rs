@@ -238,7 +238,11 @@ impl Handler for Produce {
                             now,
                             replicas,
                             &to,
-                            (participant, connections),
+                            (
+                                participant,
+                                connections,
+                                api.transactions.hang_ups.is_librdkafka(to.connection),
+                            ),
                             (name, it),
                             (waiter, batch),
                         )?,
@@ -388,7 +392,7 @@ impl Entry {
         now: Now,
         replicas: &mut Replicas,
         to: &Responder,
-        (participant, connections): (&mut Participant, &mut Connections),
+        (participant, connections, is_librdkafka): (&mut Participant, &mut Connections, bool),
         (name, producer): (Option<&str>, ProducerEpoch),
         write: (Waiter, NewBatch),
     ) -> Result<Option<NewBatch>, Failure> {
@@ -405,11 +409,11 @@ impl Entry {
             if let Some(leading) =
                 replicas.leading(id).ok().filter(|_| !connections.is_of_java(to.connection))
             {
-                match participant.writers.judge_retry(now.at, id, batch, leading.log) {
+                match participant.writers.judge_retry(now.at, id, batch, is_librdkafka, leading.log) {
                     Retry::Free => {}
                     Retry::EndsDoubt => participant.doubted.vouch((id, producer.id)),
-                    Retry::Doubted { until } => {
-                        participant.doubted.hold((id, producer.id), until, leading.epoch, write);
+                    Retry::Doubted { until, is_final } => {
+                        participant.doubted.hold((id, producer.id), (until, is_final), leading.epoch, write);
                         return Ok(None);
                     }
                 }

@@ -9,6 +9,9 @@ use shoal_base::{LeaderEpoch, Moment, NewBatch, Now, PartitionId};
 use shoal_replication::{Refusal, Replicas, Waiter};
 
 use crate::Api;
+use crate::failure::Failure;
+
+const REST_IS_MISSING: &str = "Later batches are stored too. Send this one again, with all of those.";
 
 #[derive(Default)]
 pub(crate) struct DoubtedRetries(BTreeMap<(PartitionId, i64), Held>);
@@ -16,6 +19,7 @@ pub(crate) struct DoubtedRetries(BTreeMap<(PartitionId, i64), Held>);
 struct Held {
     until: Moment,
     leader_epoch: LeaderEpoch,
+    is_final: bool,
     are_true: bool,
     batches: Vec<(Waiter, NewBatch)>,
 }
@@ -24,12 +28,17 @@ impl DoubtedRetries {
     pub fn hold(
         &mut self,
         key: (PartitionId, i64),
-        until: Moment,
+        (until, is_final): (Moment, bool),
         leader_epoch: LeaderEpoch,
         write: (Waiter, NewBatch),
     ) {
-        let held =
-            self.0.entry(key).or_insert(Held { until, leader_epoch, are_true: false, batches: Vec::new() });
+        let held = self.0.entry(key).or_insert(Held {
+            until,
+            leader_epoch,
+            is_final,
+            are_true: false,
+            batches: Vec::new(),
+        });
         held.are_true = false;
         held.batches.push(write);
     }
@@ -52,6 +61,9 @@ impl Api {
                 match leading.map(|it| held.are_true && it.log.transactions().open().contains_key(&producer))
                 {
                     Some(true) => self.append_parked(now, waiter, batch, replicas),
+                    Some(false) if !held.is_final => {
+                        self.refuse_parked(now, waiter, Failure::overloaded(REST_IS_MISSING), replicas)
+                    }
                     Some(false) => self.refuse_parked(now, waiter, Refusal::ReusedSequence.into(), replicas),
                     None => self.refuse_parked(now, waiter, Refusal::NotLeader.into(), replicas),
                 }

@@ -16,6 +16,8 @@ use crate::connections::ConnectionId;
 const FEWEST_SWEPT: usize = 1024;
 /// Longer than librdkafka waits before a retry.
 const REST_FOLLOWS_WITHIN: Duration = Duration::from_millis(1500);
+/// How often the retries of librdkafka wait so. Those of its other partitions can take the places in flight that the rest need.
+const ROUNDS_OF_LIBRDKAFKA: u8 = 3;
 
 #[derive(Default)]
 pub(crate) struct Writers {
@@ -46,15 +48,17 @@ struct Writer {
 struct Doubt {
     /// Where its batches ended then.
     end: Offset,
-    /// Set by the first retry that waits.
+    /// Set by the first retry of each round that waits.
     until: Option<Moment>,
+    rounds: u8,
 }
 
 pub(crate) enum Retry {
     Free,
-    /// It is refused unless the doubt ends by then.
+    /// Unless the doubt ends by then, it is refused: for good, or until its producer has sent all of them again.
     Doubted {
         until: Moment,
+        is_final: bool,
     },
     /// It has the sequence of the last batch in doubt, which its producer thus cannot commit unawares.
     EndsDoubt,
@@ -121,7 +125,7 @@ impl Writers {
                 log.zip(marker).filter(|(log, marker)| !log.transactions().may_have_committed(marker));
             let end = aborted.and_then(|(log, _)| log.end_of_producer(producer));
             if let Some(end) = end.filter(|&end| writer.doubt.is_none_or(|it| it.end != end)) {
-                writer.doubt = Some(Doubt { end, until: None });
+                writer.doubt = Some(Doubt { end, until: None, rounds: 0 });
             }
             (writer.connection, writer.failed) = (writer.connection.max(connection), None);
         }
@@ -136,7 +140,14 @@ impl Writers {
     ///
     /// Late writes can only be a transaction's first batches here, and a producer that has given them up begins again at the first.
     /// So one that begins its retries at a later batch has had the first confirmed, and has sent the rest in this transaction.
-    pub fn judge_retry(&mut self, now: Moment, id: PartitionId, batch: Sequence, log: &Log) -> Retry {
+    pub fn judge_retry(
+        &mut self,
+        now: Moment,
+        id: PartitionId,
+        batch: Sequence,
+        is_librdkafka: bool,
+        log: &Log,
+    ) -> Retry {
         let Some(Writer { doubt: slot @ Some(_), .. }) = self.newest.get_mut(&(id, batch.producer)) else {
             return Retry::Free;
         };
@@ -145,7 +156,11 @@ impl Writers {
             None => Retry::Free,
             Some((Doubt { until: None, .. }, original)) if began < original.base_offset => Retry::Free,
             Some((doubt, original)) if original.end_offset < doubt.end => {
-                Retry::Doubted { until: *doubt.until.get_or_insert(now + REST_FOLLOWS_WITHIN) }
+                let most = if is_librdkafka { ROUNDS_OF_LIBRDKAFKA } else { 1 };
+                doubt.until.take_if(|until| *until <= now && doubt.rounds < most);
+                doubt.rounds += u8::from(doubt.until.is_none());
+                let until = *doubt.until.get_or_insert(now + REST_FOLLOWS_WITHIN);
+                Retry::Doubted { until, is_final: doubt.rounds >= most }
             }
             Some(_) => {
                 *slot = None;

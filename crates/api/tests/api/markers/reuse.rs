@@ -148,6 +148,30 @@ fn a_redone_first_batch_keeps_those_behind_it_in_doubt() {
 }
 
 #[test]
+fn librdkafka_is_asked_twice_more_for_the_rest_before_it_is_refused() {
+    let again = Some(Err(ErrorCode::RequestTimedOut));
+    for rest_comes in [true, false] {
+        let (mut cluster, old) = after_an_abort();
+        assert_eq!([1, 2].map(|first| cluster.write_in(2, old, first, 5)), [Some(Ok(2)), Some(Ok(3))]);
+        let new = cluster.connect(0);
+        cluster.call(new, 3, &ApiVersionsRequest::default().with_client_software_name("librdkafka".into()));
+        for _ in 0..2 {
+            assert_eq!(cluster.write_in(2, new, 1, 5), None);
+            cluster.wait(1600);
+            assert_eq!(cluster.outcome((new, 11)), again);
+        }
+        assert_eq!(cluster.write_in(2, new, 1, 5), None);
+        if rest_comes {
+            assert_eq!([cluster.write_in(2, new, 2, 5), cluster.outcome((new, 11))], [Some(Ok(2)), again]);
+            assert_eq!(cluster.write_in(2, new, 2, 5), Some(Ok(3)));
+        } else {
+            cluster.wait(1600);
+            assert_eq!([cluster.outcome((new, 11)), cluster.write_in(2, new, 1, 5)], [REUSED; 2]);
+        }
+    }
+}
+
+#[test]
 fn both_are_retries_if_both_come_again_or_their_client_is_javas() {
     for (software, at_once) in [("librdkafka", None), ("apache-kafka-java", Some(Ok(2)))] {
         let (mut cluster, old) = after_an_abort();
