@@ -23,9 +23,16 @@ All but the last lost on reasoning.
 
 - For 2 s after it has lost a shard, a broker's list also covers that shard. After a start that goes for every shard of which it has a replica.
 - If it cannot list one, or any shard has no leader, it answers COORDINATOR_LOAD_IN_PROGRESS. The connection is then owed those shards until it gets a list, however long that takes.
+- Every stock client's list first waits for a read index, and is refused while the coordinator has yet to take up a shard that its broker leads.
 - Only Java is served so. Other clients hand NOT_COORDINATOR to the application or ask all brokers again, and librdkafka would show a group twice.
 - The two messages are new, so below cluster version 12 Java still gets the error.
 
+## A wrong guess
+
+We took the old leader's answer for the only gap. But one list of about 4,000 was still short, as were two of 2,800 on 0.4.0. By our reading, its client had learnt from one broker that another had stopped, and the third had not yet heard that it led that one's shards. The read index closes that.
+
 ## What it costs
 
-For those 2 s a transaction can be listed twice, under its old and its new coordinator. Java merges groups by their ids. A client that takes over 2 s to ask all brokers can still get a short list.
+A list takes a round trip to the controller. For those 2 s a transaction can be listed twice, under its old and its new coordinator. Java merges groups by their ids. A client that takes over 2 s to ask all brokers can still get a short list.
+
+Java 4.4 fails a list of transactions with an IllegalArgumentException if a broker stops just before it is asked (`AllBrokersStrategy.validateLookupKeys`). No answer of any broker has a part in that. A lister that never paused met it once in each restart.

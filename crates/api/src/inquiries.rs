@@ -79,6 +79,10 @@ impl<A> Parts<'_, A> {
         self.inquiry.parts == 0
     }
 
+    pub fn count(&self) -> u32 {
+        self.inquiry.parts
+    }
+
     /// Whether only what cannot make much may be asked.
     pub fn is_busy(&self) -> bool {
         *self.all_bytes > MOST_BYTES_UNDER_WAY

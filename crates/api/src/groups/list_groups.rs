@@ -10,27 +10,33 @@ use shoal_status::UNLISTED_TAG;
 
 use super::name_of_state;
 use crate::Api;
+use crate::admin::ReadIndexNeed;
 use crate::handler::{Call, Handler};
 use crate::inquiries::Parts;
-use crate::lists::Listed;
+use crate::lists::{self, Listed};
 
 impl Handler for ListGroupsRequest {
+    fn read_index_need(&self) -> ReadIndexNeed {
+        lists::read_index_need(&self.unknown_tagged_fields)
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        let elsewhere = match api.lists.shards_elsewhere(
-            &call,
-            Listed::Groups,
-            &self.unknown_tagged_fields,
-            &mut api.connections,
-        ) {
-            Ok(shards) => (Listed::Groups, shards),
-            Err(error) => {
-                let response = ListGroupsResponse::default().with_error_code(error.code());
-                return api.connections.respond_with_shards(call.to, Listed::Groups, error.code(), &response);
-            }
-        };
+        let cover =
+            match api.lists.cover(&call, Listed::Groups, &self.unknown_tagged_fields, &mut api.connections) {
+                Ok(cover) => cover,
+                Err(error) => {
+                    let response = ListGroupsResponse::default().with_error_code(error.code());
+                    return api.connections.respond_with_shards(
+                        call.to,
+                        Listed::Groups,
+                        error.code(),
+                        &response,
+                    );
+                }
+            };
         let (now, rights) = (call.now, call.to.rights.clone());
         let ask_peers = |parts: &mut Parts<Answer>, replicas: &mut Replicas| {
-            api.peer_lists.ask(now, elsewhere, parts, replicas)
+            api.peer_lists.ask(now, cover, parts, replicas)
         };
         api.groups.list(call, ask_peers, move |image, answers| {
             let sees_all =

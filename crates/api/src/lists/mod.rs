@@ -4,6 +4,9 @@
 //! just lost a shard refuses its list, with an error on which the client must ask all brokers again. Java has no such error. It
 //! either fails the call, or asks only that broker again. So for Java the old leader [fetches](peers) the shard's list from the new one,
 //! and the sum may name something twice. Shoal's own tools [can tell a gap](UNLISTED_TAG), and are always answered.
+//!
+//! A client no longer asks a broker that has stopped. So the others must know of that, and of the shards that they have got from it:
+//! a list waits for a read index.
 
 mod peers;
 
@@ -17,6 +20,7 @@ use shoal_metadata::{Image, Partition, Topic};
 use shoal_status::UNLISTED_TAG;
 
 pub(crate) use self::peers::PeerLists;
+use crate::admin::ReadIndexNeed;
 use crate::connections::Connections;
 use crate::handler::Call;
 
@@ -44,6 +48,19 @@ impl Listed {
     fn bits(self, image: &Image, fits: impl Fn(&Partition) -> bool) -> u64 {
         self.shards(image).filter(|(_, it)| fits(it)).map(|(id, _)| 1 << id.index).sum()
     }
+}
+
+pub(crate) fn read_index_need(tags: &BTreeMap<i32, Bytes>) -> ReadIndexNeed {
+    if tags.is_empty() { ReadIndexNeed::Preferred } else { ReadIndexNeed::None }
+}
+
+/// The shards that one answer must cover.
+pub(crate) struct Cover {
+    listed: Listed,
+    /// How many this broker leads. Its coordinator may have yet to take some up.
+    here: u32,
+    /// With their leaders.
+    elsewhere: Vec<(PartitionId, BrokerId)>,
 }
 
 #[derive(Default)]
@@ -74,22 +91,24 @@ impl Lists {
         }
     }
 
-    /// The shards that the answer must cover although others lead them, with those leaders.
-    pub fn shards_elsewhere(
+    pub fn cover(
         &self,
         call: &Call<'_>,
         listed: Listed,
         tags: &BTreeMap<i32, Bytes>,
         connections: &mut Connections,
-    ) -> Result<Vec<(PartitionId, BrokerId)>, ErrorCode> {
+    ) -> Result<Cover, ErrorCode> {
         let (image, connection) = (call.replicas.image(), call.to.connection);
         let share = self.shares[listed as usize].as_ref();
-        let Some(share) = share.filter(|_| !tags.contains_key(&UNLISTED_TAG)) else { return Ok(Vec::new()) };
+        let Some(share) = share.filter(|_| !tags.contains_key(&UNLISTED_TAG)) else {
+            return Ok(Cover { listed, here: 0, elsewhere: Vec::new() });
+        };
+        let own = Cover { listed, here: share.led.count_ones(), elsewhere: Vec::new() };
         let lately = share.lost.iter().filter(|&(_, &at)| call.now.at - at < GATHERED_WITHIN);
         let lost: u64 = lately.map(|(index, _)| 1 << index).sum::<u64>() & !share.led;
         let lacks_leader = listed.bits(image, |it| it.leader.is_none()) != 0;
         if image.version < Version::V12 || !connections.is_of_java(connection) {
-            return if lost != 0 || lacks_leader { Err(ErrorCode::NotCoordinator) } else { Ok(Vec::new()) };
+            return if lost != 0 || lacks_leader { Err(ErrorCode::NotCoordinator) } else { Ok(own) };
         }
         // However often it is told to ask again, it keeps the answers that the other brokers have given.
         let elsewhere = connections.owe_shards(connection, listed, lost | share.led) & !share.led;
@@ -97,6 +116,6 @@ impl Lists {
             return Err(ErrorCode::CoordinatorLoadInProgress);
         }
         let shards = listed.shards(image).filter(|(id, _)| elsewhere & 1 << id.index != 0);
-        Ok(shards.filter_map(|(id, it)| Some((id, it.leader?))).collect())
+        Ok(Cover { elsewhere: shards.filter_map(|(id, it)| Some((id, it.leader?))).collect(), ..own })
     }
 }

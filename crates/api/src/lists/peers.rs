@@ -9,7 +9,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_replication::Replicas;
 use slab::Slab;
 
-use super::Listed;
+use super::{Cover, Listed};
 use crate::Api;
 use crate::inquiries::{OF_A_PEER, Parts};
 
@@ -39,18 +39,18 @@ impl PeerLists {
         Self { asked: BTreeMap::new(), next_serial: seed >> 1, answering: Slab::new() }
     }
 
-    /// Adds a part for each shard to a client's inquiry.
+    /// Completes a client's inquiry, which has a part for each shard of this broker's coordinator.
     pub fn ask<A>(
         &mut self,
         now: Now,
-        (listed, shards): (Listed, Vec<(PartitionId, BrokerId)>),
+        Cover { listed, here, elsewhere }: Cover,
         parts: &mut Parts<A>,
         replicas: &mut Replicas,
     ) {
-        if self.asked.len() + shards.len() > MOST_ASKED {
+        if parts.count() < here || self.asked.len() + elsewhere.len() > MOST_ASKED {
             return parts.refuse(ErrorCode::CoordinatorLoadInProgress.into());
         }
-        for (partition, leader) in shards {
+        for (partition, leader) in elsewhere {
             let (serial, due) = (self.next_serial, now.at + PATIENCE);
             self.next_serial += 1;
             self.asked.insert(serial, Asked { listed, index: partition.index, ticket: parts.ticket(), due });

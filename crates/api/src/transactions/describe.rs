@@ -11,9 +11,10 @@ use shoal_status::{Standstill, UNLISTED_TAG};
 use shoal_transactions::{Answer, Asked, Description, Phase, Question, Summary};
 
 use super::Transactions;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
-use crate::lists::Listed;
+use crate::lists::{self, Listed};
 use crate::security::Rights;
 use crate::{Api, topics};
 
@@ -99,18 +100,17 @@ fn describe(image: &Image, rights: &Rights, answer: Result<Answer, Failure>) -> 
 }
 
 impl Handler for ListTransactionsRequest {
+    fn read_index_need(&self) -> ReadIndexNeed {
+        lists::read_index_need(&self.unknown_tagged_fields)
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         if let Some(tag) = self.unknown_tagged_fields.get(&Standstill::TAG) {
             return super::pause::pause(tag, api, call);
         }
         let listed = Listed::Transactions;
-        let elsewhere = match api.lists.shards_elsewhere(
-            &call,
-            listed,
-            &self.unknown_tagged_fields,
-            &mut api.connections,
-        ) {
-            Ok(shards) => (listed, shards),
+        let cover = match api.lists.cover(&call, listed, &self.unknown_tagged_fields, &mut api.connections) {
+            Ok(cover) => cover,
             Err(error) => {
                 let response = ListTransactionsResponse::default().with_error_code(error.code());
                 return api.connections.respond_with_shards(call.to, listed, error.code(), &response);
@@ -126,7 +126,7 @@ impl Handler for ListTransactionsRequest {
                 false => {
                     let bytes = coordinator.list(replicas, || parts.ticket());
                     parts.charge(bytes);
-                    api.peer_lists.ask(now, elsewhere, parts, replicas);
+                    api.peer_lists.ask(now, cover, parts, replicas);
                 }
             },
             move |image, answers, to, connections| {

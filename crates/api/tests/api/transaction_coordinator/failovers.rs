@@ -148,6 +148,22 @@ fn they_stay_owed_for_as_long_as_it_is_told_to_ask_again() {
     }
 }
 
+/// Its client may have learnt from another broker that a third has stopped, and will not ask that one.
+#[test]
+fn a_list_waits_until_its_broker_has_heard_of_every_earlier_move() {
+    let (mut cluster, java) = java_and_a_group_and_an_id(cluster());
+    let status = shoal_metadata::QuorumStatus { controller: Some(BrokerId(2)), ..Default::default() };
+    cluster.brokers[0].api.handle_quorum(status);
+    cluster.commit_at(&[1, 2], [cluster.election(0, 1)]);
+    let (groups, ids) = (ListGroupsRequest::default(), ListTransactionsRequest::default());
+    for frame in [crate::cluster::frame_of(&groups, 4), crate::cluster::frame_of(&ids, 0)] {
+        let (request, now) = (shoal_api::Request::parse(frame).unwrap(), cluster.now.at);
+        let crate::cluster::Broker { api, replicas, .. } = &mut cluster.brokers[0];
+        assert!(!api.delay(now, java.id, &request, replicas).is_zero());
+        cluster.wait(100);
+    }
+}
+
 #[test]
 fn no_peer_is_asked_for_a_list_before_cluster_version_12() {
     let mut cluster = Cluster::new(3);
