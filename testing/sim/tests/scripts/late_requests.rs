@@ -53,7 +53,8 @@ fn a_late_deletion_does_not_take_a_new_topic_however_much_was_decided_since() {
             while sim.create_again(B, "t", 3).await.is_err() {}
             decide_others(sim, B, after_creation).await;
             assert_eq!(delete_over(sim, &mut late).await, ResponseError::NotController.code());
-            assert_eq!(delete_over(sim, &mut late).await, 0, "a client that asks again means the new topic");
+            let mut again = shake_hands(sim, A).await;
+            assert_eq!(delete_over(sim, &mut again).await, 0, "a client that asks again means the new topic");
         });
     }
 }
