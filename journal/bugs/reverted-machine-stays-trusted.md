@@ -1,12 +1,16 @@
 # reverted-machine-stays-trusted
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** limit. **Kind:** A.
 
-**What is left:** A machine that is reverted to a snapshot with its memory goes on as trusted, if no broker that remembers more is in reach. What it has forgotten is then lost, until a holder returns, sets it aside, and raises an alarm. Take snapshots without memory. `own_word::a_reverted_machine_is_noticed_though_every_witness_has_restarted` shows it.
+**What is left:** A machine that is reverted to a snapshot with its memory goes on as trusted, if no broker that remembers more is in reach. What it has forgotten is then lost, until a holder returns, sets it aside, and raises an alarm. Take snapshots without memory.
 
 **Met:** in rare faults.
 
-**Test:** `a_reverted_machine_is_noticed_though_every_witness_has_restarted`.
+**Two histories:** In one, follower B is paused, and leader A dies. In the other both confirm a write, A dies, and B is put back with its memory to before that write. All that run are in the same state, and to wait for A would end all failover.
+
+**Test:** `a_paused_or_reverted_follower_leads_and_a_holder_that_returns_sets_aside_what_it_has_forgotten`.
+
+It takes a revert with memory, every other holder away until it is dropped, and no witness or recorded count that remembers. To exit when the hypervisor's generation id changes would narrow that, and is not built.
 
 **Found by:** the survey of `a6a1108`, by reading.
 

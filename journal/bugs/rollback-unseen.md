@@ -2,11 +2,13 @@
 
 **Status:** limit. **Kind:** A.
 
-**What is left:** If the devices of every copy are rolled back, or their files overwritten in place, and the snapshots are from the last 3 s of writes or every broker's metadata goes back too, what was written since is gone with no alarm. Whoever rolls them back must tell the topics' owners. `own_word::a_rollback_of_every_copy_raises_an_alarm` shows it.
+**What is left:** If the devices of every copy are rolled back, or their files overwritten in place, and the snapshots are from the last 3 s of writes or every broker's metadata goes back too, what was written since is gone with no alarm. Whoever rolls them back must tell the topics' owners.
 
 **Met:** in rare faults.
 
-**Test:** `every-disk-goes-back`, `a_rollback_of_every_copy_raises_an_alarm`.
+**Two histories:** In one, the power fails. In the other a write is acknowledged, the power fails, and every disk that knew of it is put back. All bytes are equal, and every copy is gone. Only a client, or an object that was uploaded, can still tell.
+
+**Test:** `every-disk-goes-back`, `a_rollback_of_every_copy_passes_for_a_blackout_and_its_offsets_are_given_out_again`.
 
 **What is fixed.** Folders that are restored by copying [wait for `shoal adopt`](../copied-folders.md), which raises the alarm. The case `every-folder-is-restored-by-copying` holds. For devices, the two histories follow.
 

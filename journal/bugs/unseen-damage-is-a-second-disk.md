@@ -1,12 +1,14 @@
 # unseen-damage-is-a-second-disk
 
-**Status:** partly fixed. **Kind:** A.
+**Status:** limit. **Kind:** A.
 
-**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it. No fix is possible for this part, short of parity within each copy, which would cover only small damage.
+**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it.
 
 **Met:** in rare faults.
 
-**Test:** `a_wipe_costs_nothing_although_one_bit_of_the_other_copy_has_flipped`.
+**Two histories:** In one, B is wiped. In the other a record on A rots after its last read, and B is wiped. Nothing differs before the wipe, and no sound copy is left after it. Parity within each copy would only move the limit to larger damage.
+
+**Test:** `a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_record_and_an_alarm`.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -51,4 +53,4 @@ for such a flip, and then serve records that nobody wrote, against P11.
 
 **Limit.** These reads [pass the kernel's cache](scrub-and-move-read-only-the-cache.md), but the newest records, which only the write-ahead log or a checkpoint holds, are not read. Their segment is written from memory.
 
-This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.
+An independent check of 0.3.0 held that parity would narrow this. One of 0.4.0 judged it a limit all the same.

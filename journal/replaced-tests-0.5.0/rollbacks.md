@@ -7,3 +7,6 @@
 | Three scripts of `forgotten_uploads.rs`, and `the_second_copy_of_a_partition_that_is_being_widened_does_not_lead_on_its_own_word` | An operator says that the dead broker is gone. No assertion has changed. | Their partition has a single copy, which now waits for any broker that is unheard since a blackout. |
 | `a_log_forgets_no_reign_whose_records_are_in_the_object_store`, and the unit tests of election histories | They call the trimming, with the same assertions | [It is now a step of its own](../deletions-kept-twice.md). |
 | The script of `lost_leaders.rs` that loses a broker's reports | It loses the request of version 12 | The old one is no longer sent. |
+| `a_reverted_machine_is_noticed_though_every_witness_has_restarted`, which was expected to fail | Replaced by `a_paused_or_reverted_follower_leads_and_a_holder_that_returns_sets_aside_what_it_has_forgotten` | [A limit](../bugs/reverted-machine-stays-trusted.md). It plays both histories, and asserts the alarm and the file. |
+| `a_rollback_of_every_copy_raises_an_alarm` and the case `every-disk-goes-back`, which were expected to fail | The script is replaced by `a_rollback_of_every_copy_passes_for_a_blackout_and_its_offsets_are_given_out_again`. The case demands just the snapshots' 100 records. | [A limit](../bugs/rollback-unseen.md). |
+| `a_wipe_costs_nothing_although_one_bit_of_the_other_copy_has_flipped`, which was expected to fail | Deleted | [A limit](../bugs/unseen-damage-is-a-second-disk.md), whose two histories `a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_record_and_an_alarm` plays. |

@@ -13,14 +13,17 @@ from support.batches import FILLER, ONE
 from support.machines import go_back, snapshots, start_all, take_snapshots
 from support.placement import place, writes_beside_a_slow_follower
 from support.requests import produce_frame, put
-from support.rig import HERE, case, connect, hundred_records, lost
+from support.rig import FAULT, HERE, case, connect, hundred_records, lost
 
 
-@case(ci=True, fails="10 of 110 acknowledged records cannot be read")
+@case(ci=True)
 def every_disk_goes_back(cluster):
-    """P42. All brokers come back from snapshots."""
+    """The limit of P42. All brokers come back from snapshots. They serve just what those hold, and nothing tells of the rest."""
     snapshots(cluster, [1, 2, 3, 4, 5], lambda: cluster.write("t", batch(b"k", b"later", 10)))
-    return cluster.healthy() and (missing := lost(cluster, "t", 110)) and f"it is Healthy, and {missing}"
+    if not cluster.healthy():
+        return "it is not Healthy"
+    missing, expected = lost(cluster, "t", 110), "10 of 110 acknowledged records cannot be read" if FAULT else None
+    return lost(cluster, "t", 100) or ((missing or None) != expected and f"expected {expected}, but {missing}")
 
 
 @case

@@ -251,21 +251,6 @@ fn a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_recor
     }
 }
 
-/// `journal/bugs/unseen-damage-is-a-second-disk.md`. It takes parity within each copy.
-#[test]
-#[should_panic(expected = "one bad bit costs no record")]
-fn a_wipe_costs_nothing_although_one_bit_of_the_other_copy_has_flipped() {
-    apart(async |sim| {
-        let (partition, _) = on_disk(sim, &[A, B]).await;
-        sim.allow_alarms();
-        flip(sim, A, 1000);
-        sim.wipe(B, &[Drive::Logs]);
-        sim.start(B);
-        sim.sleep(FOUND).await;
-        assert_eq!(sim.records_on_disk(B, &partition), 101, "one bad bit costs no record");
-    });
-}
-
 async fn await_move(sim: &Sim, partition: &TopicPartition) {
     sim.expect(FAILOVER, "the move ends", || !sim.state_of(partition).unwrap().is_moving()).await;
 }

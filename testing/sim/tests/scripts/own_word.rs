@@ -223,11 +223,40 @@ fn a_reverted_leader_learns_of_it_from_a_follower_and_cuts_nothing() {
     }
 }
 
-/// A limit: `journal/bugs/reverted-machine-stays-trusted.md`.
+/// A limit: `journal/bugs/reverted-machine-stays-trusted.md`. Until A returns, both histories look the same.
 #[test]
-#[should_panic(expected = "the reverted copy does not lead")]
-fn a_reverted_machine_is_noticed_though_every_witness_has_restarted() {
-    revert_unwitnessed(Duration::ZERO);
+fn a_paused_or_reverted_follower_leads_and_a_holder_that_returns_sets_aside_what_it_has_forgotten() {
+    for is_reverted in [false, true] {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+            let snapshot = sim.copy_disks(B);
+            if is_reverted {
+                producer.write().await;
+                sim.waive(&partition.topic);
+            }
+            sim.isolate(&[B]);
+            sim.crash(A);
+            if is_reverted {
+                sim.revert(&snapshot);
+            }
+            let voters = sim.voters();
+            voters.iter().for_each(|&voter| sim.crash(voter));
+            voters.iter().for_each(|&voter| sim.start(voter));
+            sim.sleep(secs(10)).await;
+            sim.repair(&[B], &sim.all_but(&[B]));
+            sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
+            // Only a third copy can vouch for B without A, and so take A's place in the ISR.
+            sim.reassign_at(B, &partition, Some(&[B, C, A])).await.unwrap();
+            let mut another = sim.producer(&partition).await;
+            assert_eq!(sim.within(FAILOVER, "writes resume", another.write()).await, 1);
+            assert_eq!(sim.image().losses().open(), 0);
+            sim.start(A);
+            sim.sleep(FOR_GOOD).await;
+            let image = sim.image();
+            assert_eq!(image.losses().open() > 0, is_reverted);
+            assert_eq!(image.broker(A).unwrap().set_aside.committed_files, u32::from(is_reverted));
+        });
+    }
 }
 
 fn restore_device(sim: &Sim, backup: &Backup) {
@@ -781,22 +810,28 @@ fn a_setting_that_every_voter_has_forgotten_raises_an_alarm() {
     });
 }
 
-/// A known bug: `journal/bugs/rollback-unseen.md`.
+/// A limit: `journal/bugs/rollback-unseen.md`. Both histories leave the same bytes on the replicas' disks.
 #[test]
-#[should_panic(expected = "every copy went back unnoticed")]
-fn a_rollback_of_every_copy_raises_an_alarm() {
-    apart(async |sim| {
-        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
-        let copies = [A, B, C].map(|broker| sim.copy_disks(broker));
-        producer.write().await;
-        blackout(sim);
-        sim.waive(&partition.topic);
-        copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
-        sim.heal();
-        sim.settle().await;
-        sim.sleep(FOR_GOOD).await;
-        assert!(sim.image().losses().open() > 0, "every copy went back unnoticed");
-    });
+fn a_rollback_of_every_copy_passes_for_a_blackout_and_its_offsets_are_given_out_again() {
+    for goes_back in [false, true] {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            let copies = [A, B, C].map(|broker| sim.copy_disks(broker));
+            if goes_back {
+                assert_eq!(producer.write().await, 1);
+            }
+            blackout(sim);
+            if goes_back {
+                sim.waive(&partition.topic);
+                copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
+            }
+            sim.heal();
+            sim.settle().await;
+            sim.sleep(FOR_GOOD).await;
+            assert_eq!(sim.producer(&partition).await.write().await, 1);
+            assert_eq!(sim.image().losses().raised, 0);
+        });
+    }
 }
 
 /// The ledger fails a run in which two producers get one id.
