@@ -27,7 +27,7 @@ Gone are both listening times, the age limit of an answer, and the ten seconds f
 
 **A broker without `--join`** still founds by itself, whenever its folder is empty. If others could join it, wiping it would found a second cluster, so it now takes nobody in, and tells them why.
 One that already knows other brokers goes on as before. We did not extend this to a `--join` that names only its own broker: a single seed is an ordinary way to begin, and it waits for the command like any other. What that leaves is
-[a limit](bugs/lone-voter-forks.md).
+[a limit](bugs/cluster-of-one-returns-with-its-flags.md).
 
 **Cost.** One command, and one restart of a cluster of one that is to grow. A list with names is founded up to 5 s sooner.
 

@@ -10,3 +10,5 @@
 | `a_reverted_machine_is_noticed_though_every_witness_has_restarted`, which was expected to fail | Replaced by `a_paused_or_reverted_follower_leads_and_a_holder_that_returns_sets_aside_what_it_has_forgotten` | [A limit](../bugs/reverted-machine-stays-trusted.md). It plays both histories, and asserts the alarm and the file. |
 | `a_rollback_of_every_copy_raises_an_alarm` and the case `every-disk-goes-back`, which were expected to fail | The script is replaced by `a_rollback_of_every_copy_passes_for_a_blackout_and_its_offsets_are_given_out_again`. The case demands just the snapshots' 100 records. | [A limit](../bugs/rollback-unseen.md). |
 | `a_wipe_costs_nothing_although_one_bit_of_the_other_copy_has_flipped`, which was expected to fail | Deleted | [A limit](../bugs/unseen-damage-is-a-second-disk.md), whose two histories `a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_record_and_an_alarm` plays. |
+| The quorum's tests that grow from one join address (`World::grow`), `Cluster.grow` from one broker, `found_by_names` with one seed, and `wiped-seed-has-a-shorter-list` | The first broker is restarted with a second address. Where the story needs the short list afterwards, it gets that back. No assertion has changed. | [It takes nobody in before](../join-list-names-another.md). |
+| `a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters` | Its operator lengthens the list if the others are turned away. It must hold. | The same. With the old flags put back it is a limit, which `a_rebooted_cluster_of_one_serves_whether_or_not_it_has_since_grown` asserts. |

@@ -204,8 +204,8 @@ impl Founding {
             ))
         } else if let Some(loner) = self.loner {
             Situation::Barred(format!(
-                "the broker at {loner} to be restarted with the same --join: without one it is a cluster of one, and \
-                 takes no others in"
+                "the broker at {loner} to be restarted with the same --join, which must name another broker too: until then it \
+                 is a cluster of one, and takes no others in"
             ))
         } else if !self.unresolved.is_empty() {
             let names = listed(&self.unresolved);

@@ -109,7 +109,7 @@ pub enum Body {
         /// The sender's metadata has the caller's id at the caller's address.
         knows_caller: bool,
     },
-    /// Answers the same call: the sender has no join list, and takes nobody in.
+    /// Answers the same call: the sender's join list names no other, so it takes nobody in.
     Alone {
         dialed: SocketAddr,
     },

@@ -107,7 +107,7 @@ def joins_another_cluster(cluster):
 
 @case
 def wiped_seed_has_a_shorter_list(cluster):
-    """Each broker's --join names itself and those before it. The first is wiped."""
+    """Each broker's --join names itself and those before it. The first has a longer list while the cluster grows, and is then wiped."""
 
     def join(broker):
         return ",".join(f"{host(seed)}:9093" for seed in range(1, broker + 1 if FAULT else 2))
@@ -115,6 +115,8 @@ def wiped_seed_has_a_shorter_list(cluster):
     for cluster.size in (1, 2, 3):
         start_with(cluster, cluster.size, join=join(cluster.size))
         cluster.size == 1 and cluster.found()
+        if cluster.size == 2:
+            cluster.stop(1), start_with(cluster, 1, join=cluster.seeds())
         assert cluster.healthy()
     cluster.create("t")
     assert cluster.write("t", ONE)

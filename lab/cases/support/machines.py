@@ -157,6 +157,10 @@ def found_by_names(cluster, join, **brokers):
     for broker in (1, 2, 3):
         start_with(cluster, broker, join=join)
     cluster.found(join)
+    if len(brokers) == 1:
+        # The only seed takes nobody in until its own list names another.
+        assert until(20, lambda: cluster.http(1, "/readyz"))
+        cluster.stop(1), start_with(cluster, 1, join=f"{join},{host(2)}:9093")
     assert cluster.healthy()
     cluster.create("t")
     assert put(cluster, "t", batch(b"k", b"v", 100))

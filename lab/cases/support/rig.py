@@ -63,6 +63,9 @@ class Cluster:
 
     def grow(self, size):
         new, self.size = range(self.size + 1, size + 1), size
+        if new and new[0] == 2 and 1 in self.running:
+            # A broker whose --join names no other takes nobody in.
+            self.stop(1), self.start(1)
         for broker in new:
             self.harm(broker)
             self.start(broker)

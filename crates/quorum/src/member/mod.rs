@@ -42,6 +42,7 @@ pub struct Member {
     has_had_controller: bool,
     /// Whether this run began on a folder that it found, and has not taken over since.
     is_restart: bool,
+    has_checked_join_list: bool,
     /// The addresses that have answered our roll call.
     present: BTreeSet<SocketAddr>,
     /// What a voter last said stands in the way of an election, and when.
@@ -78,6 +79,7 @@ impl Member {
             calling: Calling::new(config.me, &config.join, !config.seed, now),
             has_had_controller: false,
             is_restart,
+            has_checked_join_list: false,
             present: BTreeSet::new(),
             awaited: (Vec::new(), now),
             once_known: BTreeSet::new(),
@@ -149,11 +151,6 @@ impl Member {
             _ => {}
         }
         Ok(())
-    }
-
-    /// A broker without a join list founds a cluster whenever its folder is empty, so nobody may come to depend on it.
-    fn stands_alone(&self) -> bool {
-        self.calling.whole_list().is_empty() && self.unresolved.is_empty() && self.known().next().is_none()
     }
 
     /// A message from ourselves, under another name on the join list, or from a second process with our id.
@@ -395,6 +392,7 @@ impl Member {
         if expected.is_some_and(|expected| now - expected > OWN_STALL) {
             self.consensus.excuse_silence(now);
         }
+        self.check_join_list()?;
         self.check_not_refuted()?;
         self.apply(now)?;
         self.take_over(time)?;

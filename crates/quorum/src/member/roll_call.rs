@@ -2,8 +2,12 @@
 //!
 //! Its disk may date from before the voters changed. A restarted only voter needs nobody's vote, so nothing else would
 //! stop it. Whoever has been seated since has that entry on disk, and so never answers that it knows of nothing newer.
+//!
+//! A disk from when the broker was alone names nobody, so its join list must. A broker whose list names no other therefore
+//! takes no other in, and does not start if its metadata names one.
 
 use std::collections::BTreeSet;
+use std::mem;
 use std::net::SocketAddr;
 
 use shoal_base::{Sender, mark};
@@ -47,6 +51,29 @@ impl Member {
             .copied();
         let known = named.chain(others.map(|broker| broker.registration.peer_address));
         known.filter(|address| *address != self.me.address)
+    }
+
+    pub(super) fn stands_alone(&self) -> bool {
+        self.unresolved.is_empty() && self.known().next().is_none()
+    }
+
+    /// Only at the start, since a name that moves must not end a running broker. A take-over is an operator's override.
+    pub(super) fn check_join_list(&mut self) -> Result<(), String> {
+        let is_exempt = mem::replace(&mut self.has_checked_join_list, true) || self.take_over.is_some();
+        if is_exempt || !self.calling.join().is_empty() || !self.unresolved.is_empty() {
+            return Ok(());
+        }
+        let others = self.state.image.brokers().filter(|broker| broker.id() != self.me.id);
+        let named =
+            others.map(|broker| broker.registration.peer_address).chain(self.once_known.iter().copied());
+        match Vec::from_iter(named.take(2)).as_slice() {
+            [] => Ok(()),
+            others => Err(format!(
+                "--join names no other broker, but the cluster has some; add {} to it, so that an old copy of this \
+                 disk can never serve as a cluster of one",
+                listed(others)
+            )),
+        }
     }
 
     /// Those that must answer before we win an election on our own word.

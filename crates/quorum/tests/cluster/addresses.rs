@@ -7,9 +7,9 @@ use crate::world::{World, id, ms};
 
 /// Machines 0 to 3 are a cluster whose only seed, 0, has died. The others have not started.
 fn cluster_with_a_dead_seed(machines: usize) -> (World, Option<ClusterId>) {
-    let mut world = World::new(1, machines, 1);
-    (0..4).for_each(|n| world.start(n));
-    world.settle();
+    let mut world = World::alone(machines);
+    world.grow(1..4);
+    world.machines[0].join = vec![0];
     world.move_voters(&[1, 2, 3]);
     world.crash(0);
     let cluster = world.quorum(1).cluster();
@@ -139,10 +139,10 @@ fn a_member_none_of_whose_names_resolves_finds_its_cluster() {
 
 #[test]
 fn a_wiped_seed_whose_list_is_part_of_the_others_rejoins_under_its_own_id() {
-    let mut world = World::new(1, 4, 0);
+    let mut world = World::alone(4);
     (0..4).for_each(|n| world.machines[n].join = (0..=n).collect());
-    world.start_all();
-    world.settle();
+    world.grow(1..4);
+    world.machines[0].join = vec![0];
     world.move_voters(&[1, 2, 3]);
     world.restart_with(0, MemoryDisk::new());
     world.settle();

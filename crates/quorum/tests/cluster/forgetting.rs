@@ -222,13 +222,10 @@ fn a_wiped_voter_catches_up_from_peers_that_have_no_leader() {
 #[test]
 fn a_disk_from_when_its_broker_was_the_only_voter_waits_for_all_that_it_knows_of() {
     for knows_them_by in ["join list", "log", "contacts"] {
-        let mut world = World::new(1, 3, 1);
-        world.start(0);
-        world.settle();
+        let mut world = World::alone(3);
         world.commit(vec![]);
         let before_they_came = world.machines[0].disk.copy();
-        world.start_all();
-        world.settle();
+        world.grow(1..3);
         world.commit(vec![]);
         let mut copy = world.machines[0].disk.copy();
         world.move_voters(&[0, 1, 2]);
@@ -255,7 +252,7 @@ fn a_disk_from_when_its_broker_was_the_only_voter_waits_for_all_that_it_knows_of
 
 #[test]
 fn a_true_only_voter_goes_on_once_all_have_answered_or_by_a_take_over() {
-    let mut world = World::formed(1, 3, 1);
+    let mut world = World::grown_from_one(3);
     (0..3).for_each(|n| world.cut_power(n));
     world.start_all();
     world.until(ms(2000), World::is_settled);
@@ -271,7 +268,7 @@ fn a_true_only_voter_goes_on_once_all_have_answered_or_by_a_take_over() {
 
 #[test]
 fn a_disk_from_when_its_broker_was_the_only_voter_starts_no_second_history() {
-    let mut world = World::formed(1, 3, 1);
+    let mut world = World::grown_from_one(3);
     let copy = world.machines[0].disk.copy();
     world.move_voters(&[0, 1, 2]);
     let decision = world.commit(vec![]);
@@ -283,12 +280,10 @@ fn a_disk_from_when_its_broker_was_the_only_voter_starts_no_second_history() {
 /// It has nobody to ask, so only the calls of the others, who have it on their join list, can stop it.
 #[test]
 fn a_lone_voter_that_knows_of_nobody_listens_while_it_hears_of_a_controller() {
-    let mut world = World::new(1, 3, 1);
-    world.start(0);
-    world.settle();
+    let mut world = World::alone(3);
     let copy = world.machines[0].disk.copy();
-    world.start_all();
-    world.settle();
+    world.grow(1..3);
+    world.machines[0].join = vec![0];
     world.move_voters(&[0, 1, 2]);
     world.crash(0);
     world.until(ms(3000), |world| world.leader().is_some());

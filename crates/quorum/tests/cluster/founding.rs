@@ -166,9 +166,8 @@ fn one_live_seed_is_enough_to_join() {
 
 #[test]
 fn a_broker_that_joins_through_its_namesake_is_told_that_the_id_is_in_use() {
-    let mut world = World::new(1, 2, 1);
-    world.start(0);
-    world.settle();
+    let mut world = World::alone(2);
+    world.look_up(0, &[0, 1], &[]);
     world.machines[1].twin_of = Some(0);
     world.start(1);
     world.run(ms(1000));

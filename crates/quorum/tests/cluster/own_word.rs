@@ -66,8 +66,7 @@ fn damage_a_decision(world: &mut World, n: usize) {
 /// The other broker has no seat, so after its restart it answers that it knows of nothing newer.
 #[test]
 fn the_only_voter_does_not_pass_over_damage_whoever_answers_and_however_often_it_restarts() {
-    let mut world = World::formed(1, 2, 1);
-    world.machines[0].join = vec![0, 1];
+    let mut world = World::grown_from_one(2);
     damage_a_decision(&mut world, 0);
     world.start(1);
     for _ in 0..2 {
@@ -195,16 +194,40 @@ fn old_voters_wait_for_a_fifth_that_returns_much_later() {
     four_old_voters_and_a_late_fifth(20_000, MemoryDisk::copy);
 }
 
-/// A known bug: `journal/bugs/lone-voter-forks.md`.
+/// `journal/bugs/lone-voter-forks.md`. The operator lengthens the join list only when the others are turned away.
 #[test]
-#[should_panic(expected = "a second history has begun")]
 fn a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters() {
-    restore_a_disk_from_a_cluster_of_one(World::cut_power);
+    let mut world = World::alone(3);
+    let copy = world.machines[0].disk.copy();
+    world.start_all();
+    world.run(ms(5000));
+    if !world.is_settled() {
+        assert!(world.quorum(1).waiting_for().unwrap().contains("must name another broker"));
+        world.grow(1..3);
+    }
+    restore_after_growth(&mut world, copy, World::cut_power);
+    assert!(world.leader().is_none(), "a second history has begun");
+    world.start_all();
+    world.settle();
+    assert_eq!(world.quorum(0).voters().len(), 3);
+}
+
+#[test]
+fn a_broker_whose_join_list_names_no_other_does_not_start_once_its_cluster_has_some() {
+    for join in [vec![], vec![0]] {
+        let mut world = World::grown_from_one(2);
+        world.machines[0].join = join;
+        world.start(0);
+        world.run(ms(100));
+        assert!(world.machines[0].last_words.as_ref().unwrap().contains("--join names no other broker"));
+        world.grow(1..2);
+    }
 }
 
 #[test]
 fn a_disk_from_a_cluster_of_one_waits_if_its_machine_remembers_the_later_voters() {
-    let mut world = restore_a_disk_from_a_cluster_of_one(World::crash);
+    let mut world = restore_with_the_old_join_list(World::crash);
+    assert!(world.leader().is_none(), "a second history has begun");
     world.start(0);
     world.run(ms(5000));
     assert_eq!(world.leader(), None);
@@ -213,22 +236,37 @@ fn a_disk_from_a_cluster_of_one_waits_if_its_machine_remembers_the_later_voters(
     assert_eq!(world.quorum(0).voters().len(), 3);
 }
 
-fn restore_a_disk_from_a_cluster_of_one(knock_down: fn(&mut World, usize)) -> World {
+/// A limit: `journal/bugs/cluster-of-one-returns-with-its-flags.md`.
+#[test]
+fn a_rebooted_cluster_of_one_serves_whether_or_not_it_has_since_grown() {
+    let mut never_grown = World::alone(1);
+    never_grown.cut_power(0);
+    never_grown.start(0);
+    never_grown.run(ms(20_000));
+    for world in [never_grown, restore_with_the_old_join_list(World::cut_power)] {
+        assert_eq!((world.leader(), world.quorum(0).voters().len()), (Some(0), 1));
+    }
+}
+
+fn restore_with_the_old_join_list(knock_down: fn(&mut World, usize)) -> World {
     let mut world = World::new(1, 3, 1);
     world.has_memos = true;
     world.start(0);
     world.settle();
     let copy = world.machines[0].disk.copy();
-    world.start_all();
-    world.settle();
+    world.grow(1..3);
+    world.machines[0].join = vec![0];
+    restore_after_growth(&mut world, copy, knock_down);
+    world
+}
+
+fn restore_after_growth(world: &mut World, copy: MemoryDisk, knock_down: fn(&mut World, usize)) {
     world.move_voters(&[0, 1, 2]);
-    (0..3).for_each(|n| knock_down(&mut world, n));
+    (0..3).for_each(|n| knock_down(world, n));
     world.run(ms(10));
     world.ledger = Default::default();
     world.restart_with(0, copy);
     world.run(ms(20_000));
-    assert!(world.leader().is_none(), "a second history has begun");
-    world
 }
 
 /// The three have seen the empty ones stand, and must not wait for them, since they do not need their votes.

@@ -35,7 +35,7 @@ fn voters_that_die_for_good_are_replaced_until_none_of_the_first_is_left() {
 
 #[test]
 fn one_voter_grows_to_five_and_shrinks_to_another_one() {
-    let mut world = World::formed(1, 5, 1);
+    let mut world = World::grown_from_one(5);
     world.move_voters(&[0, 1, 2, 3, 4]);
     world.move_voters(&[4]);
     world.commit(vec![]);
@@ -107,8 +107,11 @@ fn a_second_process_with_a_voters_id_unseats_nobody() {
     for (size, seeds) in [(4, 3), (3, 1)] {
         for original in 0..seeds {
             let mut world = World::new(1, size, seeds);
-            (0..size - 1).for_each(|n| world.start(n));
+            (0..seeds).for_each(|n| world.start(n));
             world.settle();
+            if seeds == 1 {
+                world.grow(1..size - 1);
+            }
             world.machines[size - 1].twin_of = Some(original);
             world.machines[size - 1].join = vec![(original + 1) % (size - 1)];
             world.start(size - 1);

@@ -124,6 +124,28 @@ impl World {
         world
     }
 
+    /// Machine 0 founds a cluster of one, which is everybody's join list. The others are not started.
+    pub fn alone(machines: usize) -> Self {
+        let mut world = Self::new(1, machines, 1);
+        world.start(0);
+        world.settle();
+        world
+    }
+
+    /// Machine 0 is restarted with a join list that also names machine 1, and takes these in. It stays the only voter.
+    pub fn grow(&mut self, newcomers: std::ops::Range<usize>) {
+        self.machines[0].join = vec![0, 1];
+        self.start(0);
+        newcomers.for_each(|n| self.start(n));
+        self.settle();
+    }
+
+    pub fn grown_from_one(machines: usize) -> Self {
+        let mut world = Self::alone(machines);
+        world.grow(1..machines);
+        world
+    }
+
     pub fn time(&self) -> Now {
         Now { at: self.now, unix_ms: 0 }
     }

@@ -53,7 +53,7 @@ pub struct Args {
     #[arg(long, env = "SHOAL_PEER_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:9093", value_parser = endpoint)]
     peer_listen: Endpoint,
     /// The peer addresses of a few brokers, the same list for all. A new cluster then waits for `shoal init`.
-    /// Without it, this one is a cluster of its own, and takes no others in.
+    /// Unless it names another broker, this one is a cluster of one, and takes no others in.
     #[arg(long, env = "SHOAL_JOIN", value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = endpoint)]
     join: Vec<Endpoint>,
     /// Where clients are told to connect, if not to --listen.
