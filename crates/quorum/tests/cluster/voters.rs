@@ -110,7 +110,9 @@ fn a_second_process_with_a_voters_id_unseats_nobody() {
             (0..seeds).for_each(|n| world.start(n));
             world.settle();
             if seeds == 1 {
-                world.grow(1..size - 1);
+                world.look_up(0, &[0, 1], &[]);
+                world.start(1);
+                world.settle();
             }
             world.machines[size - 1].twin_of = Some(original);
             world.machines[size - 1].join = vec![(original + 1) % (size - 1)];
