@@ -54,7 +54,6 @@ use crate::health::Health;
 use crate::history::History;
 use crate::in_sync::Distrusted;
 use crate::inbox::Inbox;
-use crate::losses::UnreadableReports;
 use crate::names::Creations;
 use crate::recovery::Reports;
 pub use crate::repair::LoadMoves;
@@ -84,7 +83,6 @@ struct Parts {
     creations: Creations,
     reports: Reports,
     distrusted: Distrusted,
-    unreadable: UnreadableReports,
     frames: Frames,
     witnesses: Witnesses,
     tiers: TierRequests,
@@ -107,7 +105,6 @@ impl Controller {
             creations: Creations::default(),
             reports: Reports::default(),
             distrusted: Distrusted::default(),
-            unreadable: UnreadableReports::default(),
             frames: Frames::default(),
             witnesses: Witnesses::default(),
             tiers: TierRequests::default(),

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, PartitionId, Sender};
-use shoal_metadata::{Record, SetAside, Skip, Unreadable};
+use shoal_base::{BrokerId, LeaderEpoch, PartitionId, Version};
+use shoal_metadata::{Broker, Record, SetAside, Skip, Unreadable};
 
 use crate::draft::Draft;
 use crate::words;
@@ -39,23 +38,10 @@ pub fn hear_set_aside(draft: &mut Draft, broker: BrokerId, files: SetAside) {
     draft.push(Record::SetAsideChanged(broker, Box::new(files)));
 }
 
-/// When each broker made its newest report. An older one that comes late would raise alarms for what can be read again.
-#[derive(Default)]
-pub struct UnreadableReports(FxHashMap<BrokerId, (Incarnation, Duration)>);
-
-impl UnreadableReports {
-    pub fn hear(&mut self, draft: &mut Draft, from: Sender, found: Unreadable, as_of: Duration) {
-        let is_overtaken =
-            self.0.get(&from.id).is_some_and(|&(run, newest)| run == from.incarnation && as_of < newest);
-        if !is_overtaken {
-            self.0.insert(from.id, (from.incarnation, as_of));
-            hear_unreadable(draft, from.id, found);
-        }
-    }
-}
-
-fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable) {
-    if draft.image().broker(broker).is_none_or(|before| before.unreadable == found) {
+/// An older report that comes late would raise alarms for what can be read again.
+pub fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable, as_of: Duration) {
+    let is_news = |before: &Broker| before.unreadable != found && before.unreadable_as_of <= Some(as_of);
+    if !draft.image().broker(broker).is_some_and(is_news) {
         return;
     }
     for (id, offsets) in found.lost.iter().take(Unreadable::MOST_LISTED) {
@@ -72,6 +58,9 @@ fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable) {
         }
     }
     draft.push(Record::UnreadableChanged(broker, Box::new(found)));
+    if draft.image().version >= Version::V12 {
+        draft.push(Record::UnreadableDated(broker, as_of));
+    }
 }
 
 /// The leader may have gone by a setting that the operator has since taken back.

@@ -105,6 +105,8 @@ pub struct Broker {
     pub set_aside: SetAside,
     /// Likewise.
     pub unreadable: Unreadable,
+    /// When its present run made that report, by its own monotonic clock.
+    pub unreadable_as_of: Option<std::time::Duration>,
     pub clock: ClockState,
     /// It has lately failed to add or remove a floating address.
     pub hook_fails: bool,
@@ -129,7 +131,7 @@ shoal_base::stored_form! {
         refusals: Refusals,
         is_irreplaceable: bool,
     }
-    without versions, listeners
+    without versions, listeners, unreadable_as_of
 }
 
 impl Broker {

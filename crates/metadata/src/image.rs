@@ -115,6 +115,9 @@ impl Image {
         records.extend(has_defaults.then(|| Record::SettingsChanged(self.settings().clone().into())));
         let listening = self.brokers().filter(|it| !it.listeners.is_empty());
         records.extend(listening.map(|it| Record::ListenersReported(it.id(), it.listeners.clone())));
+        records.extend(
+            self.brokers().filter_map(|it| Some(Record::UnreadableDated(it.id(), it.unreadable_as_of?))),
+        );
         records.extend(self.gone.iter().copied().map(Record::BrokerGone));
         if !self.unheard.is_empty() {
             records.push(Record::UnheardChanged(self.unheard.iter().copied().collect()));
@@ -396,6 +399,7 @@ impl Image {
                     clock: ClockState::Right,
                     versions: Default::default(),
                     listeners: Default::default(),
+                    unreadable_as_of: None,
                     hook_fails: false,
                     refusals: Refusals::default(),
                     is_irreplaceable: self.broker(id).is_some_and(|before| before.is_irreplaceable),
@@ -608,6 +612,7 @@ impl Image {
             }
             Record::SetAsideChanged(id, files) => self.edit_broker(id, |broker| broker.set_aside = *files),
             Record::UnreadableChanged(id, found) => self.edit_broker(id, |broker| broker.unreadable = *found),
+            Record::UnreadableDated(id, at) => self.edit_broker(id, |it| it.unreadable_as_of = Some(at)),
             Record::LossRaised(event) => {
                 self.edit_doubts(delta, |it| it.losses.raise(event.text.clone()));
                 self.events.add(event);

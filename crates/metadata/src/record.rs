@@ -116,12 +116,15 @@ pub enum Record {
     DisplacedDisksChanged(Vec<DiskId>),
     /// This partition and the later ones of its topic were added when every coordinator of groups had reached this epoch.
     CommitsCountFrom(PartitionId, LeaderEpoch),
+    /// The broker's present run made its last report of unreadable records at this time of its own.
+    UnreadableDated(BrokerId, Duration),
 }
 
 impl Record {
     /// The cluster version from which it may be written. An older broker could not read it.
     pub fn since(&self) -> Version {
         match self {
+            Self::UnreadableDated(..) => Version::V12,
             Self::CrampedLogReported(..) | Self::NameAwaitsDisk(..) => Version::V11,
             Self::UnheardChanged(_) | Self::DisplacedDisksChanged(_) | Self::CommitsCountFrom(..) => {
                 Version::V11

@@ -143,6 +143,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::UnheardChanged(vec![broker]),
         Record::DisplacedDisksChanged(vec![shoal_base::DiskId(NonZero::new(44).unwrap())]),
         Record::CommitsCountFrom(id, LeaderEpoch(45)),
+        Record::UnreadableDated(broker, Duration::from_secs(46)),
     ]
 }
 
@@ -212,6 +213,7 @@ fn records_and_images_keep_their_bytes() {
         kind 52: 9dc5697e
         kind 53: b441caf9
         kind 54: c7cb5ce5
+        kind 55: ab19753e
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);

@@ -534,6 +534,7 @@ fn an_override_waits_for_the_report_of_a_copy_that_is_up() {
 #[test]
 fn a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm() {
     let mut world = world();
+    world.admin(Admin::RaiseVersion(shoal_base::Version::V12)).unwrap();
     let damaged = Unreadable { copies: 1, caught_up: Vec::new(), lost: vec![(P, 3..5)] };
     for (found, second) in [(damaged.clone(), 1), (Unreadable::default(), 2), (damaged, 1)] {
         world.send(1, Request::ReportUnreadable { found, as_of: Duration::from_secs(second) });
@@ -544,9 +545,9 @@ fn a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm() {
 
 /// `journal/bugs/other-false-alarms.md`
 #[test]
-#[should_panic(expected = "a new controller believes an old report")]
 fn an_overtaken_report_of_unreadable_records_raises_no_alarm_at_a_new_controller() {
     let mut world = world();
+    world.admin(Admin::RaiseVersion(shoal_base::Version::V12)).unwrap();
     let report = |world: &mut World, found, second| {
         world.send(1, Request::ReportUnreadable { found, as_of: Duration::from_secs(second) });
         world.wait(1000);
