@@ -109,6 +109,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [hearing-every-broker](hearing-every-broker.md): what waits after a blackout for brokers that may know of lost decisions.
 - [deletions-kept-twice](deletions-kept-twice.md): floors, tiers' starts, promises and skips in both the metadata and the logs, and when history may be trimmed.
 - [join-list-names-another](join-list-names-another.md): why a broker that names only itself takes nobody in.
+- [inquests](inquests.md): how transactions end once their coordinator has lost the decisions, and when an operator must choose.
 - [waiting-for-a-later-isr](waiting-for-a-later-isr.md): which elections wait for absent brokers after a blackout, so that one dead machine stops no cluster.
 - [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
 - [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.

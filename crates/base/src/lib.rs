@@ -48,7 +48,8 @@ pub use thresholds::Threshold;
 pub use time::{Moment, Now, earliest};
 pub use token_bucket::TokenBucket;
 pub use transaction_message::{
-    About, Marker, ProducerEpoch, Query, Ruling, TRANSACTION_PARTITIONS, TransactionMessage,
+    About, FoundMarker, Marker, OpenPart, ProducerEpoch, Query, Ruling, TRANSACTION_PARTITIONS, Traces,
+    TransactionMessage,
 };
 pub use verdict::Verdict;
 pub use version::{Version, Versions};

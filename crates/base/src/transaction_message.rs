@@ -84,6 +84,49 @@ pub enum TransactionMessage {
         query: Query,
         marker: Option<Marker>,
     },
+    /// Since version 12: from a coordinator whose log has lost records, to the leader of these partitions in these epochs.
+    AskTraces {
+        producer: i64,
+        /// The last transaction whose outcome is on record.
+        after: u64,
+        partitions: Vec<(PartitionId, LeaderEpoch)>,
+    },
+    /// It leaves out the partitions of which it cannot tell yet.
+    Traces {
+        producer: i64,
+        after: u64,
+        partitions: Vec<(PartitionId, Traces)>,
+    },
+}
+
+/// What one partition has of a producer's transactions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traces {
+    pub open: Vec<OpenPart>,
+    /// Those after the number that was asked about.
+    pub markers: Vec<FoundMarker>,
+    /// The partition may have had more such markers, and deleted or forgotten them.
+    pub may_lack_markers: bool,
+}
+
+/// The part of a transaction that waits in one partition for its marker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OpenPart {
+    /// They do not say their transaction's number. It is above that of the last marker here, unless that is forgotten.
+    Batches {
+        epoch: i16,
+        last_number: Option<u64>,
+    },
+    Offsets {
+        number: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoundMarker {
+    pub marker: Marker,
+    /// Its transaction's batches were seen to have an earlier epoch.
+    pub has_raised_epoch: bool,
 }
 
 /// Whether an earlier coordinator has let a transaction into a partition without writing that down.

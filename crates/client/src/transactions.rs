@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use kafka_protocol::ResponseError::{ConcurrentTransactions, TransactionalIdNotFound};
 use kafka_protocol::messages::describe_transactions_response::TransactionState;
 use kafka_protocol::messages::{
-    BrokerId, DescribeTransactionsRequest, FindCoordinatorRequest, InitProducerIdRequest,
+    BrokerId, DescribeTransactionsRequest, EndTxnRequest, FindCoordinatorRequest, InitProducerIdRequest,
     ListTransactionsRequest, TransactionalId,
 };
 use serde::Serialize;
-use shoal_status::UNLISTED_TAG;
+use shoal_status::{IN_DOUBT_TAG, UNLISTED_TAG};
 use tokio::task::JoinSet;
 
 use crate::groups::found_coordinator;
@@ -41,11 +41,16 @@ pub struct Transaction {
     pub began_unix_ms: Option<i64>,
     /// Those of an open transaction, or those that have yet to confirm its marker.
     pub partitions: BTreeMap<String, Vec<i32>>,
+    /// Why its outcome is not known, if its coordinator has lost that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
 }
 
 impl Transaction {
     fn of(coordinator: BrokerId, state: TransactionState) -> Self {
+        let doubt = state.unknown_tagged_fields.get(&IN_DOUBT_TAG);
         Self {
+            doubt: doubt.map(|why| String::from_utf8_lossy(why).into_owned()),
             transactional_id: state.transactional_id.to_string(),
             state: state.transaction_state.to_string(),
             coordinator: coordinator.0,
@@ -149,6 +154,18 @@ impl Client {
             },
         )
         .await
+    }
+
+    /// Chooses the outcome of what is [in doubt](Transaction::doubt), and fences its producer.
+    pub async fn resolve_transaction(&self, of: &Transaction, commits: bool) -> Result<()> {
+        let request = EndTxnRequest::default()
+            .with_transactional_id(transactional_id(&of.transactional_id))
+            .with_producer_id(of.producer_id.into())
+            .with_producer_epoch(of.producer_epoch)
+            .with_committed(commits)
+            .with_unknown_tagged_field(IN_DOUBT_TAG, Default::default());
+        let coordinator = Target::Broker(BrokerId(of.coordinator));
+        self.change_at_most_once(coordinator, &request, |response| check(response.error_code, None)).await
     }
 
     async fn transaction_coordinator(&self, id: &str) -> Result<BrokerId> {

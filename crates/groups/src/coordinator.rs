@@ -152,16 +152,10 @@ impl Coordinator {
         }
     }
 
-    /// Whether the transaction has pending offsets in a partition of our topic, if we serve that.
-    pub fn has_offsets_of(
-        &mut self,
-        replicas: &Replicas,
-        index: u32,
-        producer: i64,
-        number: u64,
-    ) -> Option<bool> {
+    /// The producer's transactions that have pending offsets in a partition of our topic, if we serve that.
+    pub fn pending_numbers(&mut self, replicas: &Replicas, index: u32, producer: i64) -> Option<Vec<u64>> {
         let (readiness, hosted) = self.runtime.shard_mut(replicas, index)?;
-        (readiness == Readiness::Serving).then(|| hosted.shard.has_offsets_of((producer, number)))
+        (readiness == Readiness::Serving).then(|| hosted.shard.pending_numbers(producer))
     }
 
     /// The transaction of this producer and number is known to nobody, so its offsets will never count.

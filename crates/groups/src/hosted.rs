@@ -37,7 +37,7 @@ pub struct Hosted {
 impl Hosted {
     pub fn mark(&mut self, world: &mut World, sender: BrokerId, markers: &[Marker]) {
         for Marker { producer, number, .. } in markers.iter().filter(|marker| !marker.commits) {
-            let had_offsets = self.shard.has_offsets_of((producer.id, *number));
+            let had_offsets = self.shard.pending_numbers(producer.id).contains(number);
             self.producers.note_abort(producer.id, world.shared.tick.advance(), had_offsets);
         }
         self.shard.mark(world, sender, markers);

@@ -183,8 +183,8 @@ impl Shard {
         self.groups.values().flat_map(Group::waiting)
     }
 
-    pub fn has_offsets_of(&self, transaction: TransactionKey) -> bool {
-        self.pending.contains_key(&transaction)
+    pub fn pending_numbers(&self, producer: i64) -> Vec<u64> {
+        self.pending.range((producer, 0)..=(producer, u64::MAX)).map(|(&(_, number), _)| number).collect()
     }
 
     /// A transaction whose own marker is not among these, though a later one is, has not committed here.

@@ -22,7 +22,7 @@ pub use leaderless::Leaderless;
 pub use losses::{Losses, SetAside};
 pub use mirrors::{MirroredTopic, Standstill, Standstills};
 pub use object_store::ObjectStore;
-pub use question::{DID_NOTHING, Question, UNLISTED_TAG};
+pub use question::{DID_NOTHING, IN_DOUBT_TAG, Question, UNLISTED_TAG};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling, TransactionTally};
 pub use shoal_metadata::MIRROR_TAG;
 pub use status::{BrokerStatus, Finding, Happening, Health, ShownState, Status, Viewpoint};

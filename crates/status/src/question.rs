@@ -95,5 +95,9 @@ pub enum Question {
 /// partition of `__consumer_offsets` that may hold such a group and that the list does not cover.
 pub const UNLISTED_TAG: i32 = 0x5368;
 
+/// A tagged field for a transaction whose decision its coordinator has lost. In an answer to DescribeTransactions it says
+/// in words why the outcome is not known. In EndTxn it is empty, and makes the request an operator's choice of that outcome.
+pub const IN_DOUBT_TAG: i32 = 0x5364;
+
 /// See [`shoal_metadata::Refusal::DID_NOTHING`].
 pub const DID_NOTHING: &str = shoal_metadata::Refusal::DID_NOTHING;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{
-    About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Query, Ruling,
+    About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Query, Ruling, Traces,
     TransactionMessage,
 };
 use shoal_coordinator::{Doubt, Readiness, Runtime, Sender, Tick, Ticket};
@@ -171,6 +171,25 @@ impl Coordinator {
     ) {
         if let Some((Readiness::Serving, shard)) = self.runtime.shard_mut(replicas, query.producer.home()) {
             shard.handle_last_marker(&mut World { now, replicas, shared: &mut self.shared }, query, marker);
+        }
+    }
+
+    pub fn handle_traces(
+        &mut self,
+        now: Now,
+        replicas: &Replicas,
+        producer: i64,
+        after: u64,
+        traces: Vec<(PartitionId, Traces)>,
+    ) {
+        let home = ProducerEpoch { id: producer, epoch: 0 }.home();
+        if let Some((Readiness::Serving, shard)) = self.runtime.shard_mut(replicas, home) {
+            shard.handle_traces(
+                &mut World { now, replicas, shared: &mut self.shared },
+                producer,
+                after,
+                traces,
+            );
         }
     }
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use shoal_base::{
-    Moment, Now, PartitionId, ProducerEpoch, Query, Threshold, TransactionMessage, earliest, mark, threshold,
+    LeaderEpoch, Moment, Now, PartitionId, ProducerEpoch, Query, Threshold, TransactionMessage, earliest,
+    mark, threshold,
 };
 use shoal_coordinator::{Term, Tick, Ticket};
 use shoal_metadata::Image;
@@ -11,8 +12,9 @@ use shoal_replication::Replicas;
 
 use crate::coordinator::Shared;
 use crate::inquest::Inquest;
+use crate::spot_check::SpotCheck;
 use crate::state::{Partitions, State};
-use crate::{Answer, Refusal};
+use crate::{Answer, Description, Phase, Refusal, Summary};
 
 /// What it takes in memory beyond its name and its partitions.
 pub const ENTRY_BYTES: usize = 640;
@@ -50,7 +52,11 @@ pub struct Entry {
     pub inherited: Tick,
     /// When our former term ended, if it had a transaction open that has since ended elsewhere.
     pub interrupted: Tick,
+    /// The epoch in which the record was written that we have loaded.
+    pub written_in: LeaderEpoch,
     /// The record does not change until this is over.
+    pub spot_check: Option<Box<SpotCheck>>,
+    /// It begins when a record with a [loss](State::loss) is first needed.
     pub inquest: Option<Box<Inquest>>,
     waits: Vec<(Moment, Wait)>,
     /// The open transaction then times out. If there is none, the id expires.
@@ -77,6 +83,8 @@ impl Entry {
             started,
             inherited,
             interrupted: Tick::default(),
+            written_in: LeaderEpoch(0),
+            spot_check: None,
             inquest: None,
             waits: Vec::new(),
             lapses,
@@ -100,9 +108,37 @@ impl Entry {
             self.thin_at,
             self.resend_at,
             self.state.unheard().first().map(|_| self.query_at),
-            self.inquest.as_ref().map(|_| self.query_at),
+            self.spot_check.as_ref().map(|_| self.query_at),
+            self.inquest.as_ref().map(|it| it.ask_at),
             self.waits.first().map(|&(until, _)| until),
         ])
+    }
+
+    /// Unless it is under way, or nothing is lost.
+    pub fn begin_inquest(&mut self, name: &str, image: &Image) {
+        if self.state.loss.is_some() && self.inquest.is_none() {
+            tracing::warn!(
+                "the log may have lost decisions of {name:?}, so the partitions are asked; see `shoal transaction`"
+            );
+            self.inquest = Some(Box::new(Inquest::new(image, &self.state)));
+        }
+    }
+
+    /// Readers may wait for an inquest, so it counts as an open transaction.
+    pub fn summary(&self) -> Summary {
+        match self.inquest {
+            Some(_) => Summary { phase: Phase::Ongoing, may_hide_open: false, ..self.state.summary() },
+            None => self.state.summary(),
+        }
+    }
+
+    pub fn describe(&self, replicas: &Replicas) -> Result<Description, Refusal> {
+        let Some(inquest) = &self.inquest else {
+            return self.state.describe(|&id| replicas.leader_of(id).is_some());
+        };
+        let doubt = inquest.obstacle(replicas, &self.state).ok_or(Refusal::Loading)?;
+        let (timeout, partitions) = (self.state.timeout(), inquest.open_partitions());
+        Ok(Description { summary: self.summary(), timeout, partitions, doubt: Some(doubt) })
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = Ticket> {
@@ -165,12 +201,12 @@ impl Entry {
             }
         }
         // The alarm may be about anything, so no transaction waits for a partition that has no leader.
-        if let Some(mut inquest) = self.inquest.take() {
-            inquest.unheard.retain(|&partition| {
+        if let Some(mut spot_check) = self.spot_check.take() {
+            spot_check.unheard.retain(|&partition| {
                 let ask = TransactionMessage::AskLastMarker(self.query(partition, term));
                 replicas.leader_of(partition).map(|(leader, _)| send(leader, ask)).is_some()
             });
-            self.inquest = Some(inquest);
+            self.spot_check = Some(spot_check);
         }
     }
 

@@ -18,6 +18,7 @@ mod pause;
 mod producer_ids;
 mod question;
 mod shard;
+mod spot_check;
 mod state;
 
 use shoal_base::PartitionId;

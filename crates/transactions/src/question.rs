@@ -42,6 +42,11 @@ pub enum Question {
         may_abort_nothing: bool,
     },
     Describe,
+    /// An operator's choice for what is [in doubt](Description::doubt).
+    Resolve {
+        producer: ProducerEpoch,
+        commits: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +118,8 @@ pub struct Description {
     pub timeout: Duration,
     /// Those of the open transaction, or else those that have yet to confirm a marker.
     pub partitions: BTreeSet<PartitionId>,
+    /// Why the outcome is not known, if the coordinator has lost it.
+    pub doubt: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

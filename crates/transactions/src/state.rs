@@ -47,6 +47,8 @@ pub struct State {
     unheard: Partitions,
     /// The log may have lost later records, whose epochs and numbers must not be used again.
     pub may_be_outdated: bool,
+    /// The record does not change until an [inquest](crate::inquest) has made up for this.
+    pub loss: Option<Loss>,
 }
 
 shoal_base::stored_form! {
@@ -66,6 +68,8 @@ shoal_base::stored_form! {
         fingerprint: Option<Fingerprint>,
         #[serde(deserialize_with = "or_default")]
         former_commits: Vec<End>,
+        #[serde(deserialize_with = "or_default")]
+        loss: Option<Loss>,
     }
     without used_lately, is_unsure, unheard, may_be_outdated
 }
@@ -82,6 +86,14 @@ pub enum Cause {
     Committed,
     Aborted,
     TimedOut,
+}
+
+/// What the log may have lost of a producer's records.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    LaterRecords,
+    /// Not even its transactional id is known.
+    AllRecords,
 }
 
 /// A transaction that is decided, and the partitions that have yet to confirm its marker. There is at least one.
@@ -117,13 +129,21 @@ impl State {
         owner: ProducerOwner,
         timeout: Duration,
     ) -> Result<Self, Refusal> {
-        let producer = cx.new_producer(owner)?;
-        Ok(Self {
+        Ok(Self::of(cx.new_producer(owner)?, account, timeout, cx.unix_ms))
+    }
+
+    /// For a producer that has something open, and of which the log has nothing left.
+    pub fn of_lost(producer: ProducerEpoch, unix_ms: i64) -> Self {
+        Self { loss: Some(Loss::AllRecords), ..Self::of(producer, Account::UNBOUND, Duration::ZERO, unix_ms) }
+    }
+
+    fn of(producer: ProducerEpoch, account: Account, timeout: Duration, unix_ms: i64) -> Self {
+        Self {
             account,
             producer,
             predecessor: None,
             timeout,
-            used_unix_ms: cx.unix_ms,
+            used_unix_ms: unix_ms,
             began_unix_ms: None,
             open: Partitions::new(),
             usual: Partitions::new(),
@@ -137,7 +157,8 @@ impl State {
             is_unsure: false,
             unheard: Partitions::new(),
             may_be_outdated: false,
-        })
+            loss: None,
+        }
     }
 
     /// Once it has been read from the log.
@@ -183,8 +204,16 @@ impl State {
         self.number
     }
 
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
     pub fn is_open(&self) -> bool {
         !self.open.is_empty()
+    }
+
+    pub fn has_open(&self, partition: PartitionId) -> bool {
+        self.open.contains(&partition)
     }
 
     /// Those of the open transaction, and then those that an earlier coordinator may have added to it.
@@ -258,7 +287,7 @@ impl State {
 
     /// While it is unsure, any of them may be open.
     pub fn may_thin_usual(&self) -> bool {
-        !self.usual.is_empty() && !self.is_unsure
+        !self.usual.is_empty() && !self.is_unsure && self.loss.is_none()
     }
 
     /// Drops the usual partitions that have not been used since the last call. Returns whether there were any.
@@ -359,13 +388,24 @@ impl State {
         Ok(())
     }
 
-    /// The open transaction has ended, and the log has lost that. Its producer may have begun others, so it is fenced. Leaders abort
-    /// whatever no marker is promised for. Only a partition that is open on record cannot have a later transaction in its place.
-    pub fn adopt_lost_end(&mut self, cx: &mut Context, commit: Option<Marker>) -> Result<(), Refusal> {
-        self.producer = cx.new_producer(ProducerOwner::of_id(self.producer.id))?;
-        let partitions = std::mem::take(&mut self.open);
-        self.endings.extend(commit.map(|marker| Ending { marker, partitions }));
-        self.number += 1;
+    /// Takes the markers that an inquest has found to be due. The producer may have used any later epoch and number, so it is fenced.
+    /// One without a transactional id that has nothing open keeps its id, so that its leaders are told just that.
+    pub fn adopt(
+        &mut self,
+        cx: &mut Context,
+        loss: Loss,
+        endings: Vec<(Marker, Partitions)>,
+    ) -> Result<(), Refusal> {
+        if loss == Loss::LaterRecords || !endings.is_empty() {
+            self.producer = cx.new_producer(ProducerOwner::of_id(self.producer.id))?;
+        }
+        for (marker, partitions) in endings {
+            assert!(marker.number > self.number, "endings stay in order");
+            self.number = marker.number;
+            let marker = Marker { coordinator_epoch: cx.coordinator_epoch, ..marker };
+            self.endings.push_back(Ending { marker, partitions });
+        }
+        self.open.clear();
         (self.usual, self.used_lately, self.unheard) = Default::default();
         (self.predecessor, self.last_end) = (None, None);
         (self.may_begin_unsynced, self.is_unsure, self.may_be_outdated) = (false, false, false);
@@ -489,7 +529,7 @@ impl State {
             return Err(Refusal::Loading);
         }
         let partitions = if self.is_open() { self.open.clone() } else { self.unconfirmed(..) };
-        Ok(Description { summary, timeout: self.timeout, partitions })
+        Ok(Description { summary, timeout: self.timeout, partitions, doubt: None })
     }
 }
 

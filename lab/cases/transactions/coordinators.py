@@ -23,7 +23,7 @@ from support.transactions import ByHand, Implicit, begin, committed_values, prod
 
 
 @case
-def given_up_transaction_state(cluster):
+def given_up_transaction_state(cluster, deletes_marker=False):
     """X5. A broker is away while a transaction commits. It has one of the two partitions, and a copy of the coordinator's log,
     which is forced to lead because the other two disks are lost. In the control they return."""
     cluster.grow(5)
@@ -34,6 +34,8 @@ def given_up_transaction_state(cluster):
     place(cluster, "t", sorted(set(cluster.running) - set(replicas))), place(cluster, "lone", [away])
     begin(writer, "x", "t", "lone"), cluster.stop(away), writer.commit_transaction(30)
     assert not unless_read(cluster, "t", ["x"])
+    if deletes_marker:
+        cluster.delete_records("t", 2)
     cluster.end(*knowing, how=signal.SIGTERM)
     for broker in [away] if FAULT else replicas:
         cluster.start(broker)
@@ -43,9 +45,21 @@ def given_up_transaction_state(cluster):
         for broker in knowing:
             cluster.wipe(broker), cluster.start(broker)
     assert until(60, lambda: cluster.write("lone", batch(b"k", b"later")))
+    if deletes_marker and FAULT:
+        if not until(40, lambda: "deleted or forgotten" in cluster.cli("transaction describe a").stdout):
+            return f"it is not in doubt, and {committed_values(cluster, 'lone')} can be read"
+        assert "InDoubt" in do(cluster, "transaction list") and not committed_values(cluster, "lone")
+        assert "may have committed" in cluster.cli("transaction abort a").stderr
+        do(cluster, "transaction resolve a commit")
     assert until(60, lambda: "later" in committed_values(cluster, "lone")), "the transaction does not end"
     found = [committed_values(cluster, topic).count("x") for topic in ("t", "lone")]
-    return found != [1, 1] and f"{sum(found)} of the 2 records of a committed transaction can be read"
+    return found != [not deletes_marker, 1] and f"{sum(found)} of the 2 records of a committed transaction can be read"
+
+
+@case
+def lost_decision_waits_for_an_operator(cluster):
+    """X5. The same, but the only marker has been deleted with its records."""
+    return given_up_transaction_state(cluster, deletes_marker=True)
 
 
 def described_state(asked):

@@ -7,7 +7,7 @@ use shoal_kafka_codec::messages::list_transactions_response as listed;
 use shoal_kafka_codec::messages::*;
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, MIRROR_TAG, Operation, ResourceKind};
-use shoal_status::{Standstill, UNLISTED_TAG};
+use shoal_status::{IN_DOUBT_TAG, Standstill, UNLISTED_TAG};
 use shoal_transactions::{Answer, Asked, Description, Phase, Question, Summary};
 
 use super::Transactions;
@@ -83,7 +83,9 @@ impl Handler for DescribeTransactionsRequest {
 
 fn describe(image: &Image, rights: &Rights, answer: Result<Answer, Failure>) -> described::TransactionState {
     let state = described::TransactionState::default().with_error_code(answer.code());
-    let Ok(Answer::Described(Description { summary, timeout, partitions })) = answer else { return state };
+    let Ok(Answer::Described(Description { summary, timeout, partitions, doubt })) = answer else {
+        return state;
+    };
     let seen = topics::by_topic(image, partitions).into_iter().filter(|(topic, _)| rights.sees(image, topic));
     let topics = seen.map(|(topic, indexes)| {
         TopicData::default().with_topic(topics::name_of(topic)).with_partitions(indexes)
@@ -95,6 +97,7 @@ fn describe(image: &Image, rights: &Rights, answer: Result<Answer, Failure>) -> 
         .with_producer_id(summary.producer.id.into())
         .with_producer_epoch(summary.producer.epoch)
         .with_topics(topics.collect())
+        .with_unknown_tagged_fields(doubt.map(|why| (IN_DOUBT_TAG, why.into())).into_iter().collect())
 }
 
 impl Handler for ListTransactionsRequest {

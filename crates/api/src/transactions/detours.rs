@@ -26,6 +26,7 @@ pub(super) fn addressee(
             (leader(partition)?, coordinator(marker.producer)?)
         }
         TransactionMessage::AskEnd { .. } | TransactionMessage::End { .. } => return None,
+        TransactionMessage::AskTraces { .. } | TransactionMessage::Traces { .. } => return None,
         TransactionMessage::Query(query) | TransactionMessage::AskLastMarker(query) => {
             (coordinator(query.producer)?, leader(&query.partition)?)
         }

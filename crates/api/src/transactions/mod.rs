@@ -109,6 +109,12 @@ impl Api {
             TransactionMessage::LastMarker { query, marker } => {
                 self.transactions.coordinator.handle_last_marker(now, replicas, query, marker);
             }
+            TransactionMessage::AskTraces { producer, after, partitions } => {
+                self.tell_traces(now, from, (producer, after), partitions, replicas);
+            }
+            TransactionMessage::Traces { producer, after, partitions } => {
+                self.transactions.coordinator.handle_traces(now, replicas, producer, after, partitions);
+            }
             TransactionMessage::Reply { query, is_open } => {
                 self.transactions.coordinator.handle_reply(now, replicas, query, is_open);
             }

@@ -11,6 +11,7 @@ use shoal_kafka_codec::messages::add_partitions_to_txn_response::{
 };
 use shoal_kafka_codec::messages::*;
 use shoal_metadata::Operation;
+use shoal_status::IN_DOUBT_TAG;
 use shoal_transactions::{Flow, Question};
 
 use super::{NO_PRODUCER, Step, producer};
@@ -139,10 +140,14 @@ impl Handler for AddOffsetsToTxnRequest {
 
 impl Handler for EndTxnRequest {
     fn step(&self, version: i16) -> Option<Step<'_>> {
-        (version < END_IS_IMPLICIT_SINCE).then_some(Step::Explicit { id: &self.transactional_id })
+        (version < END_IS_IMPLICIT_SINCE && !self.unknown_tagged_fields.contains_key(&IN_DOUBT_TAG))
+            .then_some(Step::Explicit { id: &self.transactional_id })
     }
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
+        if self.unknown_tagged_fields.contains_key(&IN_DOUBT_TAG) {
+            return resolve(&self, api, call);
+        }
         let flow =
             if call.to.header.version >= END_IS_IMPLICIT_SINCE { Flow::Implicit } else { Flow::Explicit };
         let (coordinator, image) = (&api.transactions.coordinator, call.replicas.image());
@@ -171,4 +176,15 @@ impl Handler for EndTxnRequest {
                 .with_producer_epoch(epoch)
         });
     }
+}
+
+/// An operator's choice may commit what a producer had aborted, so the right to the transactional id is not enough.
+fn resolve(request: &EndTxnRequest, api: &mut Api, call: Call<'_>) {
+    let response = |code| EndTxnResponse::default().with_error_code(code);
+    if let Err(error) = call.to.rights.on_cluster(call.replicas.image(), Operation::Alter) {
+        return api.connections.respond(call.to, &response(error.code()));
+    }
+    let producer = producer(request.producer_id, request.producer_epoch);
+    let question = Question::Resolve { producer, commits: request.committed };
+    api.ask_for_producer(call, &request.transactional_id, question, 2, move |code, _| response(code));
 }

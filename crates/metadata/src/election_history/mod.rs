@@ -146,6 +146,10 @@ impl ElectionHistory {
         between.map(|(_, recovery)| recovery.parts_from()).chain(summed_up.map(|(_, from)| from)).min()
     }
 
+    pub fn has_override_after(&self, epoch: Option<LeaderEpoch>) -> bool {
+        self.after(epoch).any(|it| matches!(it, Recovery::Override { .. }))
+    }
+
     pub fn has_take_over_after(&self, epoch: Option<LeaderEpoch>) -> bool {
         self.after(epoch).any(Recovery::is_take_over)
     }

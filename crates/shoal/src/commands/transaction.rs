@@ -22,6 +22,18 @@ pub enum Action {
     Describe { transactional_id: String },
     /// Abort an open transaction now, and fence its producer, which must then be started again
     Abort { transactional_id: String },
+    /// Choose the outcome of a transaction that is in doubt, because its coordinator has lost the decision
+    Resolve {
+        transactional_id: String,
+        /// What becomes of the records and offsets for which no marker was found
+        outcome: Outcome,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Outcome {
+    Commit,
+    Abort,
 }
 
 pub fn run(Args { action, format, connect }: Args) -> Result<()> {
@@ -42,11 +54,19 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
         Action::Abort { transactional_id } => {
             let transaction = find(&client, &transactional_id).await?;
             ensure!(transaction.is_open(), "{transactional_id} has no open transaction: it is {}", transaction.state);
+            ensure!(transaction.doubt.is_none(), "{transactional_id} may have committed; see `shoal transaction describe {transactional_id}`");
             let until = match client.fence_producer(&transaction).await? {
                 true => "",
                 false => " Some partitions will hold readers up until they take writes again; see `shoal status`.",
             };
             format.done(format!("The producer of {transactional_id} is fenced, and what it had open is aborted.{until}"))
+        }
+        Action::Resolve { transactional_id, outcome } => {
+            let transaction = find(&client, &transactional_id).await?;
+            ensure!(transaction.doubt.is_some(), "{transactional_id} is not in doubt: it is {}", transaction.state);
+            client.resolve_transaction(&transaction, outcome == Outcome::Commit).await?;
+            let outcome = if outcome == Outcome::Commit { "committed" } else { "aborted" };
+            format.done(format!("What was in doubt of {transactional_id} is {outcome}, and its producer is fenced."))
         }
     })
 }
@@ -72,7 +92,7 @@ fn list(transactions: &[Transaction], all: bool) -> String {
     for it in transactions {
         table.row(&[
             &it.transactional_id,
-            &it.state,
+            &if it.doubt.is_some() { "InDoubt" } else { &it.state },
             &age(it),
             &print::list(it.is_unfinished().then(|| seconds(it.timeout_ms.into()))),
             &print::list(it.partitions.keys()),
@@ -91,8 +111,13 @@ fn describe(transaction: &Transaction) -> String {
     let heading = if transaction.is_open() { "partitions" } else { "partitions without the marker" };
     let mut table = Table::new(&["topic", heading]);
     transaction.partitions.iter().for_each(|(topic, indexes)| table.row(&[topic, &print::list(indexes)]));
+    let doubt = transaction.doubt.as_ref().map_or(String::new(), |why| {
+        format!(
+            "\n\nIts coordinator has lost the decision, and {why}. To go on without knowing, compare the application's records, and give `shoal transaction resolve {transactional_id} commit` or `abort`."
+        )
+    });
     format!(
-        "{transactional_id}: {state}, age {}, timeout {}, producer {producer_id} in epoch {producer_epoch}, coordinated by broker {coordinator}\n\n{}",
+        "{transactional_id}: {state}, age {}, timeout {}, producer {producer_id} in epoch {producer_epoch}, coordinated by broker {coordinator}{doubt}\n\n{}",
         age(transaction),
         seconds((*timeout_ms).into()),
         table.or("It holds no reader up.")

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{
-    BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, mark,
+    BrokerId, LeaderEpoch, Marker, Moment, Now, Offset, PartitionId, ProducerEpoch, TransactionMessage, mark,
 };
+use shoal_metadata::Image;
 use shoal_replication::{Owner, Refusal, Replicas, Waiter};
+use shoal_storage::Log;
 use slab::Slab;
 
 /// A coordinator that has not repeated a marker for this long has its confirmation, or has failed.
@@ -108,16 +110,20 @@ pub(super) fn abort_if_copied(
     producer: i64,
     replicas: &mut Replicas,
 ) -> Result<(), Refusal> {
-    let mirror = replicas.image().topic(id.topic).and_then(|topic| topic.mirror.as_deref());
-    let Some(promoted) = mirror.filter(|it| it.is_promoted).map(|it| it.first_epoch) else { return Ok(()) };
     let log = replicas.leading(id)?.log;
-    match (log.transactions().open().get(&producer), log.end_of_epoch(LeaderEpoch(promoted.0 - 1))) {
-        (Some(open), Some((_, copied))) if open.first < copied => {
+    match log.transactions().open().get(&producer) {
+        Some(open) if open.first < copied_until(replicas.image(), id, log) => {
             let number = log.transactions().last_number(producer);
             abort(now, id, ProducerEpoch { id: producer, epoch: open.epoch }, number, replicas)
         }
         _ => Ok(()),
     }
+}
+
+/// The records before this offset came from a mirror, and are of another cluster's producers.
+pub(super) fn copied_until(image: &Image, id: PartitionId, log: &Log) -> Offset {
+    let mirror = image.topic(id.topic).and_then(|topic| topic.mirror.as_deref()).filter(|it| it.is_promoted);
+    mirror.and_then(|it| log.end_of_epoch(LeaderEpoch(it.first_epoch.0 - 1))).map_or(0, |(_, end)| end)
 }
 
 /// Ends whatever the producer has open, on no coordinator's word. Markers up to `number` are then taken for repeats.

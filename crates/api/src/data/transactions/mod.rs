@@ -5,6 +5,7 @@
 //! - `doubted` and `owed`: nor is one confirmed that would vouch for an aborted or a refused one.
 //! - `markers`: each is appended once, however often it comes.
 //! - `overdue`: a transaction that stays open is asked about, so none holds up readers for good.
+//! - `traces`: a coordinator that has lost decisions is told what the log has of them.
 
 mod doubted;
 mod markers;
@@ -12,6 +13,7 @@ mod overdue;
 mod owed;
 mod permits;
 mod room;
+mod traces;
 mod writers;
 
 use shoal_base::{About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};
@@ -31,6 +33,7 @@ pub(crate) struct Participant {
     pub markers: Markers,
     pub writers: Writers,
     pub doubted: DoubtedRetries,
+    pub searches: traces::Searches,
     overdue: Overdue,
 }
 
@@ -43,12 +46,18 @@ impl Participant {
             markers: Markers::default(),
             writers: Writers::default(),
             doubted: DoubtedRetries::default(),
+            searches: traces::Searches::default(),
             overdue: Overdue::new(first_serial | 1 << 63),
         }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.permits.deadline(), self.doubted.deadline(), self.overdue.deadline()])
+        earliest([
+            self.permits.deadline(),
+            self.doubted.deadline(),
+            self.overdue.deadline(),
+            self.searches.deadline(),
+        ])
     }
 
     /// Its log may have transactions that no permit of ours has opened.
@@ -89,6 +98,7 @@ impl Api {
         self.review_parked(now, replicas);
         self.review_doubted(now, replicas);
         self.participant.overdue.poll(now, replicas);
+        self.participant.searches.poll(now, replicas);
     }
 }
 

@@ -1,8 +1,9 @@
-//! A coordinator's log has lost the end of a transaction, whose marker only one of its two partitions has.
+//! A coordinator's log has lost the end of a transaction, whose marker only some of its partitions have.
 
 use shoal_base::Marker;
-use shoal_metadata::Event;
+use shoal_metadata::{ElectionHistory, Event};
 use shoal_replication::Waiter;
+use shoal_status::IN_DOUBT_TAG;
 
 use super::*;
 
@@ -11,13 +12,50 @@ fn after_losing(outcomes: &[bool]) -> (Cluster, Producer) {
     let mut cluster = cluster();
     let mut producer = Producer::new(&mut cluster, Explicit);
     [0, 1].into_iter().for_each(|index| producer.write(&mut cluster, index).unwrap());
-    for (number, &commits) in (1..).zip(outcomes) {
-        let marker = Marker { producer: producer.me, number, commits, coordinator_epoch: 0 };
-        cluster.brokers[0].replicas.append_marker(cluster.now, partition(0), marker, Waiter::NOBODY).unwrap();
-    }
+    (1..).zip(outcomes).for_each(|(number, &commits)| mark(&mut cluster, 0, producer.me, number, commits));
     cluster.commit([Record::LossRaised(Event::of_trouble(0, "records are given up".into()))]);
     cluster.hand_over(cluster.home(), Some(1));
     (cluster, producer)
+}
+
+fn mark(cluster: &mut Cluster, index: u32, producer: ProducerEpoch, number: u64, commits: bool) {
+    let (marker, unheard) = (Marker { producer, number, commits, coordinator_epoch: 0 }, Waiter::NOBODY);
+    cluster.brokers[0].replicas.append_marker(cluster.now, partition(index), marker, unheard).unwrap();
+    cluster.wait(50);
+}
+
+/// The partition has a batch whose permit the coordinator's log has lost.
+fn write_unrecorded(cluster: &mut Cluster, index: u32, producer: ProducerEpoch, first: i32) {
+    let sequence = Sequence { producer: producer.id, epoch: producer.epoch, first, last: first };
+    let mut records = batch(&[1], 10, Codec::None, Some(sequence));
+    records.set_transactional();
+    cluster.brokers[0].replicas.append(cluster.now, partition(index), records, Waiter::NOBODY).unwrap();
+    cluster.wait(50);
+}
+
+/// An operator has forced a leader for the coordinator's log, and has acknowledged the alarm.
+fn force_coordinator(cluster: &mut Cluster) {
+    let (home, mut history) = (cluster.home(), ElectionHistory::default());
+    history
+        .add_override(cluster.image.partition(home).unwrap().epoch.next(), cluster.records_of_coordinator());
+    cluster.commit([Record::ElectionHistoryChanged(home, Box::new(history))]);
+    cluster.hand_over(home, Some(1));
+}
+
+fn doubt_about(cluster: &mut Cluster, id: &TransactionalId) -> Option<String> {
+    let request = DescribeTransactionsRequest::default().with_transactional_ids(vec![id.clone()]);
+    let found = cluster.ask(cluster.led_by(cluster.home()), 0, &request).transaction_states.remove(0);
+    found.unknown_tagged_fields.get(&IN_DOUBT_TAG).map(|why| String::from_utf8_lossy(why).into_owned())
+}
+
+fn resolve(cluster: &mut Cluster, id: &TransactionalId, producer: ProducerEpoch, commits: bool) -> Outcome {
+    let request = EndTxnRequest::default()
+        .with_transactional_id(id.clone())
+        .with_producer_id(producer.id.into())
+        .with_producer_epoch(producer.epoch)
+        .with_committed(commits)
+        .with_unknown_tagged_field(IN_DOUBT_TAG, Default::default());
+    outcome(cluster.ask(cluster.led_by(cluster.home()), 3, &request).error_code)
 }
 
 fn readable_in_the_end(cluster: &mut Cluster) -> [(i32, bool); 2] {
@@ -52,8 +90,145 @@ fn an_alarm_about_something_else_disturbs_no_transaction() {
 
 /// `journal/bugs/given-up-transaction-state.md`
 #[test]
-#[should_panic(expected = "a transaction whose decision was lost has ended in part")]
 fn a_lost_commit_is_found_behind_a_later_marker() {
     let readable = readable_in_the_end(&mut after_losing(&[true, false]).0);
     assert!(readable == [(1, false); 2], "a transaction whose decision was lost has ended in part");
+}
+
+#[test]
+fn so_is_one_that_lies_many_windows_back() {
+    let mut cluster = cluster();
+    let mut producer = Producer::new(&mut cluster, Explicit);
+    [0, 1].into_iter().for_each(|index| producer.write(&mut cluster, index).unwrap());
+    mark(&mut cluster, 0, producer.me, 1, true);
+    let plain = batch(&[1; 1000], 1, Codec::None, None);
+    (0..20).for_each(|_| _ = cluster.ask(0, 9, &produce(&[(0, &plain)])));
+    mark(&mut cluster, 0, producer.me, 2, false);
+    force_coordinator(&mut cluster);
+    assert_eq!(readable_in_the_end(&mut cluster)[1], (1, false));
+}
+
+#[test]
+fn a_commit_is_found_in_a_partition_that_the_log_has_lost_and_waited_for_while_that_has_no_leader() {
+    let mut cluster = cluster();
+    let mut producer = Producer::new(&mut cluster, Explicit);
+    producer.write(&mut cluster, 1).unwrap();
+    write_unrecorded(&mut cluster, 0, producer.me, 0);
+    mark(&mut cluster, 0, producer.me, 1, true);
+    cluster.hand_over(partition(0), None);
+    force_coordinator(&mut cluster);
+    (0..30).for_each(|_| cluster.wait(1000));
+    assert_eq!(cluster.readable(1), (0, true), "it is aborted on a guess");
+    assert!(doubt_about(&mut cluster, &id()).unwrap().contains("has yet to say"));
+    cluster.hand_over(cluster.home(), Some(0));
+    cluster.hand_over(partition(0), Some(0));
+    assert_eq!(readable_in_the_end(&mut cluster), [(1, false); 2]);
+}
+
+#[test]
+fn all_is_aborted_if_every_partition_answers_and_none_has_a_commit() {
+    in_both_flows(|cluster, mut producer| {
+        producer.write(cluster, 0).unwrap();
+        producer.commit_offset(cluster, 5).unwrap();
+        force_coordinator(cluster);
+        assert_eq!(readable_in_the_end(cluster), [(0, false); 2]);
+        assert_eq!(cluster.stable_offset(), Ok(-1));
+        assert_eq!(producer.end(cluster, true), Err(InvalidProducerIdMapping));
+    });
+}
+
+#[test]
+fn offsets_and_lost_partitions_get_a_commit_that_has_raised_the_epoch() {
+    let mut cluster = cluster();
+    let mut producer = Producer::new(&mut cluster, Implicit);
+    producer.write(&mut cluster, 0).unwrap();
+    producer.commit_offset(&mut cluster, 5).unwrap();
+    write_unrecorded(&mut cluster, 1, producer.me, 0);
+    let next = ProducerEpoch { epoch: producer.me.epoch + 1, ..producer.me };
+    mark(&mut cluster, 0, next, 1, true);
+    // The next transaction has begun, and has no decision.
+    write_unrecorded(&mut cluster, 2, next, 0);
+    force_coordinator(&mut cluster);
+    (0..5).for_each(|_| cluster.wait(1000));
+    assert!(doubt_about(&mut cluster, &id()).unwrap().contains("may have reached a group"));
+    resolve(&mut cluster, &id(), producer.me, false).unwrap();
+    assert_eq!(readable_in_the_end(&mut cluster), [(1, false); 2]);
+    assert_eq!((cluster.readable(2), cluster.stable_offset()), ((0, false), Ok(5)));
+}
+
+/// The second partition's batch may be of the committed transaction, or of the next.
+#[test]
+fn a_batch_that_may_be_of_either_of_two_transactions_waits_for_an_operator() {
+    for commits in [true, false] {
+        let mut cluster = cluster();
+        let mut producer = Producer::new(&mut cluster, Explicit);
+        producer.write(&mut cluster, 0).unwrap();
+        write_unrecorded(&mut cluster, 1, producer.me, 0);
+        mark(&mut cluster, 0, producer.me, 1, true);
+        assert_eq!(resolve(&mut cluster, &id(), producer.me, commits), Err(InvalidTxnState));
+        force_coordinator(&mut cluster);
+        assert_eq!(readable_in_the_end(&mut cluster), [(1, false), (0, true)], "it is decided on a guess");
+        cluster.hand_over(cluster.home(), Some(0));
+        assert_eq!(readable_in_the_end(&mut cluster)[1], (0, true), "the next coordinator guesses");
+        assert!(doubt_about(&mut cluster, &id()).unwrap().contains("or of another"));
+        resolve(&mut cluster, &id(), producer.me, commits).unwrap();
+        assert_eq!(readable_in_the_end(&mut cluster), [(1, false), (commits.into(), false)]);
+        assert_eq!(resolve(&mut cluster, &id(), producer.me, !commits), Err(InvalidTxnState));
+        Producer::new(&mut cluster, Explicit).transact(&mut cluster, &[0]);
+    }
+}
+
+#[test]
+fn a_marker_that_was_deleted_is_not_taken_for_an_abort() {
+    let mut cluster = cluster();
+    let mut producer = Producer::new(&mut cluster, Explicit);
+    [0, 1].into_iter().for_each(|index| producer.write(&mut cluster, index).unwrap());
+    mark(&mut cluster, 0, producer.me, 1, true);
+    let floor = shoal_metadata::Floor { offset: 2, epoch: LeaderEpoch(0) };
+    cluster.commit([Record::FloorRaised(partition(0), floor)]);
+    force_coordinator(&mut cluster);
+    (0..30).for_each(|_| cluster.wait(1000));
+    assert_eq!(cluster.readable(1), (0, true), "it is aborted on a guess");
+    assert!(doubt_about(&mut cluster, &id()).unwrap().contains("deleted or forgotten"));
+}
+
+#[test]
+fn a_producer_of_which_the_log_has_nothing_is_listed_under_a_name_and_waits_for_an_operator() {
+    let mut cluster = cluster();
+    let lost = ProducerEpoch { id: Producer::new(&mut cluster, Explicit).me.id + 50_000, epoch: 3 };
+    [0, 1].into_iter().for_each(|index| write_unrecorded(&mut cluster, index, lost, 0));
+    mark(&mut cluster, 0, lost, 7, true);
+    force_coordinator(&mut cluster);
+    cluster.hand_over(partition(1), Some(1));
+    assert_eq!(readable_in_the_end(&mut cluster), [(1, false), (0, true)], "it is aborted on a guess");
+    let open = ListTransactionsRequest::default().with_state_filters(vec!["Ongoing".into()]);
+    let name =
+        cluster.ask(cluster.led_by(cluster.home()), 0, &open).transaction_states.remove(0).transactional_id;
+    assert!(name.starts_with("lost-producer-") && doubt_about(&mut cluster, &name).is_some());
+    resolve(&mut cluster, &name, lost, true).unwrap();
+    assert_eq!(readable_in_the_end(&mut cluster), [(1, false); 2]);
+}
+
+/// A limit: `journal/bugs/lost-commit-leaves-no-marker.md`.
+#[test]
+fn a_transaction_without_any_marker_is_aborted_whether_or_not_it_had_committed() {
+    for has_committed in [false, true] {
+        let mut cluster = cluster();
+        let mut producer = Producer::new(&mut cluster, Explicit);
+        producer.write(&mut cluster, 0).unwrap();
+        cluster.hand_over(partition(0), None);
+        let (home, start) = (cluster.home(), cluster.records_of_coordinator());
+        if has_committed {
+            producer.end(&mut cluster, true).unwrap();
+            let (offsets, mut history) =
+                (start..cluster.records_of_coordinator(), ElectionHistory::default());
+            history.add_skip(shoal_base::Skip { offsets, epochs: LeaderEpoch(0)..=LeaderEpoch(0) });
+            cluster.commit([Record::ElectionHistoryChanged(home, Box::new(history))]);
+            cluster.hand_over(home, Some(1));
+        } else {
+            force_coordinator(&mut cluster);
+        }
+        cluster.hand_over(partition(0), Some(0));
+        assert_eq!(readable_in_the_end(&mut cluster), [(0, false); 2]);
+    }
 }

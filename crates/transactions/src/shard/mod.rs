@@ -1,5 +1,7 @@
 //! The transactional ids of one partition of the topic, in memory, with their timers.
 
+mod lost_records;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,9 +17,10 @@ use shoal_status::Standstill;
 
 use crate::coordinator::{FormerConnection, Shared};
 use crate::entry::{ENTRY_BYTES, Entry, Wait};
-use crate::inquest::Inquest;
+use crate::inquest::has_lost_records;
 use crate::pause::Pause;
-use crate::state::{Cause, Context, State};
+use crate::spot_check::SpotCheck;
+use crate::state::{Cause, Context, Loss, State};
 use crate::{Answer, Asked, ExpectedOffsets, Flow, Outcome, Question, Refusal, TOPIC};
 
 /// For changes that a new coordinator can do without. A busy producer's next decision takes them along.
@@ -167,8 +170,11 @@ impl Shard {
             }
             Question::Describe => {
                 let entry = self.entries.get(name).ok_or(Refusal::UnknownId)?;
-                let description = entry.state.describe(|&id| world.replicas.leader_of(id).is_some());
-                return Ok(Output::Answer(ticket, description.map(Answer::Described)));
+                return Ok(Output::Answer(ticket, entry.describe(world.replicas).map(Answer::Described)));
+            }
+            Question::Resolve { producer, commits } => {
+                self.resolve(world, name, producer, commits)?;
+                return Ok(Output::Answer(ticket, Ok(Answer::Producer(producer))));
             }
         };
         let (name, Entry { state, .. }) = self.entries.get_key_value(name).expect("it has just been changed");
@@ -191,7 +197,7 @@ impl Shard {
     }
 
     pub fn list(&mut self, ticket: Ticket) {
-        let listed = self.entries.iter().map(|(name, entry)| (name.to_string(), entry.state.summary()));
+        let listed = self.entries.iter().map(|(name, entry)| (name.to_string(), entry.summary()));
         self.turn
             .outputs
             .push(Output::Answer(ticket, Ok(Answer::Listed(self.term.id.index, listed.collect()))));
@@ -249,10 +255,17 @@ impl Shard {
         producer: ProducerEpoch,
         partition: PartitionId,
     ) -> Ruling {
+        let has_lost_records = has_lost_records(world.replicas.image(), self.term.id, None);
+        if has_lost_records && !self.by_producer.contains_key(&producer.id) {
+            self.enter_lost_producer(world, producer);
+        }
         let Some(name) = self.by_producer.get(&producer.id).cloned() else { return Ruling::NotOpen };
-        match self
-            .change(world, &name, |entry, cx| Ok(entry.state.take_up_overdue(cx, producer.id, partition)))
-        {
+        let may_be_ended = self.change(world, &name, |entry, cx| {
+            // An inquest may have ended without this partition. It gets another once the markers of that one are out.
+            let is_former = has_lost_records && entry.state.producer().id != producer.id;
+            Ok(entry.state.take_up_overdue(cx, producer.id, partition) || is_former)
+        });
+        match may_be_ended {
             Ok(true) | Err(Refusal::Loading) => Ruling::Pending,
             _ => Ruling::NotOpen,
         }
@@ -269,29 +282,6 @@ impl Shard {
             _ = self.change(world, &name, |entry, cx| {
                 entry.handle_reply(cx.unix_ms, term, query, is_open);
                 Ok(())
-            });
-        }
-    }
-
-    pub fn handle_last_marker(&mut self, world: &mut World, query: Query, marker: Option<Marker>) {
-        if let Some(name) = self.by_producer.get(&query.producer.id).cloned()
-            && let Some(Entry { state, inquest: Some(inquest), .. }) = self.entries.get_mut(&name)
-            && state.producer() == query.producer
-        {
-            inquest.handle_last_marker(query.partition, marker);
-            self.end_inquest_if_complete(world, &name);
-        }
-    }
-
-    fn end_inquest_if_complete(&mut self, world: &mut World, name: &str) {
-        let entry = self.entries.get_mut(name);
-        let Some(inquest) = entry.and_then(|it| it.inquest.take_if(|it| it.unheard.is_empty())) else {
-            return;
-        };
-        if inquest.has_ended {
-            tracing::warn!("the log has lost the end of a transaction of {name:?}, whose producer is fenced");
-            _ = self.change(world, name, |entry, cx| {
-                entry.state.adopt_lost_end(cx, inquest.commit).inspect_err(|_| entry.inquest = Some(inquest))
             });
         }
     }
@@ -317,7 +307,8 @@ impl Shard {
     ) -> Result<T, Refusal> {
         let (term, change) = (self.term, self.changes + 1);
         let changed = self.visit(world, name, |entry, world| {
-            if entry.inquest.is_some() {
+            entry.begin_inquest(name, world.replicas.image());
+            if entry.spot_check.is_some() || entry.state.loss.is_some() {
                 return Err(Refusal::Loading);
             }
             let (was_open, producer) = (entry.state.is_open(), entry.state.producer());
@@ -393,7 +384,9 @@ impl Shard {
         if entry.save_at.take_if(|at| *at <= now.at).is_some() {
             self.unsaved.insert(name.clone());
         }
-        if entry.lapses <= now.at {
+        if entry.lapses <= now.at && entry.inquest.is_some() {
+            entry.lapses = now.at + LAPSE_AGAIN_AFTER;
+        } else if entry.lapses <= now.at {
             entry.lapses = now.at + LAPSE_AGAIN_AFTER;
             // Its commit may be among those that wait.
             if entry.state.is_open() && self.pause.deadline().is_none() {
@@ -409,11 +402,15 @@ impl Shard {
             entry.alarm = None;
             entry.resend_markers(world.shared, now, world.replicas);
             entry.send_queries(world.shared, now, world.replicas, term);
+            if let Some(inquest) = &mut entry.inquest {
+                world.shared.messages.extend(inquest.ask(now.at, world.replicas, &entry.state));
+            }
             entry.thin_at.take_if(|at| *at <= now.at).is_some() && entry.state.thin_usual()
         });
         if is_thinned == Some(true) {
             self.unsaved.insert(name.clone());
         }
+        self.end_spot_check_if_complete(world, name);
         self.end_inquest_if_complete(world, name);
     }
 
@@ -519,10 +516,14 @@ impl shoal_coordinator::Shard for Shard {
         }
     }
 
-    fn restore(&mut self, _: LeaderEpoch, key: &[u8], value: Option<&[u8]>) -> Option<()> {
+    fn restore(&mut self, written_in: LeaderEpoch, key: &[u8], value: Option<&[u8]>) -> Option<()> {
         let name: &str = read_key(key)?;
         match value {
-            Some(value) => self.entries.insert(name.into(), Entry::new(decode(value).ok()?)),
+            Some(value) => {
+                let mut entry = Entry::new(decode(value).ok()?);
+                entry.written_in = written_in;
+                self.entries.insert(name.into(), entry)
+            }
             None => self.entries.remove(name),
         };
         Some(())
@@ -536,11 +537,16 @@ impl shoal_coordinator::Shard for Shard {
             entry.started = self.elected;
             entry.state.resume(image.version);
             entry.state.may_be_outdated = image.losses().open() > 0 && image.version >= Version::V11;
-            if entry.state.may_be_outdated && entry.state.is_open() {
+            if has_lost_records(image, self.term.id, Some(entry.written_in)) {
+                entry.state.loss.get_or_insert(Loss::LaterRecords);
+            }
+            if entry.state.loss.is_some() && entry.state.is_open() {
+                entry.begin_inquest(&name, image);
+            } else if entry.state.may_be_outdated && entry.state.is_open() {
                 let groups = image.topic_named(Topic::OF_GROUPS).map(|topic| topic.id);
                 let with_markers = entry.state.possible_partitions().filter(|id| Some(id.topic) != groups);
-                entry.inquest =
-                    Some(Box::new(Inquest::new(entry.state.number() + 1, with_markers.copied().collect())));
+                entry.spot_check =
+                    Some(Box::new(SpotCheck::new(entry.state.number() + 1, with_markers.copied().collect())));
             }
             if entry.state.is_open() {
                 (entry.inherited, entry.lapses) = (self.elected, now.at + entry.state.time_left(unix_ms));
