@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use shoal_base::{
     About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Query, Ruling, Threshold,
-    TransactionMessage, Version, decode, earliest, encode, mark, threshold,
+    TransactionMessage, decode, earliest, encode, mark, threshold,
 };
 use shoal_coordinator::{Doubt, Sender, Term, Tick, Ticket, Turn, read_key};
 use shoal_metadata::Topic;
@@ -101,6 +101,8 @@ pub struct Shard {
     /// Each is written once at the end of the turn, however often it has changed.
     unsaved: BTreeSet<Arc<str>>,
     changes: u64,
+    /// See [`Context::is_log_settled`].
+    is_log_settled: bool,
     /// When each open transaction began, as far as we have seen.
     open: BTreeMap<Arc<str>, Moment>,
     pause: Pause,
@@ -305,7 +307,7 @@ impl Shard {
         name: &str,
         act: impl FnOnce(&mut Entry, &mut Context) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let (term, change) = (self.term, self.changes + 1);
+        let (term, change, is_log_settled) = (self.term, self.changes + 1, self.is_log_settled);
         let changed = self.visit(world, name, |entry, world| {
             entry.begin_inquest(name, world.replicas.image());
             if entry.spot_check.is_some() || entry.state.loss.is_some() {
@@ -313,7 +315,10 @@ impl Shard {
             }
             let (was_open, producer) = (entry.state.is_open(), entry.state.producer());
             let room = world.shared.room.room(entry.state.account);
-            let (result, must_sync) = with_context(world, term, room, |cx| act(entry, cx));
+            let (result, must_sync) = with_context(world, term, room, |cx| {
+                cx.is_log_settled = is_log_settled;
+                act(entry, cx)
+            });
             if must_sync {
                 entry.changed = change;
             }
@@ -446,14 +451,14 @@ fn with_context<T>(
     room: usize,
     act: impl FnOnce(&mut Context) -> T,
 ) -> (T, bool) {
-    let (unix_ms, version) = (world.unix_ms(), world.replicas.image().version);
+    let unix_ms = world.unix_ms();
     let new_id = &mut |owner| world.shared.producer_ids.next_at_home(world.replicas, owner, term.id.index);
     let mut cx = Context {
         unix_ms,
-        version,
         coordinator_epoch: term.epoch.0,
         room,
         new_id,
+        is_log_settled: false,
         must_sync: false,
         ended: None,
     };
@@ -510,6 +515,7 @@ impl shoal_coordinator::Shard for Shard {
             alarms,
             unsaved,
             changes: 0,
+            is_log_settled: false,
             open,
             pause,
             turn,
@@ -535,8 +541,8 @@ impl shoal_coordinator::Shard for Shard {
         let (unix_ms, expiry, image) = (world.unix_ms(), world.expiry(), replicas.image());
         for (name, mut entry) in std::mem::take(&mut self.entries) {
             entry.started = self.elected;
-            entry.state.resume(image.version);
-            entry.state.may_be_outdated = image.losses().open() > 0 && image.version >= Version::V11;
+            entry.state.resume();
+            entry.state.may_be_outdated = image.losses().open() > 0;
             if has_lost_records(image, self.term.id, Some(entry.written_in)) {
                 entry.state.loss.get_or_insert(Loss::LaterRecords);
             }
@@ -607,6 +613,7 @@ impl shoal_coordinator::Shard for Shard {
                 }
             }
             Output::Saved { name, change, number } => {
+                self.is_log_settled = true;
                 self.visit(world, &name, |entry, world| {
                     entry.synced = change;
                     entry.handle_decided(world.shared, now, replicas, number);
