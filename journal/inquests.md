@@ -21,7 +21,7 @@ The markers go on record before they are sent, and the producer is fenced. `shoa
 
 - **Whom to ask.** The coordinator cannot know "every partition where the producer has something open", since the lost records named them. So it asks all. That is about 6 bytes each way for each partition and id, and an idle id is asked about only when it is next used.
 - **When.** 0.4.0 went by any open alarm. That is too wide for an inquest, which would fence every producer and wait for every offline partition. It is also too narrow, since an operator acknowledges the alarm while a broker is still away.
-  An inquest now follows an override or a skip that is later than the id's record, or an election without some copy while an alarm is open. The doubt is kept in the record, so it outlasts a change of coordinator.
+  An inquest now follows an override or a skip that is later than the id's record. We first counted an election without some copy too, if an alarm was open. Seed 434 showed that a blackout with `auto.gone.after.ms` and an unrelated alarm then left every open transaction to an operator. The doubt is kept in the record, so it outlasts a change of coordinator.
   Under any other alarm the old question remains as a spot check, and a marker that the log lacks begins an inquest.
 - **A producer of which nothing is left.** Its leaders asked, and were told to abort. It now gets an id, `lost-producer-…`, by which it is listed and resolved like any other.
 - **Groups keep no markers.** A commit may have reached only the group, and an abort would then lose the output of input that counts as consumed. So an id that uses a group aborts by itself only if that group still waits for the same transaction.

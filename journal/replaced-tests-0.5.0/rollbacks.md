@@ -12,3 +12,5 @@
 | `a_wipe_costs_nothing_although_one_bit_of_the_other_copy_has_flipped`, which was expected to fail | Deleted | [A limit](../bugs/unseen-damage-is-a-second-disk.md), whose two histories `a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_record_and_an_alarm` plays. |
 | The quorum's tests that grow from one join address (`World::grow`), `Cluster.grow` from one broker, `found_by_names` with one seed, and `wiped-seed-has-a-shorter-list` | The first broker is restarted with a second address. Where the story needs the short list afterwards, it gets that back. No assertion has changed. | [It takes nobody in before](../join-list-names-another.md). |
 | `a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters` | Its operator lengthens the list if the others are turned away. It must hold. | The same. With the old flags put back it is a limit, which `a_rebooted_cluster_of_one_serves_whether_or_not_it_has_since_grown` asserts. |
+| The seeds with transactions | After a loss alarm, their operator aborts what has been in doubt for 5 s. No check has changed. | [Readers now wait for that choice](../inquests.md), where 0.4.0 aborted by itself. Seeds 282, 434 and 502 waited for good. |
+| The two tests of an overtaken report of unreadable records | They raise the cluster version to 12 | The report's date is now a record of that version. |

@@ -24,11 +24,8 @@ pub fn has_lost_records(image: &Image, home: PartitionId, after: Option<LeaderEp
     let Some(history) = image.election_history(home) else { return false };
     let is_given_up = history.has_override_after(after)
         || image.skips(home).iter().any(|it| Some(*it.epochs.end()) >= after);
-    match image.losses().open() > 0 {
-        true => is_given_up || history.given_up_from(after).is_some(),
-        // An inquest waits for version 12, so until then a loss that was acknowledged holds nobody up.
-        false => is_given_up && image.version >= Version::V12,
-    }
+    // An inquest waits for version 12, so until then a loss that was acknowledged holds nobody up.
+    is_given_up && (image.version >= Version::V12 || image.losses().open() > 0)
 }
 
 pub struct Inquest {

@@ -93,6 +93,9 @@ impl Billing {
             })
         }));
         applications.iter().for_each(|it| it.start(sim));
+        if suffix.is_empty() {
+            sim.spawn(async |sim| sim.abort_what_is_in_doubt().await);
+        }
         let mut others = start_readers(sim, &outputs);
         let mut topics =
             Vec::from_iter(outputs.iter().map(|it| it.topic.clone()).filter(|it| !it.starts_with("table")));

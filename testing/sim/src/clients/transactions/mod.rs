@@ -1,6 +1,7 @@
 //! Clients of transactions: a producer of either flow, and readers of what is committed.
 
 mod coordinator;
+mod operator;
 mod producer;
 mod reader;
 mod writer;
