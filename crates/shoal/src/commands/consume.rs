@@ -30,6 +30,8 @@ const TIME_TO_SETTLE: Duration = Duration::from_secs(2);
 /// For new partitions, and for ends that were not told.
 const LOOK_AGAIN: Duration = Duration::from_secs(2);
 const UNKNOWN: Offset = Offset::MAX;
+/// An offset this far beyond a log is taken for a time, and nobody waits for it.
+const YEAR_2001_MS: i64 = 1_000_000_000_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -93,6 +95,11 @@ pub fn run(
                 (false, false) => Counted::Readable,
             };
             looked_up = client.starts_of_last(&name, ranges.clone(), back, counted).await.context(unreadable(&name))?;
+        }
+        if let Position::At(offset) = from
+            && let Some(end) = ranges.values().map(|it| it.end).max().filter(|&end| end < offset)
+        {
+            ensure!(follow && offset < YEAR_2001_MS, beyond_every_end(&name, offset, end));
         }
         for (at, Range { start, end }) in ranges {
             let first = match from {
@@ -266,4 +273,11 @@ impl Printer {
         self.out.flush()?;
         Ok(part.next > from)
     }
+}
+
+/// `--json` prints times in milliseconds, and such a number reads as an offset.
+fn beyond_every_end(topic: &str, offset: Offset, end: Offset) -> String {
+    let as_time = jiff::Timestamp::from_millisecond(offset).ok().filter(|_| offset >= YEAR_2001_MS);
+    let hint = as_time.map(|time| format!("; if that is a time, give --from {time}")).unwrap_or_default();
+    format!("{topic} has no offset {offset} yet, and ends at {end}{hint}")
 }
