@@ -12,5 +12,5 @@
 | `so_is_a_harmless_one_if_its_client_was_out_of_reach` | Renamed, and its retry takes a new connection. | A refusal now closes the connection. |
 | `a_late_deletion_does_not_take_a_new_topic_however_much_was_decided_since` | Its retry takes a new connection. | The same |
 | `what_was_stuck_behind_a_refused_change_does_not_pass_for_its_retry` | The second request need not have been sent ahead. | Stricter |
-| `stored-again-in-a-new-epoch`, `first-timed-out-retention-undoes-a-later-one`, `first-timed-out-commit-undoes-a-later-one`, `stock-client-repeats-a-deletion-unnoticed` | They were expected to fail. They now pass by demanding that same outcome. | They are limits. The second also demands that no record goes. |
+| `stored-again-in-a-new-epoch`, `first-timed-out-retention-undoes-a-later-one`, `first-timed-out-commit-undoes-a-later-one`, `stock-client-repeats-a-deletion-unnoticed` | They were expected to fail. They now pass by demanding that same outcome. | They are limits. The second also demands that no record goes. Its client now asks for offsets first, since a list of groups makes a broker watch the connection. The old history holds, as `timed-out-retention-after-a-list-undoes-a-later-one`. |
 | `the_same_offsets_that_kafkajs_gave_up_twice_do_not_count`, `nor_does_one_whose_client_may_be_kafkajs`, `nor_does_one_that_is_its_producers_first_request_there` | Likewise, under names that say what happens. | They are limits. |

@@ -7,13 +7,15 @@ import struct
 import termios
 import time
 
-from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
+from confluent_kafka import TopicPartition
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, OffsetSpec
 from shoal_rig.codec import batch, pack, string
 from shoal_rig.shell import sh, until
 from support.batches import WEEK_MS
 from support.commands import do
 from support.groups import commit_body, committed_offset_at
 from support.network import CLIENTS, lose_one_answer, lose_open_connections, mend_for_peers_first, through_proxy
+from support.placement import lay_out
 from support.proxy import DOOR, Hold, Proxy
 from support.requests import call_broker, deletion, make_anew_and_write, missing, put, retention, set_retention
 from support.rig import FAULT, ask, case, connect, frame, host, hundred_records
@@ -200,10 +202,10 @@ def failure(admin, ms, seconds=3):
     return bool(admin.incremental_alter_configs([resource], request_timeout=seconds)[resource].exception(20))
 
 
-def retentions_time_out(cluster, values, is_first=False):
+def retentions_time_out(cluster, values, first_call=lambda admin: until(20, lambda: not failure(admin, 10**9))):
     cluster.segment(3), cluster.grow(3), cluster.create("t", "--partitions 1 --set segment.ms=1000")
     admin = AdminClient(servers(cluster))
-    assert admin.list_consumer_groups().result(20) if is_first else until(20, lambda: not failure(admin, 10**9))
+    assert first_call(admin)
     for broker in 1, 2, 3:
         lose_open_connections(cluster, broker)
     assert all(failure(admin, ms) for ms in values), "it did not time out"
@@ -243,10 +245,22 @@ def timed_out_long_retention_undoes_a_later_one(cluster):
 
 
 @case
+def timed_out_retention_after_a_list_undoes_a_later_one(cluster):
+    """The same, but the client had only asked for metadata and groups before."""
+    return retentions_time_out(cluster, [2 * 10**9], lambda admin: admin.list_consumer_groups().result(20))
+
+
+@case
 def first_timed_out_retention_undoes_a_later_one(cluster):
-    """A limit: the same, but the client had only asked for metadata and groups before. The harmless change is obeyed."""
+    """A limit: the same, but the client had only asked each broker for an offset. The harmless change is obeyed."""
+
+    def ask_for_offsets(admin):
+        lay_out(cluster, "other", [1, 2, 3], [2, 3, 1], [3, 1, 2])
+        asked = admin.list_offsets({TopicPartition("other", index): OffsetSpec.latest() for index in range(3)})
+        return [it.result(20) for it in asked.values()]
+
     undone = "the change that timed out has replaced the confirmed one, and 100 of 100 records are left"
-    outcome = retentions_time_out(cluster, [2 * 10**9], is_first=True)
+    outcome = retentions_time_out(cluster, [2 * 10**9], ask_for_offsets)
     return outcome != (undone if FAULT else None) and (outcome or "the change that timed out was not obeyed")
 
 
