@@ -32,6 +32,7 @@ name a task:
                                (first `--tested` if the suite has passed, or `--compile` to do only that;
                                then `--share K/N` to divide them among N runs)
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see lab/yardstick/README.md)
+  cargo xtask duel SYSTEMS     run three brokers of each under Kafka's own performance tools
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
   cargo xtask capacity [ARGS]  compare what three brokers carry with the last release (see docs/capacity.md)
   cargo xtask target ARGS      run the harder target at any fraction, or report on such runs (see docs/target.md)
@@ -71,6 +72,7 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "plant" => plant::plant(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => measure("lab/yardstick/yardstick", rest),
+        Some((task, rest)) if task == "duel" => measure("lab/yardstick/duel", rest),
         Some((task, rest)) if task == "compare" => compare(rest),
         Some((task, rest)) if task == "capacity" => capacity(rest),
         Some((task, rest)) if task == "target" => target(rest),
