@@ -30,6 +30,6 @@ The markers go on record before they are sent, and the producer is fenced. `shoa
 ## The cost
 
 A log that has forgotten any last marker, as every compacted one with transactions may have, cannot rule a commit out. In such a cluster an open transaction without a marker needs an operator, where 0.4.0 aborted it.
-Below cluster version 12 an inquest waits, and `shoal transaction describe` says so.
+Below cluster version 12 an inquest waits, and `shoal transaction describe` says so. An operator can still abort there. At first nobody could, and seeds 38 and 1167, which stay at version 11, left readers waiting for good.
 
 The planted bugs are `inquest-passes-over-the-unheard`, `deleted-marker-passes-for-none` and `unknown-producer-is-aborted`.

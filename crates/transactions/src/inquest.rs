@@ -114,7 +114,7 @@ impl Inquest {
         let image = replicas.image();
         if image.version < Version::V12 {
             return Some(
-                "the partitions can be asked only at cluster version 12; see `shoal raise-version`".into(),
+                "until `shoal raise-version 12` no partition can be asked, and it can only be aborted".into(),
             );
         }
         let doubt = self.open.iter().find_map(|&(id, part)| match self.verdict(image, state, id, part) {

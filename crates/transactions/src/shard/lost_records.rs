@@ -72,10 +72,9 @@ impl Shard {
         commits: bool,
     ) -> Result<(), Refusal> {
         let entry = self.entries.get(name).ok_or(Refusal::UnknownId)?;
-        if entry.inquest.is_none()
-            || entry.state.producer() != producer
-            || world.replicas.image().version < Version::V12
-        {
+        // Below version 12 no partition is heard, so none could be sent a commit. Their leaders abort by themselves.
+        let is_possible = !commits || world.replicas.image().version >= Version::V12;
+        if entry.inquest.is_none() || entry.state.producer() != producer || !is_possible {
             return Err(Refusal::NotOpen);
         }
         self.end_inquest(world, name, commits)?;

@@ -1,6 +1,6 @@
 //! A coordinator's log has lost the end of a transaction, whose marker only some of its partitions have.
 
-use shoal_base::Marker;
+use shoal_base::{Marker, Version};
 use shoal_metadata::{ElectionHistory, Event};
 use shoal_replication::Waiter;
 use shoal_status::IN_DOUBT_TAG;
@@ -206,6 +206,22 @@ fn a_producer_of_which_the_log_has_nothing_is_listed_under_a_name_and_waits_for_
         cluster.ask(cluster.led_by(cluster.home()), 0, &open).transaction_states.remove(0).transactional_id;
     assert!(name.starts_with("lost-producer-") && doubt_about(&mut cluster, &name).is_some());
     resolve(&mut cluster, &name, lost, true).unwrap();
+    assert_eq!(readable_in_the_end(&mut cluster), [(1, false); 2]);
+}
+
+#[test]
+fn below_version_12_an_inquest_waits_for_the_raise_and_takes_no_commit() {
+    let mut cluster = with_coordinators(Cluster::new(3));
+    assert!(cluster.image.version < Version::V12);
+    let mut producer = Producer::new(&mut cluster, Explicit);
+    [0, 1].into_iter().for_each(|index| producer.write(&mut cluster, index).unwrap());
+    mark(&mut cluster, 0, producer.me, 1, true);
+    cluster.commit([Record::LossRaised(Event::of_trouble(0, "records are given up".into()))]);
+    force_coordinator(&mut cluster);
+    assert_eq!(readable_in_the_end(&mut cluster)[1], (0, true));
+    assert!(doubt_about(&mut cluster, &id()).unwrap().contains("shoal raise-version"));
+    assert_eq!(resolve(&mut cluster, &id(), producer.me, true), Err(InvalidTxnState));
+    cluster.commit([Record::VersionRaised(Version::V12)]);
     assert_eq!(readable_in_the_end(&mut cluster), [(1, false); 2]);
 }
 
