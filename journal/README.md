@@ -111,6 +111,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
 - [hearing-every-broker](hearing-every-broker.md): what waits after a blackout for brokers that may know of lost decisions.
 - [deletions-kept-twice](deletions-kept-twice.md): floors, tiers' starts, promises and skips in both the metadata and the logs, and when history may be trimmed.
+- [join-list-names-another](join-list-names-another.md): why a broker that names only itself takes nobody in.
+- [inquests](inquests.md): how transactions end once their coordinator has lost the decisions, and when an operator must choose.
 - [waiting-for-a-later-isr](waiting-for-a-later-isr.md): which elections wait for absent brokers after a blackout, so that one dead machine stops no cluster.
 - [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
 - [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.
@@ -128,6 +130,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [house](house.md): moving and renaming, with a table from the old words to the new.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
+- [fence-by-opening](fence-by-opening.md): a change that destroys or grants is refused over a connection that is older than the last decision.
+- [faults-of-clients](faults-of-clients.md): no new guess about a client where Kafka fails the same history, and the remedies for KafkaJS.
+- [whole-lists](whole-lists.md): a broker that has just lost a shard lists it for Java.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
 - [needless-stops](needless-stops.md): restarting while a voter is dead, and going on below a topic's minimum.
 - [placement](placement.md): a copy in each rack, and few peers for each broker.

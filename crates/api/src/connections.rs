@@ -16,6 +16,7 @@ use crate::alarms::Alarms;
 use crate::data::{Gaps, GivenUp, Owed};
 use crate::failure::Failure;
 use crate::fence::{Fence, Point, Probe};
+use crate::lists::Listed;
 use crate::quotas::{Limits, Throttle, Throttles};
 use crate::security::{Rights, is_for_strangers};
 use crate::{Output, Request};
@@ -101,6 +102,8 @@ struct Connection {
     given_up: GivenUp,
     owed: Owed,
     is_of_java: bool,
+    /// For each [`Listed`], a bit for each shard that its next list must cover.
+    owed_shards: [u64; 2],
     fence: Box<Fence>,
     /// Of the next answer, as a probe.
     has_sent_first_byte: bool,
@@ -115,9 +118,9 @@ impl Connection {
         self.answered < self.asked
     }
 
-    fn look_up_quotas(&mut self, throttles: &Throttles, request: &Request) {
+    fn look_up_quotas(&mut self, throttles: &Throttles, client_id: &[u8]) {
         let user = self.logged_in_as.as_deref().or(self.origin.certificate.as_deref());
-        throttles.look_up(&mut self.limits, user.unwrap_or(ANONYMOUS), &request.client_id);
+        throttles.look_up(&mut self.limits, user.unwrap_or(ANONYMOUS), client_id);
     }
 }
 
@@ -160,6 +163,7 @@ impl Connections {
             given_up: GivenUp::default(),
             owed: Owed::default(),
             is_of_java: false,
+            owed_shards: [0; 2],
             fence: Box::new(Fence::new(now)),
             has_sent_first_byte: false,
             asked: 0,
@@ -204,7 +208,7 @@ impl Connections {
                 return None;
             }
         };
-        connection.look_up_quotas(&self.throttles, request);
+        connection.look_up_quotas(&self.throttles, &request.client_id);
         connection.has_shown_purpose |= !is_for_strangers(header.key) && header.key != ApiKey::Metadata;
         connection.has_asked_for_versions |= header.key == ApiKey::ApiVersions;
         connection.has_named_software |= header.key == ApiKey::ApiVersions && header.version >= 3;
@@ -309,6 +313,7 @@ impl Connections {
         if let Some(connection) = self.open.get_mut(&id).filter(|_| !name.is_empty()) {
             (connection.is_nameless, connection.is_of_sarama) = (false, name == SARAMA);
             connection.is_of_java = name == "apache-kafka-java";
+            connection.gaps.is_of_java = connection.is_of_java;
         }
     }
 
@@ -330,6 +335,29 @@ impl Connections {
         let mut writer = Writer::responding(to.header, 1);
         writer.bool(false);
         self.reply(to, writer.finish());
+    }
+
+    /// Adds to the shards that the connection's next list must cover, and returns all of those.
+    pub fn owe_shards(&mut self, id: ConnectionId, listed: Listed, shards: u64) -> u64 {
+        let Some(owed) = self.open.get_mut(&id).map(|it| &mut it.owed_shards[listed as usize]) else {
+            return shards;
+        };
+        *owed |= shards;
+        *owed
+    }
+
+    /// As [`Self::respond_with_list`]. A success covers the shards that were owed.
+    pub fn respond_with_shards(
+        &mut self,
+        to: Responder,
+        listed: Listed,
+        code: i16,
+        response: &impl Encodable,
+    ) {
+        if let Some(connection) = self.open.get_mut(&to.connection).filter(|_| code == 0) {
+            connection.owed_shards[listed as usize] = 0;
+        }
+        self.respond_with_list(to, code, response);
     }
 
     /// `code` is the response's own.
@@ -367,8 +395,8 @@ impl Connections {
     }
 
     /// For a request that is yet to be admitted.
-    pub fn look_up_quotas(&mut self, id: ConnectionId, request: &Request) {
-        self.open.get_mut(&id).into_iter().for_each(|it| it.look_up_quotas(&self.throttles, request));
+    pub fn look_up_quotas(&mut self, id: ConnectionId, client_id: &[u8]) {
+        self.open.get_mut(&id).into_iter().for_each(|it| it.look_up_quotas(&self.throttles, client_id));
     }
 
     pub fn mute(&mut self, id: ConnectionId, until: Moment) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{
-    About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Query, Ruling,
+    About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Query, Ruling, Traces,
     TransactionMessage,
 };
 use shoal_coordinator::{Doubt, Readiness, Runtime, Sender, Tick, Ticket};
@@ -91,6 +91,14 @@ impl Coordinator {
         self.shared.answers.push_back((ticket, Err(refusal)));
     }
 
+    /// Asks one shard for its list, whether or not this broker leads it.
+    pub fn list_shard(&mut self, replicas: &Replicas, index: u32, ticket: Ticket) {
+        match self.runtime.shard_mut(replicas, index) {
+            Some((Readiness::Serving, shard)) => shard.list(ticket),
+            _ => self.shared.answers.push_back((ticket, Err(Refusal::Loading))),
+        }
+    }
+
     /// Asks each shard for its ids. One answer follows for each ticket taken. Returns their size.
     pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) -> usize {
         for (readiness, shard) in self.runtime.shards_mut(replicas) {
@@ -171,6 +179,25 @@ impl Coordinator {
     ) {
         if let Some((Readiness::Serving, shard)) = self.runtime.shard_mut(replicas, query.producer.home()) {
             shard.handle_last_marker(&mut World { now, replicas, shared: &mut self.shared }, query, marker);
+        }
+    }
+
+    pub fn handle_traces(
+        &mut self,
+        now: Now,
+        replicas: &Replicas,
+        producer: i64,
+        after: u64,
+        traces: Vec<(PartitionId, Traces)>,
+    ) {
+        let home = ProducerEpoch { id: producer, epoch: 0 }.home();
+        if let Some((Readiness::Serving, shard)) = self.runtime.shard_mut(replicas, home) {
+            shard.handle_traces(
+                &mut World { now, replicas, shared: &mut self.shared },
+                producer,
+                after,
+                traces,
+            );
         }
     }
 

@@ -55,6 +55,8 @@ pub(crate) struct Produce {
     transactional_id: Option<Box<str>>,
     acks: i16,
     timeout: Duration,
+    /// By its bytes.
+    may_be_of_kafkajs: bool,
     /// Whether it may be part of a [split send](super::split_sends): first by its bytes, and then by its connection too.
     may_be_split: bool,
     /// Of the whole request, which is what a quota counts.
@@ -102,6 +104,7 @@ impl Produce {
             transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
+            may_be_of_kafkajs: false,
             may_be_split: false,
             bytes: frame.len(),
             quota: None,
@@ -132,9 +135,8 @@ impl Produce {
                 let stage = stage.unwrap_or_else(Stage::Failed);
                 let batch = if let Stage::Checked(it) = &stage { Some(it.batch.header()) } else { None };
                 let sequence = batch.and_then(BatchHeader::sequence);
-                request.may_be_split |= acks != 0
-                    && transactional_id.is_none()
-                    && batch.is_some_and(|it| may_be_of_kafkajs(header.version, request.timeout, it));
+                request.may_be_of_kafkajs |=
+                    batch.is_some_and(|it| may_be_of_kafkajs(header.version, request.timeout, it));
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -149,6 +151,7 @@ impl Produce {
             body.skip_tags()?;
         }
         body.skip_tags()?;
+        request.may_be_split = request.may_be_of_kafkajs && acks != 0 && transactional_id.is_none();
         Ok(Decoded { memory: request.entries.len() * ENTRY_BYTES, message: request })
     }
 
@@ -157,7 +160,8 @@ impl Produce {
         let found =
             || self.entries.iter().filter_map(|it| Some((it.topic.find(replicas.image()).ok()?, it.index)));
         let written = Vec::from_iter(found().map(|(topic, _)| topic));
-        self.may_be_split = api.split_sends.note_write(connection, &written, &mut api.connections);
+        self.may_be_split =
+            api.split_sends.note_write(connection, &written, replicas.image(), &api.connections);
         let mut ids = found().filter_map(|(topic, index)| topics::partition_of(topic, index).ok());
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
             self.refuse_as_misdirected();
@@ -165,12 +169,8 @@ impl Produce {
         if !self.may_be_split || api.connections.is_of_sarama(connection) {
             return;
         }
-        for entry in &mut self.entries {
-            let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
-            if let Some((id, batch)) = id.ok().zip(entry.sequence) {
-                entry.guessed = api.split_sends.note_batch(connection, id, batch);
-            }
-        }
+        let shown = api.split_sends.shown(connection);
+        self.entries.iter_mut().for_each(|entry| entry.guessed = shown);
     }
 
     fn refuse_as_misdirected(&mut self) {
@@ -238,7 +238,11 @@ impl Handler for Produce {
                             now,
                             replicas,
                             &to,
-                            (participant, connections),
+                            (
+                                participant,
+                                connections,
+                                api.transactions.hang_ups.is_librdkafka(to.connection),
+                            ),
                             (name, it),
                             (waiter, batch),
                         )?,
@@ -280,6 +284,10 @@ impl Handler for Produce {
 
     fn write_timeout(&self) -> Option<Duration> {
         (self.acks != 0).then_some(self.timeout)
+    }
+
+    fn may_be_of_kafkajs(&self) -> bool {
+        self.may_be_of_kafkajs
     }
 
     fn as_produce(&mut self) -> Option<&mut Produce> {
@@ -384,7 +392,7 @@ impl Entry {
         now: Now,
         replicas: &mut Replicas,
         to: &Responder,
-        (participant, connections): (&mut Participant, &mut Connections),
+        (participant, connections, is_librdkafka): (&mut Participant, &mut Connections, bool),
         (name, producer): (Option<&str>, ProducerEpoch),
         write: (Waiter, NewBatch),
     ) -> Result<Option<NewBatch>, Failure> {
@@ -401,11 +409,11 @@ impl Entry {
             if let Some(leading) =
                 replicas.leading(id).ok().filter(|_| !connections.is_of_java(to.connection))
             {
-                match participant.writers.judge_retry(now.at, id, batch, leading.log) {
+                match participant.writers.judge_retry(now.at, id, batch, is_librdkafka, leading.log) {
                     Retry::Free => {}
                     Retry::EndsDoubt => participant.doubted.vouch((id, producer.id)),
-                    Retry::Doubted { until } => {
-                        participant.doubted.hold((id, producer.id), until, leading.epoch, write);
+                    Retry::Doubted { until, is_final } => {
+                        participant.doubted.hold((id, producer.id), (until, is_final), leading.epoch, write);
                         return Ok(None);
                     }
                 }
@@ -449,11 +457,8 @@ impl Entry {
             Some(log) => writers.shown(id, sequence, to.connection, log),
             None => Shown::None,
         };
-        let given_up = connections.given_up(to.connection).filter(|it| it.has(id, sequence.producer));
-        if given_up.is_some() {
-            replicas.handle_delivered_refusal(now, id, sequence.producer);
-        }
-        let given_up = given_up.filter(|it| it.is_replaced_by(id, sequence, first_record));
+        let given_up =
+            connections.given_up(to.connection).filter(|it| it.is_replaced_by(id, sequence, first_record));
         let shown = match shown {
             Shown::None if given_up.is_some() => Shown::Replacement,
             Shown::None => self.guessed,
@@ -533,7 +538,7 @@ impl Api {
         }
         // As a replacement, a wound-back batch of another length would be out of order, and its retry would lose records.
         if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome)
-            && !matches!(guessed, Shown::WindsBack { is_first: true, .. })
+            && *guessed != (Shown::WindsBack { is_first: true })
         {
             let given_up = self.connections.given_up(waiting.to.connection);
             given_up.into_iter().for_each(|it| it.note(id, batch, first_record));
@@ -644,10 +649,6 @@ impl Produce {
                 let note = |log| api.participant.writers.note_failure(id, batch, to.connection, log);
                 replicas.log(id).into_iter().for_each(note);
             }
-        }
-        if self.may_be_split && refused > 0 && errors().all(|it| !it.is_retriable()) {
-            let stored = self.entries.iter().filter(|it| it.error().is_none());
-            api.split_sends.note_failure(to.connection, stored.filter_map(|it| it.id.zip(it.sequence)));
         }
         let connections = &mut api.connections;
         if refused > 0 && !self.note_owed(&to, connections) {

@@ -7,12 +7,14 @@ use shoal_kafka_codec::messages::list_transactions_response as listed;
 use shoal_kafka_codec::messages::*;
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, MIRROR_TAG, Operation, ResourceKind};
-use shoal_status::{Standstill, UNLISTED_TAG};
+use shoal_status::{IN_DOUBT_TAG, Standstill, UNLISTED_TAG};
 use shoal_transactions::{Answer, Asked, Description, Phase, Question, Summary};
 
 use super::Transactions;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
+use crate::lists::{self, Listed};
 use crate::security::Rights;
 use crate::{Api, topics};
 
@@ -83,7 +85,9 @@ impl Handler for DescribeTransactionsRequest {
 
 fn describe(image: &Image, rights: &Rights, answer: Result<Answer, Failure>) -> described::TransactionState {
     let state = described::TransactionState::default().with_error_code(answer.code());
-    let Ok(Answer::Described(Description { summary, timeout, partitions })) = answer else { return state };
+    let Ok(Answer::Described(Description { summary, timeout, partitions, doubt })) = answer else {
+        return state;
+    };
     let seen = topics::by_topic(image, partitions).into_iter().filter(|(topic, _)| rights.sees(image, topic));
     let topics = seen.map(|(topic, indexes)| {
         TopicData::default().with_topic(topics::name_of(topic)).with_partitions(indexes)
@@ -95,20 +99,26 @@ fn describe(image: &Image, rights: &Rights, answer: Result<Answer, Failure>) -> 
         .with_producer_id(summary.producer.id.into())
         .with_producer_epoch(summary.producer.epoch)
         .with_topics(topics.collect())
+        .with_unknown_tagged_fields(doubt.map(|why| (IN_DOUBT_TAG, why.into())).into_iter().collect())
 }
 
 impl Handler for ListTransactionsRequest {
+    fn read_index_need(&self) -> ReadIndexNeed {
+        lists::read_index_need(&self.unknown_tagged_fields)
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         if let Some(tag) = self.unknown_tagged_fields.get(&Standstill::TAG) {
             return super::pause::pause(tag, api, call);
         }
-        if let Err(error) = api.lists.check(&call, shoal_transactions::TOPIC, &self.unknown_tagged_fields) {
-            return api.connections.respond_with_list(
-                call.to,
-                error.code(),
-                &ListTransactionsResponse::default().with_error_code(error.code()),
-            );
-        }
+        let listed = Listed::Transactions;
+        let cover = match api.lists.cover(&call, listed, &self.unknown_tagged_fields, &mut api.connections) {
+            Ok(cover) => cover,
+            Err(error) => {
+                let response = ListTransactionsResponse::default().with_error_code(error.code());
+                return api.connections.respond_with_shards(call.to, listed, error.code(), &response);
+            }
+        };
         let Call { now, replicas, to } = call;
         let unix_ms = replicas.timekeeper().time(now).unix_ms;
         let Transactions { coordinator, inquiries, .. } = &mut api.transactions;
@@ -119,11 +129,12 @@ impl Handler for ListTransactionsRequest {
                 false => {
                     let bytes = coordinator.list(replicas, || parts.ticket());
                     parts.charge(bytes);
+                    api.peer_lists.ask(now, cover, parts, replicas);
                 }
             },
             move |image, answers, to, connections| {
                 let response = list(image, &to.rights, &self, unix_ms, answers);
-                connections.respond_with_list(to, response.error_code, &response);
+                connections.respond_with_shards(to, listed, response.error_code, &response);
             },
         );
     }
