@@ -36,6 +36,7 @@ mod resignation;
 mod routine;
 mod self_raise;
 mod tiers;
+mod timelines;
 mod voters;
 mod witnesses;
 
@@ -55,7 +56,6 @@ use crate::health::Health;
 use crate::history::History;
 use crate::in_sync::Distrusted;
 use crate::inbox::Inbox;
-use crate::losses::UnreadableReports;
 use crate::names::Creations;
 use crate::recovery::Reports;
 pub use crate::repair::LoadMoves;
@@ -63,6 +63,7 @@ use crate::repair::Repair;
 use crate::resignation::Resignations;
 pub use crate::self_raise::{SelfRaise, obstacle_to_raise};
 use crate::tiers::TierRequests;
+use crate::timelines::Timelines;
 use crate::witnesses::Witnesses;
 
 #[derive(Debug, Default)]
@@ -86,10 +87,10 @@ struct Parts {
     creations: Creations,
     reports: Reports,
     distrusted: Distrusted,
-    unreadable: UnreadableReports,
     frames: Frames,
     witnesses: Witnesses,
     tiers: TierRequests,
+    timelines: Timelines,
     health: Health,
     resignations: Resignations,
     repair: Repair,
@@ -109,10 +110,10 @@ impl Controller {
             creations: Creations::default(),
             reports: Reports::default(),
             distrusted: Distrusted::default(),
-            unreadable: UnreadableReports::default(),
             frames: Frames::default(),
             witnesses: Witnesses::default(),
             tiers: TierRequests::default(),
+            timelines: Timelines::default(),
             health: Health::new(now.at),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
@@ -135,6 +136,7 @@ impl Controller {
     /// To be called before each decision, with whether the log rests on the disks of restarted voters, and with the
     /// [unheard](Image::unheard) brokers that have since said what they know.
     pub fn handle_witnesses(&mut self, may_have_gone_back: bool, heard: Vec<BrokerId>) {
+        self.parts.timelines.hear(may_have_gone_back);
         self.parts.witnesses.hear(may_have_gone_back, heard);
     }
 

@@ -122,6 +122,14 @@ impl Coordinator {
         self.runtime.shard(home_of(image, group)?.index)?.shard.offsets_of(group)
     }
 
+    /// Asks one shard for its list, whether or not this broker leads it.
+    pub fn list_shard(&mut self, replicas: &Replicas, index: u32, ticket: Ticket) {
+        match self.runtime.shard_mut(replicas, index) {
+            Some((Readiness::Serving, hosted)) => _ = hosted.shard.list(ticket),
+            _ => self.shared.answers.push_back((ticket, Err(Refusal::Loading))),
+        }
+    }
+
     /// Asks each shard for its groups. One answer follows for each ticket taken. Returns their size.
     pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) -> usize {
         let mut bytes = 0;
@@ -152,16 +160,10 @@ impl Coordinator {
         }
     }
 
-    /// Whether the transaction has pending offsets in a partition of our topic, if we serve that.
-    pub fn has_offsets_of(
-        &mut self,
-        replicas: &Replicas,
-        index: u32,
-        producer: i64,
-        number: u64,
-    ) -> Option<bool> {
+    /// The producer's transactions that have pending offsets in a partition of our topic, if we serve that.
+    pub fn pending_numbers(&mut self, replicas: &Replicas, index: u32, producer: i64) -> Option<Vec<u64>> {
         let (readiness, hosted) = self.runtime.shard_mut(replicas, index)?;
-        (readiness == Readiness::Serving).then(|| hosted.shard.has_offsets_of((producer, number)))
+        (readiness == Readiness::Serving).then(|| hosted.shard.pending_numbers(producer))
     }
 
     /// The transaction of this producer and number is known to nobody, so its offsets will never count.

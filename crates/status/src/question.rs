@@ -34,6 +34,11 @@ pub enum Question {
     RetireAddress {
         ip: std::net::IpAddr,
     },
+    /// Begins to give the current timeline the objects of all earlier ones. The [status](crate::ObjectStore) tells the outcome.
+    ClaimStore {
+        timeline: String,
+        location: String,
+    },
     /// Go on without this broker. It is refused with a retriable error for as long as the broker serves on record.
     Gone {
         broker: i32,
@@ -106,6 +111,10 @@ pub enum Question {
 /// request it is a group's name, or empty for all groups. In the response it is a big-endian `u64`, with a bit for each
 /// partition of `__consumer_offsets` that may hold such a group and that the list does not cover.
 pub const UNLISTED_TAG: i32 = 0x5368;
+
+/// A tagged field for a transaction whose decision its coordinator has lost. In an answer to DescribeTransactions it says
+/// in words why the outcome is not known. In EndTxn it is empty, and makes the request an operator's choice of that outcome.
+pub const IN_DOUBT_TAG: i32 = 0x5364;
 
 /// See [`shoal_metadata::Refusal::DID_NOTHING`].
 pub const DID_NOTHING: &str = shoal_metadata::Refusal::DID_NOTHING;

@@ -196,6 +196,7 @@ impl<S: Socket> Scheduler<S> {
         let Some(&slot) = self.slots.get(&id) else { return };
         self.leave_tenant(slot);
         self.strangers.note_proof(self.connections[slot].socket.address());
+        self.connections[slot].sends_bare_tokens = false;
         self.connections[slot].tenant = self.tenants.join(Tenant::User(user), id);
         self.settle(now, slot);
     }
@@ -435,6 +436,13 @@ impl<S: Socket> Scheduler<S> {
         connection.allowance.forfeit(now, now - since);
         connection.state = State::Idle;
         Some(key)
+    }
+
+    /// It gives up its place in the intake, which would otherwise be its tenant's only one for so long.
+    fn throttle(&mut self, slot: usize, until: Moment) {
+        self.leave_place(slot);
+        self.connections[slot].state = State::Throttled { until };
+        self.timers.insert((until, Timer::Connection(slot)));
     }
 
     /// Takes the connection out of its queue, or cancels its timer.

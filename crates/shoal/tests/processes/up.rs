@@ -58,3 +58,34 @@ fn a_whole_cluster_comes_back_at_other_addresses() {
     let said = before.shell(&format!("{there}; echo Riga | shoal produce trips && shoal consume trips"));
     assert!(said.ends_with("Oslo\nRiga\n"), "{said}");
 }
+
+/// A new folder needs a claim, as a reboot does. The tiered topic is deleted there.
+#[test]
+fn it_claims_its_object_store_by_itself() {
+    let (folder, address) = (Folder::new(), private_address(3));
+    let up_with = |store: &str| {
+        let mut command = shoal(&format!("up --listen {address} --object-store"));
+        let mut up =
+            folder.start(store, command.arg(folder.join(store)).arg("--data-dir").arg(folder.join("data")));
+        up.prints("Connect any Kafka client");
+        up
+    };
+    let run = |words: &str| {
+        folder.start("command", &mut shoal(&format!("{words} --bootstrap {address}"))).succeeds()
+    };
+    let has_objects = |store: &str| {
+        let mut find = std::process::Command::new("find");
+        !find.arg(folder.join(store)).args(["-name", "0000*-*"]).output().unwrap().stdout.is_empty()
+    };
+    let mut first = up_with("old");
+    run("topic create trips --partitions 1 --set remote.storage.enable=true --set local.retention.ms=1000");
+    Kcat { folder: &folder, bootstrap: address.to_string(), topic: "trips" }.produce(0..10, &[]);
+    eventually("an upload", || has_objects("old"));
+    first.signal(Signal::INT);
+    first.succeeds();
+
+    std::fs::rename(folder.join("old"), folder.join("new")).unwrap();
+    let _second = up_with("new");
+    run("topic delete trips --yes");
+    eventually("the objects to go", || !has_objects("new"));
+}
