@@ -30,6 +30,8 @@ and gzip adds 18 and at least two of data. An ACL that denies writes was not tri
 - No mirror copies that pair of values. The rule goes by the values and not by the target's note, since a second standby of the same Kafka has no note.
 - A source that cannot be closed is refused, whether Kafka or Shoal, and what was closed of it is opened again. `--leave-source-open` accepts that late writes stay behind.
 
+A refused transaction still leaves its abort marker at the source. So `verify` takes markers alone for nothing that is left behind, and compares a promoted topic only up to its promotion.
+
 **What stays open.** Kafka still takes commits for a closed topic. A forgotten consumer has no new record to read there, and the promotion has waited until it had read all.
 
 ## What a mirror does not copy

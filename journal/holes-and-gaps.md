@@ -42,4 +42,7 @@ A backup gets no tombstones, since it can drop the values instead.
 - A transaction that has vanished from the source is aborted in the copy. If it had a tombstone too, that key returns, and its offset is not free. Any other free offset serves. At first the later comparison was left to
   note a flaw if none followed, but a cut could pass the gap before that. Now the flow stops before the last gap, until compaction has freed another offset. To commit such a transaction instead could serve aborted records.
 
+**What real processes found.** The later comparison could run just before the flow passed a gap. It then noted a flaw that the next write mended, and a forced promotion refused for two seconds. It now notes one only if
+the same difference is still there once the copy has caught up.
+
 **The cost.** A mirror that starts again and meets a gap reads that partition on both sides once more, and holds its keys in memory meanwhile. The other partitions of its lane wait. None of this was timed.

@@ -1,20 +1,19 @@
 # copy-of-a-forced-tier-guesses-outcomes
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** After a tiered partition has lost every disk, a mirror may give its last transactions wrong outcomes. So may a backup, if their producers write to it again.
-
-**Met:** in rare faults.
-
-**Test:** `copy-of-a-forced-tier-guesses-outcomes`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.3.0. It read the journal and the code.
 
-**How it showed.** A committed record was in the store, and its marker only on the lost disks. The source still served it, and a restored backup aborted it.
+**How it showed.** A committed record was in the store, and its marker only on the lost disks. The source still served it, and a mirror or a restored backup aborted it. An aborted one was committed by its producer's next marker.
 
 **The cause.** `Shortfall::make_up` goes on right behind the last object. The source still hides aborted records by that object's index, but a copy derives outcomes from markers. It has no offset for one of its own there.
 
-**What was fixed.** If a transaction is open in a backup and stable at the source, the backup reads its last batch as a reader of committed records. If that is served, the restore adds a commit marker.
-`backup-of-a-forced-tier-guesses-outcomes` failed before. A mirror cannot do so, since its copy must end where the source does. And a producer's next marker still ends both of its transactions.
+**The fix.** From cluster version 12, the metadata has the transactions that are open at a tier's end, with their outcomes (`tier/src/leading/unmarked.rs`). There are usually none. A leader whose log ends there appends their markers before any write.
 
-**A fix to try:** let each object's index name the transactions that are open at its end, with their outcomes, and have the leader append those markers before it takes a write. A copy that only stopped there would fail every later backup. Another way needs no new bytes in objects: the leader leaves a placeholder of many offsets there, and a copy fills it with the outcomes that the source tells a reader of committed records. Neither has been built.
+**What was weighed.** An independent check of 0.4.0 proposed to name them in each object's index. A new leader would then have to read the store before it takes a write, and it cannot tell a log that was made up from one that is only trimmed. Every
+failover of an idle tiered partition would have waited for the store. A placeholder of many offsets, for a copy to fill, would have made offsets sparse in topics without any transaction.
+
+**Older tiers.** No object is read again. The first upload at version 12 takes every producer that has a later marker in the log, since a marker for a producer with nothing open ends nothing. A log remembers the last 256 of those.
+A partition that lost its disks before that upload has no such markers. Its backup still asks a reader of committed records for the outcomes, as in 0.4.0, and its mirror cannot: compare them with `shoal mirror verify`.
+
+**The tests.** The case, `next-commit-revives-an-abort-of-a-forced-tier` and `backup-of-a-forced-tier-guesses-outcomes` failed before.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId, Sender, Version, mark};
 use shoal_metadata::{
     BadObject, Floor, Image, Record, Refusal, RefusalKind, Relation, Settings, StoreTrouble, Tier,
-    TierChange, TierEpochs, TierProposal, TierRequest, Tiers, Topic, TopicConfig, words,
+    TierChange, TierEpochs, TierProposal, TierRequest, Tiers, Topic, TopicConfig, Unmarked, words,
 };
 
 use crate::draft::{Draft, RECORDS_WORTH_A_COMMIT};
@@ -25,7 +25,7 @@ const MOST_OTHERS: usize = 10_000;
 #[derive(Default)]
 pub struct TierRequests {
     /// A proposal that is repeated is kept once, so the partitions bound this.
-    proposals: BTreeMap<PartitionId, (Sender, TierProposal, TierEpochs)>,
+    proposals: BTreeMap<PartitionId, (Sender, TierProposal, TierEpochs, Unmarked)>,
     others: Vec<(Sender, TierRequest)>,
     rest_until: Moment,
 }
@@ -33,14 +33,19 @@ pub struct TierRequests {
 impl TierRequests {
     pub fn add(&mut self, from: Sender, request: TierRequest) {
         let proposals = match request {
-            TierRequest::Move(proposals) => proposals.into_iter().map(|it| (it, [].into())).collect(),
+            TierRequest::Move(proposals) => {
+                proposals.into_iter().map(|it| (it, [].into(), Unmarked::default())).collect()
+            }
             TierRequest::MoveWithEpochs(proposals) => proposals,
             _ => return self.others.extend((self.others.len() < MOST_OTHERS).then_some((from, request))),
         };
-        for (proposal, epochs) in proposals {
-            if self.proposals.get(&proposal.partition).is_none_or(|(_, kept, _)| kept.epoch <= proposal.epoch)
+        for (proposal, epochs, unmarked) in proposals {
+            if self
+                .proposals
+                .get(&proposal.partition)
+                .is_none_or(|(_, kept, ..)| kept.epoch <= proposal.epoch)
             {
-                self.proposals.insert(proposal.partition, (from, proposal, epochs));
+                self.proposals.insert(proposal.partition, (from, proposal, epochs, unmarked));
             }
         }
     }
@@ -60,9 +65,9 @@ impl TierRequests {
             }
         }
         let taken = self.proposals.extract_if(.., |_, _| true).take(RECORDS_WORTH_A_COMMIT.get());
-        for (_, (from, proposal, epochs)) in taken {
+        for (_, (from, proposal, epochs, unmarked)) in taken {
             if may_ask(draft.image(), from) {
-                hear_proposal(draft, from, proposal, epochs);
+                hear_proposal(draft, from, proposal, epochs, unmarked);
             }
         }
         let rest =
@@ -134,7 +139,13 @@ pub fn record_tier(draft: &mut Draft, id: PartitionId, after: Tier) {
     }
 }
 
-fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal, epochs: TierEpochs) {
+fn hear_proposal(
+    draft: &mut Draft,
+    from: Sender,
+    proposal: TierProposal,
+    epochs: TierEpochs,
+    unmarked: Unmarked,
+) {
     if proposal == TierProposal::of_untiered(proposal.partition) {
         let alarm = Tiers::alarm_for_objects_of(draft.image(), proposal.partition.topic);
         return alarm.into_iter().for_each(|text| draft.raise_loss(text));
@@ -148,6 +159,7 @@ fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal, epochs
     bad_objects.retain(|bad| after.start < bad.offsets.end);
     bad_objects.truncate(BadObject::MOST);
     let known = image.tiers.bad_objects_of(id).to_vec();
+    let has_unmarked = image.tiers.unmarked(id).is_some() || !unmarked.outcomes.is_empty();
     if before.bytes < after.bytes && image.tiers.ownership.is_moving() {
         timelines::fail_claim(draft, format!("broker {} has uploaded meanwhile", from.id));
     }
@@ -158,6 +170,9 @@ fn hear_proposal(draft: &mut Draft, from: Sender, proposal: TierProposal, epochs
         && draft.image().tiers.epochs_of(id) != Some(&epochs)
     {
         push(draft, TierChange::EpochsRecorded(id, epochs));
+    }
+    if has_unmarked && before.end < after.end && draft.image().version >= Version::V12 {
+        push(draft, TierChange::UnmarkedChanged(id, unmarked));
     }
     if known != bad_objects {
         note_setting_aside(draft, id, &known, &bad_objects);

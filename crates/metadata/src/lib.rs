@@ -77,7 +77,7 @@ pub use shoal_base::Skip;
 pub use subjects::{Subjects, subject_of_config};
 pub use tiers::{
     Announced, BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierEpochs, TierProposal,
-    TierRequest, Tiers,
+    TierRequest, Tiers, Unmarked,
 };
 pub use timelines::{Ownership, Relation, StoreClaim, Timeline, TimelineId, TimelineReport};
 pub use topic::{Floor, Topic};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, TopicId, Version};
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, ProducerEpoch, TopicId, Version};
 use uuid::Uuid;
 
 use crate::{Floor, Image, Ownership, TimelineId, TimelineReport};
@@ -91,6 +91,15 @@ impl Announced {
     pub fn excludes(&self, end: Offset) -> bool {
         self.skipped.iter().any(|it| it.contains(&(end - 1)))
     }
+}
+
+/// The transactions that have records before a tier's end, and their markers behind it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unmarked {
+    /// Of the tier. They count only while it ends here.
+    pub end: Offset,
+    /// Each with whether it has committed.
+    pub outcomes: Arc<[(ProducerEpoch, bool)]>,
 }
 
 /// Offsets that only the store should have, and that it cannot give.
@@ -197,6 +206,7 @@ pub enum TierChange {
     OwnershipChanged(Ownership),
     EpochsRecorded(PartitionId, TierEpochs),
     Announced(PartitionId, Announced),
+    UnmarkedChanged(PartitionId, Unmarked),
 }
 
 impl TierChange {
@@ -205,6 +215,7 @@ impl TierChange {
             Self::OwnershipChanged(_)
             | Self::EpochsRecorded(..)
             | Self::Announced(..)
+            | Self::UnmarkedChanged(..)
             | Self::TroubleReported(_, Some(StoreTrouble::Elsewhere(_))) => Version::V12,
             Self::Branched(_)
             | Self::TroubleReported(_, Some(StoreTrouble::NotOwned | StoreTrouble::Unshared)) => Version::V11,
@@ -217,7 +228,8 @@ impl TierChange {
             Self::Moved(id, _)
             | Self::BadObjectsFound(id, _)
             | Self::EpochsRecorded(id, _)
-            | Self::Announced(id, _) => Some(id),
+            | Self::Announced(id, _)
+            | Self::UnmarkedChanged(id, _) => Some(id),
             _ => None,
         }
     }
@@ -235,8 +247,8 @@ pub enum TierRequest {
     BranchFrom(Lineage),
     /// The sender follows these in these epochs, and their starts were once on record.
     RecallStarts(Vec<(PartitionId, Floor)>),
-    /// From cluster version 12, in place of [`Self::Move`]. Each comes with the epochs of its tier.
-    MoveWithEpochs(Vec<(TierProposal, TierEpochs)>),
+    /// From cluster version 12, in place of [`Self::Move`]. Each comes with the epochs of its tier, and the markers that it lacks.
+    MoveWithEpochs(Vec<(TierProposal, TierEpochs, Unmarked)>),
     /// From cluster version 12: the sender leads these in these epochs, and wants to upload up to these offsets.
     Announce(Vec<(PartitionId, LeaderEpoch, Offset)>),
     /// From cluster version 12.
@@ -271,6 +283,8 @@ pub struct Tiers {
     pub ownership: Arc<Ownership>,
     epochs: OrdMap<PartitionId, TierEpochs>,
     announced: OrdMap<PartitionId, Announced>,
+    /// None is empty.
+    unmarked: OrdMap<PartitionId, Unmarked>,
 }
 
 impl Tiers {
@@ -287,6 +301,11 @@ impl Tiers {
 
     pub fn announced(&self, id: PartitionId) -> Announced {
         self.announced.get(&id).cloned().unwrap_or_default()
+    }
+
+    /// `None` if no marker is known to lie behind the tier's end.
+    pub fn unmarked(&self, id: PartitionId) -> Option<&Unmarked> {
+        self.unmarked.get(&id).filter(|it| self.get(id).is_some_and(|tier| tier.end == it.end))
     }
 
     pub fn of_topic(&self, topic: TopicId) -> impl Iterator<Item = (PartitionId, Tier)> {
@@ -320,6 +339,8 @@ impl Tiers {
             TierChange::OwnershipChanged(ownership) => self.ownership = ownership.into(),
             TierChange::EpochsRecorded(id, epochs) => _ = self.epochs.insert(id, epochs),
             TierChange::Announced(id, announced) => _ = self.announced.insert(id, announced),
+            TierChange::UnmarkedChanged(id, it) if it.outcomes.is_empty() => _ = self.unmarked.remove(&id),
+            TierChange::UnmarkedChanged(id, it) => _ = self.unmarked.insert(id, it),
             TierChange::Emptying(uuid, true) => _ = self.deleted_topics.insert(uuid),
             TierChange::Emptying(uuid, false) => _ = self.deleted_topics.remove(&uuid),
         }
@@ -331,6 +352,7 @@ impl Tiers {
             self.bad_objects.remove(&id);
             self.epochs.remove(&id);
             self.announced.remove(&id);
+            self.unmarked.remove(&id);
         }
     }
 
@@ -348,5 +370,6 @@ impl Tiers {
             .chain(ownership.map(TierChange::OwnershipChanged))
             .chain(self.epochs.iter().map(|(&id, it)| TierChange::EpochsRecorded(id, it.clone())))
             .chain(self.announced.iter().map(|(&id, it)| TierChange::Announced(id, it.clone())))
+            .chain(self.unmarked.iter().map(|(&id, it)| TierChange::UnmarkedChanged(id, it.clone())))
     }
 }

@@ -40,7 +40,9 @@ impl Role {
         let epoch = partition.epoch;
         match partition.leader {
             Some(leader) if leader == cx.me.id => {
-                Self::Leader(Box::new(Leader::new(cx, id, epoch, committed_within)))
+                let mut leader = Leader::new(cx, id, epoch, committed_within);
+                leader.restore_markers(cx);
+                Self::Leader(Box::new(leader))
             }
             Some(leader) => Self::Follower(Box::new(Follower::new(cx, id, epoch, leader))),
             None => {

@@ -215,10 +215,10 @@ def restore_compacts_held_input(cluster):
 def restore_brings_back_access(cluster):
     """M5. Users with their passwords, ACLs, quotas, settings and a commit."""
     store = cluster.folder / "backups"
-    copy = lambda second: (
-        do(cluster, f"backup --to {store}"),
-        do(second, f"restore --consumers-restarted --from {store}"),
-    )  # noqa: E731
+
+    def copy(second):
+        do(cluster, f"backup --to {store}"), do(second, f"restore --consumers-restarted --from {store}")
+
     return access_follows(cluster, copy, ["user list", "acl list", "quota list", "settings"])
 
 

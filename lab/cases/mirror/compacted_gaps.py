@@ -58,15 +58,14 @@ def overtaken_mirror_must_be_made_again(cluster):
 def overtaken_mirror_of_kafka_deletes_its_keys(cluster):
     """M9. Likewise, from Kafka."""
     eager = {"cleanup.policy": "compact", "segment.ms": "500", "delete.retention.ms": "1000"}
-    start_kafka(cluster).create_topics([NewTopic("t", 1, 1, config=eager | {"min.cleanable.dirty.ratio": "0"})])[
-        "t"
-    ].result()
+    admin = start_kafka(cluster)
+    admin.create_topics([NewTopic("t", 1, 1, config=eager | {"min.cleanable.dirty.ratio": "0"})])["t"].result()
     return unless_deleted_keys_go(cluster, KAFKA["bootstrap.servers"], KAFKA, lambda: (cluster.grow(1), cluster)[1])
 
 
 @case
 def running_mirror_misses_a_tombstone_in_silence(cluster):
-    """M9. The mirror is paused while a tombstone comes and goes. The status and the forced promotion must tell if the key stays."""
+    """M9. The mirror is paused while a tombstone comes and goes. The key must go, and nothing may tell of a flaw."""
     cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}"), put_lines(cluster, "t", ["order"])
     running = mirror(addresses(cluster), second := second_cluster(cluster))
     assert until(30, lambda: second.read("t")), "nothing is copied"
@@ -79,7 +78,8 @@ def running_mirror_misses_a_tombstone_in_silence(cluster):
     is_told = bool(until(30, lambda: "TROUBLE" in second.cli("mirror status").stdout))
     cluster.end(1, 2, 3)
     found = is_told, force(second).returncode != 0, b"order" in last_values(second, "t")
-    return len(set(found)) > 1 and f"that the status tells, the promotion tells, and the key is left are {found}"
+    log = (second.folder / "mirror.log").read_text().split("\n")
+    return any(found) and f"that the status tells, the promotion tells, and the key is left are {found}: {log}"
 
 
 @case(ci=True)
@@ -181,7 +181,9 @@ def orphan_loses_its_doubt_of_a_gap(cluster):
     for _ in range(4):
         time.sleep(1), put_lines(cluster, "c", ["other"])
     sh("nft delete table ip far2")
-    until(15, lambda: "opened" in second.read("t"))
+    assert until(
+        40, lambda: any("bob" in second.cli(f"consume {it} --uncommitted --json").stdout for it in ("c", "c~stage"))
+    ), "c is not copied"
     assert keys(cluster, "c").count("alice") == 1, "nothing is compacted"
     if FAULT:
         assert not (done := cluster.cli("topic delete c --yes")).returncode, said(done)

@@ -281,7 +281,7 @@ def mirrored_producer_ids_collide(cluster):
     return {it >> 32 for it in ids[0]} & {it >> 32 for it in ids[1]} and f"both clusters draw from the same ids: {ids}"
 
 
-@case(fails=r"the promoted topic has only \['later'\]")
+@case(ci=True)
 def copy_of_a_forced_tier_guesses_outcomes(cluster):
     """M1. A partition that has lost a marker is mirrored, and promoted."""
     lose_a_marker(cluster)

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use shoal_cuts::{Copy, Place, Writer};
 use shoal_metadata::{CutScope, Purpose};
 use shoal_status::MirroredTopic;
@@ -31,7 +31,7 @@ use crate::ends::{Key, Name, Sink};
 use crate::flow::{Flow, LASTING, Progress};
 use crate::mirror::Mirror;
 use crate::plan::Plan;
-use crate::verify::audit;
+use crate::verify::{Audit, audit};
 
 /// A rival takes over after five times as long.
 const BETWEEN_BEATS: Duration = Duration::from_secs(2);
@@ -182,8 +182,13 @@ impl Session {
         self.unaudited.borrow_mut().extend(self.flow.take_doubts());
         self.unaudited.borrow_mut().retain(|key| self.key_of(place_of(key)).as_ref() == Some(key));
         let keys = Vec::from_iter(self.unaudited.borrow().iter().cloned());
-        let flaws = audit(&self.source, &self.target, &keys).await?;
-        self.unaudited.borrow_mut().retain(|key| keys.binary_search(key).is_err());
+        let Audit { flaws, postponed } = audit(&self.source, &self.target, &keys).await?;
+        self.unaudited.borrow_mut().retain(|key| keys.binary_search(key).is_err() || postponed.contains(key));
+        ensure!(
+            postponed.is_empty() || !flaws.is_empty(),
+            "the copy of {} is behind, and cannot be compared yet",
+            postponed[0]
+        );
         Ok(flaws.into_values().collect())
     }
 

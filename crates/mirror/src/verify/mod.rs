@@ -7,18 +7,20 @@ mod reader;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
+use shoal_base::Offset;
 use tokio::time::{Instant, sleep};
 
 use self::partition::{Compared, Rules};
 pub(crate) use self::reader::{Reader, Side};
 use crate::cluster::Cluster;
 use crate::commits::Groups;
-use crate::ends::Key;
+use crate::ends::{Key, Outcome};
 use crate::mirror::Mirror;
 use crate::plan::Plan;
 
@@ -52,9 +54,11 @@ impl Mirror {
         let is_promoted = |key: &Key| plan.copies[&key.topic.text].1.mirror.is_promoted;
         let (promoted, mirrored): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(is_promoted);
         let of_bounds = [self.await_bounds(&mirrored).await?, self.left_behind(&promoted).await?].concat();
+        let promoted_at =
+            BTreeMap::from_iter(promoted.iter().zip(self.target.ends_at_promotion(&promoted).await?));
         let rules = |key: &Key| Rules {
             is_compacted: plan.copies[&key.topic.text].0.is_compacted(),
-            is_promoted: is_promoted(key),
+            promoted_at: promoted_at.get(key).copied(),
         };
         let (records, of_records) = compare(&self.source, &self.target, &keys, rules).await?;
         let (commits, of_commits) = self.compare_commits(&plan, &groups).await?;
@@ -103,11 +107,13 @@ impl Mirror {
     pub(crate) async fn left_behind(&self, keys: &[Key]) -> Result<Vec<String>> {
         let ends = self.target.ends_at_promotion(keys).await?.into_iter().zip(self.source.ends(keys).await?);
         let longer = keys.iter().zip(ends).filter(|(_, (ours, theirs))| ours < theirs);
-        Ok(longer
-            .map(|(key, (ours, theirs))| {
-                format!("{key} was promoted at offset {ours}, and the source ends at {theirs}")
-            })
-            .collect())
+        let tell = async |(key, (ours, theirs)): (&Key, (Offset, Offset))| {
+            let has_records = has_records(&self.source, key, ours..theirs).await;
+            let has_records = has_records.map_err(|words| anyhow::anyhow!("cannot read {key}: {words}"))?;
+            Ok(has_records
+                .then(|| format!("{key} was promoted at offset {ours}, and the source ends at {theirs}")))
+        };
+        crate::at_once(longer, tell).await.into_iter().filter_map(Result::transpose).collect()
     }
 
     /// Gives those that no running mirror takes.
@@ -172,6 +178,15 @@ impl Mirror {
     }
 }
 
+/// Whether any of these offsets has, or may have had, another batch than a marker. A closed source still takes those.
+async fn has_records(side: &Arc<Cluster>, key: &Key, offsets: Range<Offset>) -> Outcome<bool> {
+    let (mut reader, mut markers) = (Reader::new(side.clone(), key.clone(), offsets.clone(), false), 0);
+    while reader.peek().await?.is_some() && reader.take().is_some_and(|it| it.header().is_control()) {
+        markers += 1;
+    }
+    Ok(markers < offsets.end - offsets.start)
+}
+
 /// As far as both sides reach. Gives the number of records, and the first difference of each partition that has any.
 async fn compare(
     source: &Arc<Cluster>,
@@ -197,19 +212,50 @@ async fn compare(
     Ok((count, differences))
 }
 
+#[derive(Default)]
+pub(crate) struct Audit {
+    pub flaws: BTreeMap<Key, String>,
+    /// Their copies differ, and are behind.
+    pub postponed: Vec<Key>,
+}
+
 /// Compares mirrored partitions that compaction may have overtaken, since nothing else shows a tombstone that was missed.
 /// The target remembers each flaw, for the day when the source is gone.
-pub(crate) async fn audit(
-    source: &Arc<Cluster>,
-    target: &Arc<Cluster>,
-    keys: &[Key],
-) -> Result<BTreeMap<Key, String>> {
+pub(crate) async fn audit(source: &Arc<Cluster>, target: &Arc<Cluster>, keys: &[Key]) -> Result<Audit> {
     if keys.is_empty() {
-        return Ok(BTreeMap::new());
+        return Ok(Audit::default());
     }
-    let (_, mut flaws) =
-        compare(source, target, keys, |_| Rules { is_compacted: true, is_promoted: false }).await?;
-    target.note_flaws(keys, &flaws).await?;
+    let rules = |_: &Key| Rules { is_compacted: true, promoted_at: None };
+    let (_, first) = compare(source, target, keys, rules).await?;
+    // A copy that has yet to pass a gap still has the keys that it will delete there. A flaw outlasts that.
+    let caught_up = await_stable_ends(source, target, first.keys().cloned().collect()).await?;
+    let mut flaws = if caught_up.is_empty() {
+        BTreeMap::new()
+    } else {
+        compare(source, target, &caught_up, rules).await?.1
+    };
+    let is_open = |key: &&Key| !caught_up.contains(key) || flaws.get(key).is_some_and(|it| *it != first[key]);
+    let postponed = Vec::from_iter(first.keys().filter(is_open).cloned());
+    flaws.retain(|key, _| !postponed.contains(key));
+    let judged = Vec::from_iter(keys.iter().filter(|key| !postponed.contains(key)).cloned());
+    target.note_flaws(&judged, &flaws).await?;
     flaws.values_mut().for_each(|flaw| *flaw += ": delete the copy, and mirror the topic again");
-    Ok(flaws)
+    Ok(Audit { flaws, postponed })
+}
+
+/// Gives the partitions whose copies soon reach the last stable offsets that the source has now.
+async fn await_stable_ends(source: &Cluster, target: &Cluster, keys: Vec<Key>) -> Result<Vec<Key>> {
+    if keys.is_empty() {
+        return Ok(keys);
+    }
+    let (wanted, give_up) = (source.last_stable_offsets(&keys).await?, Instant::now() + PATIENCE);
+    loop {
+        let ends = target.last_stable_offsets(&keys).await?.into_iter().zip(&wanted);
+        let reached = keys.iter().zip(ends).filter(|(_, (ours, theirs))| ours >= theirs);
+        let reached = Vec::from_iter(reached.map(|(key, _)| key.clone()));
+        if reached.len() == keys.len() || give_up <= Instant::now() {
+            return Ok(reached);
+        }
+        sleep(BETWEEN_LOOKS).await;
+    }
 }

@@ -24,8 +24,8 @@ const MOST_READINGS: usize = 20;
 #[derive(Clone, Copy)]
 pub struct Rules {
     pub is_compacted: bool,
-    /// Its own retention is at work.
-    pub is_promoted: bool,
+    /// Its own retention is at work, and its records from this offset on are its own.
+    pub promoted_at: Option<Offset>,
 }
 
 #[derive(Default)]
@@ -62,15 +62,15 @@ pub async fn compare(
     [theirs, ours]: [Extent; 2],
     rules: Rules,
 ) -> Outcome<Compared> {
-    if !rules.is_promoted && (ours.start > theirs.start || ours.end > theirs.end) {
+    if rules.promoted_at.is_none() && (ours.start > theirs.start || ours.end > theirs.end) {
         let words = format!(
             "the copy has offsets {} to {}, and the source {} to {}",
             ours.start, ours.end, theirs.start, theirs.end
         );
         return Ok(Compared { records: 0, difference: Some(words) });
     }
-    let new_pass = |end, only_committed| {
-        let offsets = theirs.start.max(ours.start)..end;
+    let new_pass = |end: Offset, only_committed| {
+        let offsets = theirs.start.max(ours.start)..end.min(rules.promoted_at.unwrap_or(end));
         let readers =
             sides.clone().map(|side| Reader::new(side, key.clone(), offsets.clone(), only_committed));
         let is_compacted = rules.is_compacted;

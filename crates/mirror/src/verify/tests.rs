@@ -125,7 +125,7 @@ async fn difference(seed: u64, tombstones: f64, is_lost: bool) -> Option<String>
     let sides = [0, 1].map(|side| Arc::new(View(world.clone(), side)));
     let mut keys = Name { text: "stock".into(), source_id: Uuid::nil(), copy_id: Uuid::nil() }.keys(1);
     let extents = [(); 2].map(|()| Extent { start: 0, stable: FIRST_END..FIRST_END, end: FIRST_END });
-    let rules = Rules { is_compacted: true, is_promoted: false };
+    let rules = Rules { is_compacted: true, promoted_at: None };
     compare(sides, keys.next().unwrap(), extents, rules).await.unwrap().difference
 }
 

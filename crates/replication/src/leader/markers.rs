@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use shoal_base::{BrokerId, Marker, NewBatch, Offset};
+use shoal_metadata::{Topic, Unmarked};
 use shoal_records::marker_batch;
 use shoal_storage::{SequenceCheck, SharedTransactions};
 
@@ -69,6 +70,28 @@ impl Leader {
             cx.disk.store.stop_sparing(self.id, marker.producer.id);
         }
         outcome
+    }
+
+    /// A log that goes on behind its tier has lost the markers of the tier's last transactions. They are its first batches, and an
+    /// earlier leader may have written some. A log that has lost nothing has at least as many batches there.
+    pub fn restore_markers(&mut self, cx: &mut Context) {
+        let Some(Unmarked { end, outcomes }) = cx.image.tiers.unmarked(self.id).cloned() else { return };
+        // A mirror copies them again. And a transaction that is open here may be a later one.
+        let is_mirrored = cx.image.topic(self.id.topic).is_some_and(Topic::is_mirrored);
+        if is_mirrored || !cx.log(self.id).transactions().open().is_empty() {
+            return;
+        }
+        for (&(producer, commits), offset) in outcomes.iter().zip(end..) {
+            if offset == cx.log(self.id).end() {
+                let marker = Marker { producer, number: 0, commits, coordinator_epoch: -1 };
+                self.push(
+                    cx,
+                    marker_batch(marker, cx.disk.store.timekeeper().time(cx.now).unix_ms),
+                    offset,
+                    None,
+                );
+            }
+        }
     }
 
     /// It waits as a retry of the log's last batch would.

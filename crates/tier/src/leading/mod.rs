@@ -4,6 +4,7 @@ mod expiry;
 mod gap;
 mod scrub;
 mod survey;
+mod unmarked;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,7 +15,9 @@ use shoal_base::{
     ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Threshold, Version, earliest,
     threshold,
 };
-use shoal_metadata::{Announced, BadObject, Image, Tier, TierEpochs, TierProposal, TierRequest, Topic};
+use shoal_metadata::{
+    Announced, BadObject, Image, Tier, TierEpochs, TierProposal, TierRequest, Topic, Unmarked,
+};
 use shoal_storage::{History, Log, Store};
 
 use self::expiry::Expiry;
@@ -49,6 +52,8 @@ pub struct Led {
     announced: Announced,
     /// What has been checked or decided. It is never behind `recorded`.
     pub wanted: Tier,
+    /// Of the last upload that has counted, or of the tier as it was on record.
+    unmarked: Unmarked,
     pub bad_objects: Vec<BadObject>,
     clock: Clock,
     retention: Retention,
@@ -227,6 +232,7 @@ impl Leading {
                 recorded,
                 announced: Announced::default(),
                 wanted: recorded,
+                unmarked: image.tiers.unmarked(id).cloned().unwrap_or_default(),
                 bad_objects: reported.iter().filter(|it| it.set_aside_from().is_none()).cloned().collect(),
                 clock,
                 retention,
@@ -479,7 +485,11 @@ impl Leading {
                 && !(has_epochs && lacks_epochs(image, partition));
             if !is_shown {
                 let (epoch, tier, bad_objects) = (led.epoch, led.wanted, led.to_report());
-                proposals.push((TierProposal { partition, epoch, tier, bad_objects }, epochs));
+                proposals.push((
+                    TierProposal { partition, epoch, tier, bad_objects },
+                    epochs,
+                    led.unmarked.clone(),
+                ));
             }
             !is_shown
         });

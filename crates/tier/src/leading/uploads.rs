@@ -13,10 +13,10 @@ use shoal_base::{
     Batches, ClusterTime, LeaderEpoch, Moment, Now, Offset, PartitionId, Skip, Threshold, Version, mark,
     threshold,
 };
-use shoal_metadata::{Image, Tier, TimelineId, TopicConfig};
+use shoal_metadata::{Image, Tier, TimelineId, TopicConfig, Unmarked};
 use shoal_storage::{History, Log, Lookup, Pick, Query, Reader, Store, Vintage};
 
-use super::Led;
+use super::{Led, unmarked};
 use crate::job::Work;
 use crate::lanes::{Lane, Lanes};
 use crate::name::Name;
@@ -43,7 +43,7 @@ pub struct Progress {
     /// How much there must be for an object, or how long it must have waited. `None` if nothing is to be uploaded.
     limits: Option<(u64, Duration)>,
     /// In order, each with its job's number and whether it has been checked.
-    sent: VecDeque<(u64, Name, bool)>,
+    sent: VecDeque<(u64, Name, bool, Unmarked)>,
     /// When the records behind those were first seen.
     waiting_since: Option<Moment>,
     /// It is queued, or being gathered.
@@ -134,7 +134,7 @@ impl Led {
 
     /// The tier as it will be once all that has been sent is checked.
     fn after_uploads(&self) -> Tier {
-        self.uploads.sent.back().map_or(self.wanted, |(_, name, _)| self.wanted.merged(tier_up_to(name)))
+        self.uploads.sent.back().map_or(self.wanted, |(_, name, ..)| self.wanted.merged(tier_up_to(name)))
     }
 }
 
@@ -309,6 +309,8 @@ impl Uploads {
             rewrite: None,
             timeline: TimelineId::LEGACY,
         };
+        let before = led.uploads.sent.back().map_or(&led.unmarked, |it| &it.3);
+        let unmarked = unmarked::after_upload(before, base..end, &gathered.pieces, log);
         let aborted = log.aborted_within(base..end).copied().collect();
         let history = log.history_for(None);
         let past = (image.version < Version::V12).then(|| history.leading_up_to(end, REIGNS_TOLD));
@@ -319,7 +321,7 @@ impl Uploads {
         let number = lanes.begin(now.at, Lane::Uploads, &led.folder, Work::Upload(upload.into()));
         self.under_way.insert(number, (id, bytes));
         mark!("tier: an upload is sent behind another", if !led.uploads.sent.is_empty());
-        led.uploads.sent.push_back((number, name, false));
+        led.uploads.sent.push_back((number, name, false, unmarked));
         led.uploads.waiting_since = None;
         let is_backlog =
             || log.first_younger_by(led.retention.segment_age, end).is_some_and(|it| it <= log.last_stable());
@@ -355,9 +357,10 @@ impl Uploads {
         }
         led.uploads.sent[at].2 = true;
         let mut bytes = 0;
-        while let Some((_, name, _)) = led.uploads.sent.pop_front_if(|it| it.2) {
+        while let Some((_, name, _, unmarked)) = led.uploads.sent.pop_front_if(|it| it.2) {
             assert!(name.base <= led.wanted.end, "each upload begins where the last has ended");
             led.extend(log, tier_up_to(&name));
+            led.unmarked = unmarked;
             bytes += name.bytes;
         }
         (id, bytes)
