@@ -9,6 +9,8 @@
 //! 7. Record the cut. The stages may now be drained by its bounds.
 //! 8. Write the commits, and mark the cut as done. Its time now counts, and the starts [may be raised](Writer::due_starts).
 //!
+//! A topic that the source deletes meanwhile is [left out](Writer::handle_deletions), and the cut goes on.
+//!
 //! So all that was written before a commit, a deletion or a compaction was read lies before the ends, and is covered.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -144,7 +146,11 @@ pub(crate) struct Attempt {
     ends: BTreeMap<Place, End>,
     /// The first of each partition.
     gaps: Offsets,
-    pub is_void: bool,
+    /// The topics of which a partition has been attached anew, or whose copy has been replaced.
+    pub restarted: BTreeSet<Uuid>,
+    /// Those that the source has deleted since the survey.
+    deleted: BTreeSet<Uuid>,
+    is_void: bool,
     awaited: Option<Awaited>,
     /// Once it is ready to be recorded.
     parts: Vec<CutPart>,
@@ -159,6 +165,21 @@ impl Attempt {
 
     pub fn handle_gap(&mut self, place: Place, offset: Offset) {
         self.gaps.entry(place).and_modify(|first| *first = offset.min(*first)).or_insert(offset);
+    }
+
+    /// No other topic's bounds rest on a deleted one, and the standby repeats nothing of its deletion. Gives whether there was any.
+    fn leave_out_deleted(&mut self, outline: &Outline) -> bool {
+        let gone = BTreeSet::from_iter(
+            self.outline.extract_if(.., |it, _| !outline.contains_key(it)).map(|it| it.0),
+        );
+        mark!("cuts: a topic is deleted amid a cut", if !gone.is_empty());
+        // A standby's copy may be deleted though its own source has the topic still.
+        self.is_void |= gone.iter().any(|topic| self.survey.upstream.parts.contains_key(topic));
+        self.allowance.retain(|topic, _| !gone.contains(topic));
+        self.surveyed.retain(|place| !gone.contains(&place.topic));
+        self.ends.retain(|place, _| !gone.contains(&place.topic));
+        self.deleted.extend(&gone);
+        !gone.is_empty()
     }
 
     fn unread(&self) -> Vec<Place> {
@@ -239,6 +260,8 @@ impl Writer {
             committing: BTreeSet::new(),
             ends: BTreeMap::new(),
             gaps: Offsets::new(),
+            restarted: BTreeSet::new(),
+            deleted: BTreeSet::new(),
             is_void: false,
             awaited: None,
             parts: Vec::new(),
@@ -274,6 +297,12 @@ impl Writer {
         let mut attempt = self.attempt.take().expect("a cut has been begun");
         attempt.phase = self.advance(&mut attempt, answer);
         self.attempt = Some(attempt);
+    }
+
+    /// For when a step has failed, or the copies are long awaited. The list must be newer than the cut's last.
+    /// Gives whether the source has deleted any of the cut's topics, so that the step is worth another try.
+    pub fn handle_deletions(&mut self, outline: &Outline) -> bool {
+        self.attempt.as_mut().is_some_and(|attempt| attempt.leave_out_deleted(outline))
     }
 
     /// What the cut under way has last waited for.
@@ -323,15 +352,14 @@ impl Writer {
             }
             (Phase::Listing, Answer::Outline(outline)) => {
                 let outline = self.without_promoted(outline);
-                // Its commits may have been read without it, and its name may be another topic's.
-                if attempt.outline.iter().any(|(topic, partitions)| outline.get(topic) < Some(partitions)) {
-                    mark!("cuts: a topic is deleted amid a cut");
-                    return Phase::Void;
-                }
+                attempt.leave_out_deleted(&outline);
+                let has_shrunk =
+                    attempt.outline.iter().any(|(topic, partitions)| outline[topic] < *partitions);
                 attempt.outline = outline;
                 let new = attempt.unread();
-                // The survey's list was out of date, and markers of this partition have passed unseen.
-                attempt.is_void |= new.iter().any(|&place| attempt.had_copy(place));
+                // One of the lists was out of date, and markers of a partition may have passed unseen.
+                attempt.is_void |= has_shrunk
+                    || new.iter().any(|&it| attempt.had_copy(it) || attempt.deleted.contains(&it.topic));
                 if new.is_empty() { Phase::Waiting } else { Phase::NewProducers }
             }
             // A hidden producer may have had nothing open but in a new partition.
@@ -372,13 +400,13 @@ impl Writer {
             .any(|(place, &gap)| attempt.ends.get(place).is_some_and(|it| gap < it.offset));
         let behind = behind.or_else(orphan);
         attempt.awaited = behind.map(Awaited::Copy);
-        // What was made of the missing records, or what has replaced them, may lie beyond the ends.
-        if attempt.is_void || has_gap && behind.is_none() {
+        if behind.is_some() && !attempt.is_void {
+            return Phase::Waiting;
+        }
+        // What was made of missing records, or what has replaced them, may lie beyond the ends.
+        if attempt.is_void || has_gap || attempt.restarted.iter().any(|it| attempt.outline.contains_key(it)) {
             mark!("cuts: a gap voids a cut", if has_gap);
             return Phase::Void;
-        }
-        if behind.is_some() {
-            return Phase::Waiting;
         }
         attempt.rounds.judge(&attempt.committing);
         attempt.awaited = attempt.rounds.unbounded_producer().map(Awaited::Producer);

@@ -132,9 +132,7 @@ impl Writer {
             self.topics.insert(source, topic);
         }
         self.promoted = promoted;
-        if !before.is_empty() {
-            self.void_attempt();
-        }
+        self.attempt.iter_mut().for_each(|attempt| attempt.restarted.extend(before.keys()));
     }
 
     /// The target has been asked where the partition ends, and its next piece begins there.
@@ -143,8 +141,8 @@ impl Writer {
         log.open.clear();
         log.is_held = false;
         // The source may have lost records, and given their offsets to others.
-        if log.tails.replace(tails).is_some() {
-            self.void_attempt();
+        if log.tails.replace(tails).is_some_and(|before| before.end().max(tails.end()) > 0) {
+            self.attempt.iter_mut().for_each(|attempt| _ = attempt.restarted.insert(place.topic));
         }
     }
 
@@ -243,10 +241,6 @@ impl Writer {
     /// The partitions for which no cut can be taken, since the target has not been asked where they end.
     pub fn unattached(&self) -> impl Iterator<Item = Place> {
         self.logs().filter(|(_, log)| log.tails.is_none()).map(|(place, _)| place)
-    }
-
-    fn void_attempt(&mut self) {
-        self.attempt.iter_mut().for_each(|attempt| attempt.is_void = true);
     }
 
     fn logs(&self) -> impl Iterator<Item = (Place, &Log)> {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::intake::place_of;
 use super::{BETWEEN_PLANS, Session};
 use crate::catalog::Topic;
-use crate::cluster::Coordinators;
+use crate::cluster::{Arrived, Coordinators};
 use crate::commits::{self, Groups, ends_of};
 use crate::ends::{Key, Outcome, Sink};
 use crate::flow::PATIENCE;
@@ -38,86 +38,116 @@ pub(crate) struct Cutting {
     pub groups: Groups,
 }
 
+struct Attempt {
+    began: Instant,
+    /// When the source's topics were last listed.
+    listed: Instant,
+    arrived: Arrived,
+    /// Of the plan that has copied its configs.
+    serial: u64,
+    /// The source's, as they were last read.
+    ends: BTreeMap<Place, Offset>,
+}
+
 impl Session {
     /// One attempt. It gives `false` if that was void.
     pub(crate) async fn take_cut(&self, cutting: &mut Cutting) -> Result<bool> {
-        let (source, target, began) = (&*self.source, &*self.target, Instant::now());
-        let arrived = target.arrivals().await;
+        let (began, arrived) = (Instant::now(), self.target.arrivals().await);
+        let mut attempt = Attempt { began, listed: began, arrived, serial: 0, ends: BTreeMap::new() };
         self.intake.writer().begin_cut(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
-        let (mut serial, mut ends) = (0, BTreeMap::new());
         loop {
             let step = self.intake.writer().step();
-            let answer = match step {
-                Step::CopyConfigs => {
-                    // It comes before the commits, so that those are at least as new as its cut.
-                    let upstream = source.upstream(&self.selection).await?;
-                    let plan = self.plan().await?;
-                    plan.preview.refuse_obstacles()?;
-                    serial = plan.stamp.serial;
-                    let compacted =
-                        plan.copies.values().filter_map(|(it, _)| Some((it.id, compaction_of(it)?)));
-                    Answer::Survey(Survey {
-                        outline: plan.outline.0.clone(),
-                        compacted: compacted.collect(),
-                        upstream,
-                    })
-                }
-                Step::ReadCommits => {
-                    cutting.groups = source.groups().await?;
-                    Answer::Done
-                }
-                Step::ReadStarts(places) => {
-                    let starts = self.read_edges(&places, Edge::Start).await?;
-                    Answer::Starts(starts.into_iter().map(|(place, start)| (place, start.offset)).collect())
-                }
-                Step::ReadEnds(places) => {
-                    let read = self.read_edges(&places, Edge::End).await?;
-                    ends.extend(read.iter().map(|(&place, end)| (place, end.offset)));
-                    Answer::Ends(read)
-                }
-                Step::AskCoordinators(places) => {
-                    let keys = self.keys_of(&places)?;
-                    let (upstream, committing) = tokio::try_join!(
-                        source.upstream(&self.selection),
-                        source.committing(&keys, &mut cutting.coordinators)
-                    )?;
-                    Answer::Committing(committing, upstream)
-                }
-                Step::ListPartitions => {
-                    let outline = source.outline(&self.selection).await?;
-                    if !self.outline.borrow().has_all_of(&outline) {
-                        self.plan().await?.preview.refuse_obstacles()?;
-                    }
-                    Answer::Outline(outline.0)
-                }
-                Step::LookAtCopies => {
-                    let awaited = self.intake.writer().awaited();
-                    if let Some(Awaited::Copy(place)) = awaited {
-                        self.keys_of(&[place])?;
-                    }
-                    if awaited.is_some() {
-                        sleep((began.elapsed() / 10).clamp(PAUSES[0], PAUSES[1])).await;
-                    }
-                    Answer::Joined(self.flow.joined().map(|(key, epoch)| (place_of(&key), epoch)).collect())
-                }
-                Step::RecordCut(cut) => target.record_cut(&cut, serial).await.map(|()| Answer::Done)?,
-                Step::WriteCommits(cut, places) => {
-                    self.intake.has_more.notify_one();
-                    let (keys, listed) = (self.keys_of(&places)?, &cutting.groups);
-                    // A commit beyond the end would skip what is written after the promotion.
-                    let end_of =
-                        |place| if self.purpose == Purpose::Promotion { ends[place] } else { Offset::MAX };
-                    let wanted =
-                        commits::wanted(listed, &Groups::new(), &ends_of(&keys, places.iter().map(end_of)));
-                    let gone = async |present: &Groups| source.deleted_commits(listed, present, &keys).await;
-                    target.write_commits(cut, &wanted, &keys, gone).await.map(|()| Answer::Done)?
-                }
-                Step::FinishCut(cut) => target.finish_cut(cut, &arrived).await.map(|()| Answer::Done)?,
+            let is_read = match step {
                 Step::Done { .. } => return Ok(true),
                 Step::BeginAgain => return Ok(false),
+                Step::ReadStarts(_) | Step::ReadEnds(_) | Step::AskCoordinators(_) => true,
+                _ => false,
             };
-            self.intake.writer().handle(answer);
+            match self.take_step(step, &mut attempt, cutting).await {
+                Ok(answer) => self.intake.writer().handle(answer),
+                Err(_) if is_read && self.leave_out_deleted().await? => {}
+                Err(error) => return Err(error),
+            }
         }
+    }
+
+    async fn take_step(&self, step: Step, attempt: &mut Attempt, cutting: &mut Cutting) -> Result<Answer> {
+        let (source, target) = (&*self.source, &*self.target);
+        Ok(match step {
+            Step::CopyConfigs => {
+                // It comes before the commits, so that those are at least as new as its cut.
+                let upstream = source.upstream(&self.selection).await?;
+                let plan = self.plan().await?;
+                plan.preview.refuse_obstacles()?;
+                attempt.serial = plan.stamp.serial;
+                let compacted = plan.copies.values().filter_map(|(it, _)| Some((it.id, compaction_of(it)?)));
+                Answer::Survey(Survey {
+                    outline: plan.outline.0.clone(),
+                    compacted: compacted.collect(),
+                    upstream,
+                })
+            }
+            Step::ReadCommits => {
+                cutting.groups = source.groups().await?;
+                Answer::Done
+            }
+            Step::ReadStarts(places) => {
+                let starts = self.read_edges(&places, Edge::Start).await?;
+                Answer::Starts(starts.into_iter().map(|(place, start)| (place, start.offset)).collect())
+            }
+            Step::ReadEnds(places) => {
+                let ends = self.read_edges(&places, Edge::End).await?;
+                attempt.ends.extend(ends.iter().map(|(&place, end)| (place, end.offset)));
+                Answer::Ends(ends)
+            }
+            Step::AskCoordinators(places) => {
+                let keys = self.keys_of(&places)?;
+                let (upstream, committing) = tokio::try_join!(
+                    source.upstream(&self.selection),
+                    source.committing(&keys, &mut cutting.coordinators)
+                )?;
+                Answer::Committing(committing, upstream)
+            }
+            Step::ListPartitions => {
+                let outline = source.outline(&self.selection).await?;
+                if !self.outline.borrow().has_all_of(&outline) {
+                    self.plan().await?.preview.refuse_obstacles()?;
+                }
+                attempt.listed = Instant::now();
+                Answer::Outline(outline.0)
+            }
+            Step::LookAtCopies => {
+                if self.intake.writer().awaited().is_some() {
+                    sleep((attempt.began.elapsed() / 10).clamp(PAUSES[0], PAUSES[1])).await;
+                }
+                if attempt.listed.elapsed() > (attempt.began.elapsed() / 4).clamp(PAUSES[1], BETWEEN_PLANS) {
+                    _ = self.leave_out_deleted().await;
+                    attempt.listed = Instant::now();
+                }
+                Answer::Joined(self.flow.joined().map(|(key, epoch)| (place_of(&key), epoch)).collect())
+            }
+            Step::RecordCut(cut) => target.record_cut(&cut, attempt.serial).await.map(|()| Answer::Done)?,
+            Step::WriteCommits(cut, places) => {
+                self.intake.has_more.notify_one();
+                // A commit beyond the end would skip what is written after the promotion.
+                let end_of =
+                    |it| if self.purpose == Purpose::Promotion { attempt.ends[it] } else { Offset::MAX };
+                let (keys, ends): (Vec<_>, Vec<_>) =
+                    places.iter().filter_map(|place| Some((self.key_of(*place)?, end_of(place)))).unzip();
+                let wanted = commits::wanted(&cutting.groups, &Groups::new(), &ends_of(&keys, ends));
+                let gone =
+                    async |present: &Groups| source.deleted_commits(&cutting.groups, present, &keys).await;
+                target.write_commits(cut, &wanted, &keys, gone).await.map(|()| Answer::Done)?
+            }
+            Step::FinishCut(cut) => target.finish_cut(cut, &attempt.arrived).await.map(|()| Answer::Done)?,
+            Step::Done { .. } | Step::BeginAgain => unreachable!("the cut has ended"),
+        })
+    }
+
+    /// Gives whether the source has deleted any of the cut's topics.
+    async fn leave_out_deleted(&self) -> Result<bool> {
+        let outline = self.source.outline(&self.selection).await?;
+        Ok(self.intake.writer().handle_deletions(&outline.0))
     }
 
     fn keys_of(&self, places: &[Place]) -> Result<Vec<Key>> {

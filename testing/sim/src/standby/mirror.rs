@@ -80,8 +80,8 @@ impl Mirror {
             Writer::new(term, Default::default(), Vec::new(), BTreeSet::new(), BTreeMap::new()).into();
         let (copies, attached, is_planning) = Default::default();
         let session = Rc::new(Session { world, site, term, writer, copies, attached, is_planning });
-        let outline = session.plan().await.map(|it| it.outline).unwrap_or_default();
-        let (copies, places) = (session.copies_now(), places_of(&outline));
+        let outline = session.plan().await?.outline;
+        let (copies, places) = (session.copies_now(&outline), places_of(&outline));
         let ends = session.read_each(places, |log| log.end).await.unwrap_or_default();
         session.writer.replace(Writer::new(term, Default::default(), copies, BTreeSet::new(), ends));
         self.session.replace(Some(session.clone()));
@@ -145,11 +145,12 @@ impl Session {
             .collect()
     }
 
-    fn copies_now(&self) -> Vec<Copy> {
+    /// One whose topic the source did not list goes by its own id.
+    fn copies_now(&self, outline: &Outline) -> Vec<Copy> {
         let site = &self.world.get().sites[self.site];
         let copies = site.topics.values().map(|it| Copy {
             id: it.id,
-            source: it.source,
+            source: if outline.contains_key(&it.source) { it.source } else { it.id },
             partitions: it.logs.len() as i32,
             has_stage: !it.stages.is_empty(),
             cut: it.view.cut.map(|_| it.view.part.clone()),
@@ -175,7 +176,9 @@ impl Session {
             pause().await;
         }
         let survey = self.copy_configs().await;
-        self.writer.borrow_mut().handle_plan(self.copies_now(), BTreeSet::new());
+        if let Some(Survey { outline, .. }) = &survey {
+            self.writer.borrow_mut().handle_plan(self.copies_now(outline), BTreeSet::new());
+        }
         self.is_planning.set(false);
         survey
     }
@@ -222,58 +225,62 @@ impl Session {
         while !self.is_displaced() {
             pause().await;
             let step = self.writer.borrow().step();
-            let answer = match step {
-                Step::CopyConfigs => {
-                    Answer::Survey(Survey { upstream: self.upstream()?, ..self.plan().await? })
-                }
-                Step::ReadCommits => {
-                    commits = self.world.get().sites[self.site - 1].commits.clone();
-                    Answer::Done
-                }
-                Step::ReadStarts(places) => {
-                    let read = self.read_each(places, |log| log.start).await?;
-                    starts = read
-                        .iter()
-                        .filter_map(|(&place, &start)| Some((self.at_source(place)?, start)))
-                        .collect();
-                    Answer::Starts(read)
-                }
-                Step::ReadEnds(places) => {
-                    Answer::Ends(self.read_each(places, |log| End { offset: log.end, epoch: 0 }).await?)
-                }
-                Step::AskCoordinators(places) => self.ask_coordinators(places).await?,
-                Step::ListPartitions => Answer::Outline(self.outline()),
-                Step::LookAtCopies => {
-                    // A topic that is gone would be awaited for ever.
-                    let awaited = self.writer.borrow().awaited();
-                    if let Some(shoal_cuts::Awaited::Copy(place)) = awaited {
-                        self.at_source(place)?;
+            if let Step::Done { .. } = step {
+                mark!("standby: a cut is done");
+                mark!("standby: a standby's standby has a cut", if self.site == 2);
+                return self.delete().await;
+            }
+            let is_read = matches!(step, Step::ReadStarts(_) | Step::ReadEnds(_) | Step::AskCoordinators(_));
+            let answer = async {
+                Some(match step {
+                    Step::CopyConfigs => {
+                        Answer::Survey(Survey { upstream: self.upstream()?, ..self.plan().await? })
                     }
-                    Answer::Joined(self.attached.borrow().keys().map(|&place| (place, 0)).collect())
-                }
-                Step::RecordCut(cut) => {
-                    if self.site == 2 {
-                        starts = self.world.get().sites[1].source_starts.clone();
+                    Step::ReadCommits => {
+                        commits = self.world.get().sites[self.site - 1].commits.clone();
+                        Answer::Done
                     }
-                    self.send(Request::RecordCut(cut, starts.clone())).await.map(|()| Answer::Done)?
-                }
-                Step::WriteCommits(cut, _) => {
-                    for (&group, &made) in &commits {
-                        self.send(Request::Commit { cut, group, made }).await?;
+                    Step::ReadStarts(places) => {
+                        let read = self.read_each(places, |log| log.start).await?;
+                        starts = read
+                            .iter()
+                            .filter_map(|(&place, &start)| Some((self.at_source(place)?, start)))
+                            .collect();
+                        Answer::Starts(read)
                     }
-                    Answer::Done
-                }
-                Step::FinishCut(cut) => {
-                    self.send(Request::FinishCut(cut, waiting)).await.map(|()| Answer::Done)?
-                }
-                Step::Done { .. } => {
-                    mark!("standby: a cut is done");
-                    mark!("standby: a standby's standby has a cut", if self.site == 2);
-                    return self.delete().await;
-                }
-                Step::BeginAgain => return None,
+                    Step::ReadEnds(places) => {
+                        Answer::Ends(self.read_each(places, |log| End { offset: log.end, epoch: 0 }).await?)
+                    }
+                    Step::AskCoordinators(places) => self.ask_coordinators(places).await?,
+                    Step::ListPartitions => Answer::Outline(self.outline()),
+                    Step::LookAtCopies => {
+                        self.writer.borrow_mut().handle_deletions(&self.outline());
+                        Answer::Joined(self.attached.borrow().keys().map(|&place| (place, 0)).collect())
+                    }
+                    Step::RecordCut(cut) => {
+                        if self.site == 2 {
+                            starts = self.world.get().sites[1].source_starts.clone();
+                        }
+                        self.send(Request::RecordCut(cut, starts.clone())).await.map(|()| Answer::Done)?
+                    }
+                    Step::WriteCommits(cut, _) => {
+                        for (&group, &made) in &commits {
+                            self.send(Request::Commit { cut, group, made }).await?;
+                        }
+                        Answer::Done
+                    }
+                    Step::FinishCut(cut) => {
+                        self.send(Request::FinishCut(cut, waiting)).await.map(|()| Answer::Done)?
+                    }
+                    Step::Done { .. } | Step::BeginAgain => return None,
+                })
             };
-            self.writer.borrow_mut().handle(answer);
+            match answer.await {
+                Some(answer) => self.writer.borrow_mut().handle(answer),
+                None => {
+                    (is_read && self.writer.borrow_mut().handle_deletions(&self.outline())).then_some(())?
+                }
+            }
         }
         None
     }

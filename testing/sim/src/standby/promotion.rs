@@ -98,7 +98,7 @@ async fn promote(world: Shared, mirror: Mirror) {
             world.get().history.is_closed = false;
             (planned, session) = (Planned::default(), mirror.take_term(Purpose::Promotion).await);
         }
-        let session = session.as_ref().expect("the standby is not sealed");
+        let Some(session) = &session else { continue };
         match planned.step() {
             PlannedStep::TakeCut if session.take_cut().await.is_none() => continue,
             PlannedStep::TakeCut => {

@@ -16,7 +16,7 @@ const NUMBERED: i64 = 2;
 /// It begins an epoch with each transaction, like Java's at Kafka 4.
 const BUMPING: i64 = 3;
 const PLAIN_GROUP: i64 = 4;
-const MOST_TOPICS: u8 = 8;
+const MOST_TOPICS: u8 = 10;
 
 /// A transaction, or a plain write.
 #[derive(Default)]
@@ -179,11 +179,14 @@ impl World {
                 history.compacted_until = if source.compacts { now } else { history.compacted_until };
                 source.compacts = !source.compacts;
             }
-            35..37 => match source.topics.last_key_value().expect("the first topics stay").0 + 1 {
-                MOST_TOPICS if dice.chance(0.3) => _ = source.topics.remove(&FIRST_TOPICS),
-                MOST_TOPICS => {}
-                name => _ = source.topics.insert(name, Topic::at_source(name)),
-            },
+            35..37 => {
+                let added = Vec::from_iter(source.topics.range(FIRST_TOPICS..).map(|(&name, _)| name));
+                if added.len() > 1 && dice.chance(0.4) {
+                    source.topics.remove(&dice.pick(&added[..added.len() - 1]));
+                } else if let name @ ..MOST_TOPICS = added.last().map_or(FIRST_TOPICS, |last| last + 1) {
+                    source.topics.insert(name, Topic::at_source(name));
+                }
+            }
             37 => {
                 let topic = source.topics.get_mut(&(FIRST_TOPICS - 1)).expect("the first topics stay");
                 topic.logs.resize_with(3.min(topic.logs.len() + 1), Default::default);
