@@ -28,7 +28,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [tiered-speed](tiered-speed.md): many readers of a store, and writers beside its backlog.
 - [objects-set-aside](objects-set-aside.md): objects that a log lacks raise an alarm, and are copied before any sweep.
 - [object-scrub](object-scrub.md): leaders read their objects by the tier's clock, so that a change of leader skips none.
-- [store-owner](store-owner.md): cards in the object store show which copy of a cluster may change it, and that its brokers share it.
+- [store-owner](store-owner.md): cards and a pulse guessed which copy of a cluster may change its store. Only the cards are left.
+- [timelines](timelines.md): a cluster deletes only what it has uploaded since its last blackout, and what an operator has claimed.
+- [announced-uploads](announced-uploads.md): the metadata has a tier's epochs, and the offsets at which its objects may end.
 - [syncs-first](syncs-first.md): old data stands back for a sync, at a fixed depth; and why a follower returns slowly on a busy disk.
 - [backlog-table](backlog-table.md): every row of old data beside Kafka, how it ran, and what bounds the rows that miss their goals.
 - [read-barrier](read-barrier.md): one way to make sure that a broker has missed nothing.
@@ -102,6 +104,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [mirror-cuts](mirror-cuts.md): records only go forward, and only a cut makes a commit marker, a commit or a deletion final.
 - [mirror-terms](mirror-terms.md): a copy has one writer with a term, and a group one commit, for which it waits.
 - [two-commits](two-commits.md): until 0.4.0 a standby kept each group's newest commit and its last safe one.
+- [holes-and-gaps](holes-and-gaps.md): one marker that aborts all where records were deleted, and made-up tombstones where they were compacted.
+- [backups-of-standbys](backups-of-standbys.md): a backup takes its standby's cut over, and inherits nothing from a stage.
+- [closing-kafka](closing-kafka.md): two configs make Kafka refuse every record and still take markers; the obvious one hangs transactions.
 - [overtaken-copies](overtaken-copies.md): what a mirror and a backup do where compaction has purged a marker or a tombstone.
 - [copies-and-deletions](copies-and-deletions.md): a copy repeats a deletion only once it has all that its source held by then.
 - [copy-storm](copy-storm.md): the real mirror, backup and restore are killed and paused at requests that a seed chooses.
@@ -111,6 +116,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
 - [hearing-every-broker](hearing-every-broker.md): what waits after a blackout for brokers that may know of lost decisions.
 - [deletions-kept-twice](deletions-kept-twice.md): floors, tiers' starts, promises and skips in both the metadata and the logs, and when history may be trimmed.
+- [join-list-names-another](join-list-names-another.md): why a broker that names only itself takes nobody in.
+- [inquests](inquests.md): how transactions end once their coordinator has lost the decisions, and when an operator must choose.
 - [waiting-for-a-later-isr](waiting-for-a-later-isr.md): which elections wait for absent brokers after a blackout, so that one dead machine stops no cluster.
 - [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
 - [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.
@@ -128,6 +135,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [house](house.md): moving and renaming, with a table from the old words to the new.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
+- [fence-by-opening](fence-by-opening.md): a change that destroys or grants is refused over a connection that is older than the last decision.
+- [faults-of-clients](faults-of-clients.md): no new guess about a client where Kafka fails the same history, and the remedies for KafkaJS.
+- [whole-lists](whole-lists.md): a broker that has just lost a shard lists it for Java.
 - [blank-disks](blank-disks.md): an empty disk is no evidence, and the last copy is set aside instead of cut.
 - [needless-stops](needless-stops.md): restarting while a voter is dead, and going on below a topic's minimum.
 - [placement](placement.md): a copy in each rack, and few peers for each broker.

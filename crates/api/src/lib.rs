@@ -49,18 +49,20 @@ use shoal_status::{Load, Meter, Modes};
 use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed, RepeatedDeletions};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
-use crate::data::{Fetches, Lookups, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends};
+use crate::data::{
+    Fetches, KafkajsWarnings, Lookups, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends,
+};
 use crate::fence::{Point, Probe};
 use crate::groups::{Arrivals, Groups, PastEnds, Referrals, Unlogged};
 use crate::handler::{Call, Handler};
-use crate::lists::Lists;
+use crate::lists::{Lists, PeerLists};
 use crate::security::{Lease, Logins, Rights};
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
 pub use connections::{ConnectionId, Origin};
 pub use data::{GAP_MESSAGE, Recompression};
 pub use failure::EVICTED_MESSAGE;
-pub use request::Request;
+pub use request::{Expected, Request};
 pub use security::{AuditProgress, CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_kafka_codec::Malformed;
 pub use table::supported_versions;
@@ -73,7 +75,7 @@ const NOTICES_AHEAD: usize = 32;
 
 #[derive(Debug)]
 pub enum Output {
-    /// One for each request, in the order of the requests. An empty frame is not to be sent.
+    /// One for each request, in the order of the requests. [Silence](Frame::is_silence) is not to be sent.
     Reply(ConnectionId, Frame),
     /// It has logged in as this user. This comes before the reply that tells it so.
     Welcome(ConnectionId, String),
@@ -130,6 +132,7 @@ pub struct Api {
     lease: Lease,
     produces: Produces,
     split_sends: SplitSends,
+    kafkajs_warnings: KafkajsWarnings,
     participant: Participant,
     pace: Pace,
     fetches: Fetches,
@@ -145,6 +148,7 @@ pub struct Api {
     forwarded_requests: ForwardedRequests,
     repeated_deletions: RepeatedDeletions,
     lists: Lists,
+    peer_lists: PeerLists,
     groups: Groups,
     arrivals: Arrivals,
     past_ends: PastEnds,
@@ -170,6 +174,7 @@ impl Api {
             lease: Lease::default(),
             produces: Produces::default(),
             split_sends: SplitSends::default(),
+            kafkajs_warnings: KafkajsWarnings::default(),
             participant: Participant::new(seed),
             pace: Pace::default(),
             fetches: Fetches::new(seed),
@@ -182,6 +187,7 @@ impl Api {
             probed: BTreeMap::new(),
             repeated_deletions: RepeatedDeletions::default(),
             lists: Lists::default(),
+            peer_lists: PeerLists::new(seed),
             groups: Groups::new(seed),
             arrivals: Arrivals::new(seed),
             past_ends: PastEnds::new(seed),
@@ -249,14 +255,17 @@ impl Api {
     ) {
         let read_index = self.gate.leave(connection, replicas);
         let Some(to) = self.connections.admit(connection, &request, read_index) else { return };
+        if request.handler.may_be_of_kafkajs()
+            && !self.connections.has_named_software(connection)
+            && !self.connections.is_of_sarama(connection)
+        {
+            self.kafkajs_warnings.warn_of(&request.client_id);
+        }
         let mut probe = None;
         if !request.pipelines()
             && let point = self.point(now.at)
             && let Some(fence) = self.connections.fence(connection)
         {
-            if fence.has_refused && request.was_sent_ahead {
-                return self.connections.close(to, "the requests behind a fenced one may be as old");
-            }
             probe = fence.begin(point, &request);
             self.repeated_deletions.handle_next_request(connection);
             self.groups.sender = fence.sender(connection);
@@ -368,6 +377,17 @@ impl Api {
         }
     }
 
+    /// The same for a request of so many bytes, of which only the head has been read. A write keeps its turn once it is whole.
+    pub fn delay_of_unread(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        head: &[u8],
+        bytes: usize,
+    ) -> Duration {
+        ProduceQuota::delay_of_unread(now, &mut self.connections, connection, head, bytes)
+    }
+
     /// The cluster versions that clients are told this broker supports.
     pub fn supporting(self, versions: Versions) -> Self {
         Self { versions, ..self }
@@ -468,6 +488,7 @@ impl Api {
             self.groups.poll(now, replicas, &mut self.connections);
             self.poll_offset_permits(now, replicas);
             self.transactions.poll(now, replicas, &mut self.connections);
+            self.poll_peer_lists(now, replicas);
             self.fetches.poll(now, replicas, &mut self.connections);
             self.lookups.poll(now, replicas, &mut self.connections);
             if !self.take_notices(now, replicas) {
@@ -513,6 +534,7 @@ impl Api {
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.lease.deadline(),
+            self.peer_lists.deadline(),
             self.groups.deadline(),
             self.arrivals.deadline(),
             self.past_ends.deadline(),
@@ -574,7 +596,6 @@ impl Api {
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);
                     if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {
-                        self.split_sends.handle_moved_here(now.at, replicas.image(), id.topic);
                         self.fetches.handle_leader_moved(now, replicas.image(), id);
                     }
                     self.wake(id);

@@ -18,7 +18,7 @@ use crate::page::PAGE;
 use crate::{
     Access, Broker, BrokerHealth, Budget, ClockState, Closure, Copies, DeletedNames, Delta, ElectionHistory,
     Event, Fences, FirstEpochs, FloatingIp, LogDisk, Losses, Partition, Quotas, Record, Refusals,
-    ReplicaState, Settings, TierChange, Tiers, Topic,
+    ReplicaState, Settings, Tiers, Topic,
 };
 
 const DELETED_TOPICS_KEPT: usize = 1000;
@@ -115,6 +115,9 @@ impl Image {
         records.extend(has_defaults.then(|| Record::SettingsChanged(self.settings().clone().into())));
         let listening = self.brokers().filter(|it| !it.listeners.is_empty());
         records.extend(listening.map(|it| Record::ListenersReported(it.id(), it.listeners.clone())));
+        records.extend(
+            self.brokers().filter_map(|it| Some(Record::UnreadableDated(it.id(), it.unreadable_as_of?))),
+        );
         records.extend(self.gone.iter().copied().map(Record::BrokerGone));
         if !self.unheard.is_empty() {
             records.push(Record::UnheardChanged(self.unheard.iter().copied().collect()));
@@ -347,6 +350,7 @@ impl Image {
             self.copies.forget_terms_and_cuts(LEAP.into());
         }
         self.tiers.branched_ms = (self.version >= Version::V11).then_some(unix_ms);
+        Arc::make_mut(&mut self.tiers.ownership).end_timeline();
         let leap = |(id, partition): (PartitionId, &Partition)| {
             let epoch = partition.epoch.leap(LEAP, unix_ms);
             let version = partition.version.wrapping_add(LEAP);
@@ -392,6 +396,7 @@ impl Image {
                     clock: ClockState::Right,
                     versions: Default::default(),
                     listeners: Default::default(),
+                    unreadable_as_of: None,
                     hook_fails: false,
                     refusals: Refusals::default(),
                     is_irreplaceable: self.broker(id).is_some_and(|before| before.is_irreplaceable),
@@ -453,6 +458,7 @@ impl Image {
                 it.registration.disk.iter_mut().for_each(|disk| disk.is_contradicted = true)
             }),
             Record::DisksMoved => {
+                Arc::make_mut(&mut self.tiers.ownership).end_timeline();
                 for id in Vec::from_iter(self.brokers.keys().copied()) {
                     self.edit_broker(id, |it| {
                         it.registration.disk.iter_mut().for_each(LogDisk::take_for_moved)
@@ -593,12 +599,13 @@ impl Image {
             }
             Record::SetAsideChanged(id, files) => self.edit_broker(id, |broker| broker.set_aside = *files),
             Record::UnreadableChanged(id, found) => self.edit_broker(id, |broker| broker.unreadable = *found),
+            Record::UnreadableDated(id, at) => self.edit_broker(id, |it| it.unreadable_as_of = Some(at)),
             Record::LossRaised(event) => {
                 self.edit_doubts(delta, |it| it.losses.raise(event.text.clone()));
                 self.events.add(event);
             }
             Record::Tiering(change) => {
-                if let TierChange::Moved(id, _) | TierChange::BadObjectsFound(id, _) = *change {
+                if let Some(id) = change.partition() {
                     let Some(partition) = self.partition(id) else { return };
                     let is_held = delta.holder.is_none_or(|holder| partition.replica(holder).is_some());
                     delta.partitions.extend(is_held.then_some(id));

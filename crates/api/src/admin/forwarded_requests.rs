@@ -17,7 +17,7 @@ use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
 use crate::connections::{Connections, Responder};
 use crate::failure::Failure;
-use crate::fence::{CHANGE_AWAITS_CLOSE, Probe};
+use crate::fence::Probe;
 use crate::security::{AuditProgress, Rights, audit};
 use crate::{ConnectionId, Output, topics};
 
@@ -63,7 +63,7 @@ struct ForwardedRequest {
     /// Its steps that the controller has yet to answer, and one more while it is held.
     unanswered: usize,
     held_until: Moment,
-    /// Of the first image that shows every success.
+    /// Of the first image that shows every outcome.
     index: u64,
     expires: Moment,
     memory: usize,
@@ -74,10 +74,10 @@ impl ForwardedRequest {
     /// A fenced step that has been overwritten while it was here counts as done, and then undone.
     fn confirm_overwritten(&mut self, image: &Image, arrived_by: u64) {
         let Some(FencingToken { author, .. }) = self.fencing_token else { return };
-        for (token, Fenced { admin, .. }) in &self.fenced {
-            if Subjects::are_overwritten(image, admin, author, arrived_by) {
-                self.outcomes[(token - self.first_token) as usize] = Ok(());
-            }
+        let is_overwritten =
+            |(_, it): &mut (u64, Fenced)| Subjects::are_overwritten(image, &it.admin, author, arrived_by);
+        for (token, _) in self.fenced.extract_if(.., is_overwritten) {
+            self.outcomes[(token - self.first_token) as usize] = Ok(());
         }
     }
 }
@@ -287,12 +287,8 @@ impl ForwardedRequests {
         }
     }
 
-    /// Probes the client for the forwarded request's fenced steps, or else lets their refusals stand. Those wait a moment, so that
-    /// what was stuck behind the request does not pass for its retry.
+    /// Probes the client for the forwarded request's fenced steps, or else lets their refusals stand.
     fn review_fenced(&mut self, now: Moment, connection: ConnectionId, connections: &mut Connections) {
-        if connections.fence(connection).is_none_or(|fence| fence.has_refused) {
-            return self.answered.push(connection);
-        }
         let fenced = self.forwarded_requests[&connection].fenced.iter();
         let probes: Option<Vec<_>> = connections
             .fence(connection)
@@ -301,8 +297,10 @@ impl ForwardedRequests {
             Some(probe) => connections.probe(connection, probe),
             None => {
                 let refused = self.forwarded_requests.get_mut(&connection).expect("it has just been read");
-                (refused.unanswered, refused.held_until) = (1, now + CHANGE_AWAITS_CLOSE);
-                self.holds.set(refused.held_until, connection);
+                // Only an image with the decisions that have fenced its steps can show that they are overwritten.
+                refused.index =
+                    refused.fenced.iter().map(|(_, step)| step.index).fold(refused.index, u64::max);
+                self.answered.push(connection);
             }
         }
     }
@@ -399,9 +397,7 @@ impl ForwardedRequests {
             };
             connections.cancel_probe(connection);
             (forwarded_request.finish)(image, outcomes, connections);
-            if !forwarded_request.fenced.is_empty()
-                && connections.fence(connection).is_some_and(|it| it.has_backlog)
-            {
+            if !forwarded_request.fenced.is_empty() {
                 connections.hang_up(connection, "the requests behind a fenced one may be as old");
             }
         }

@@ -109,6 +109,12 @@ impl Api {
             TransactionMessage::LastMarker { query, marker } => {
                 self.transactions.coordinator.handle_last_marker(now, replicas, query, marker);
             }
+            TransactionMessage::AskTraces { producer, after, partitions } => {
+                self.tell_traces(now, from, (producer, after), partitions, replicas);
+            }
+            TransactionMessage::Traces { producer, after, partitions } => {
+                self.transactions.coordinator.handle_traces(now, replicas, producer, after, partitions);
+            }
             TransactionMessage::Reply { query, is_open } => {
                 self.transactions.coordinator.handle_reply(now, replicas, query, is_open);
             }
@@ -124,6 +130,10 @@ impl Api {
             TransactionMessage::End { serial, partition, end } => {
                 self.handle_end(now, serial, partition, end, replicas)
             }
+            TransactionMessage::AskList { serial, partition } => {
+                self.handle_ask_list(from, serial, partition, replicas)
+            }
+            TransactionMessage::List { serial, entries } => self.handle_list(serial, entries.as_deref()),
             _ => self.handle_transaction_for_partition(now, from, message, replicas),
         }
     }

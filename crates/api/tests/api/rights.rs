@@ -170,7 +170,10 @@ fn a_stranger_can_only_log_in() {
     struct Stranger(Cluster, i16);
     impl Visitor for Stranger {
         fn visit<R: shoal_kafka_codec::Request>(&mut self, request: R) {
-            assert_eq!(Request::parse_login(frame_of(&request, self.1)).unwrap_err(), Malformed::Premature);
+            assert_eq!(
+                Request::parse_as(shoal_api::Expected::Login, frame_of(&request, self.1)).unwrap_err(),
+                Malformed::Premature
+            );
             // Nor does it matter if a transport lets the request through.
             let client = self.0.connect_from(0, origin(1, true));
             self.0.send(client, self.1, &request);
@@ -213,6 +216,7 @@ fn a_user_who_may_only_describe_the_cluster_changes_nothing_with_our_own_command
         Question::RetireAddress { ip: [10, 0, 0, 7].into() },
         Question::ForceLeaders { topic: TOPIC.into(), partitions: vec![0], up: Default::default() },
         Question::AcknowledgeLosses { through: 1 },
+        Question::ClaimStore { timeline: "1".into(), location: "file:///store".into() },
     ];
     for question in changes {
         for (user, is_allowed) in [("monitor", false), ("admin", true)] {
