@@ -58,7 +58,8 @@ It beat the first build twice:
 | About 1 of 100 seeds | A standby serves plain records beyond its cut. Its own standby took its copy's ends as the allowance, and compacted an input whose output no cut had. | The allowance is at most the source's. |
 | 1 of 3,000 seeds | A hidden producer had its last open partition in a topic that was made during the round. It passed for still, and its transaction was torn. | A round asks about a new partition before it reads that one's end. |
 
-Then 20,000 seeds kept the promise.
+Then 20,000 seeds kept the promise. Later one of 2,000 showed that a made-up tombstone is not always harmless: one for a key in an undecided transaction took the only free offset from one that was needed.
+That was the model's own flow. The real one leaves such keys out.
 
 The first version of the model proved nothing: its source was so fast, and its requests failed so often, that hardly a cut was done before the faults ended. The marks showed that.
 

@@ -8,8 +8,7 @@
 
 **The cause.** The doubt was settled once the other topics had caught up. But a gap's successors lie in the topic itself, so they never came.
 
-**The fix.** A copy whose source topic is gone keeps that doubt.
+**The fix.** In 0.4.0 such a copy kept its doubt, and failed backups and forced promotions until it was deleted. Now [its stage](../mirror-cuts.md) keeps what had been read, and the next cut covers that.
+What had not been read when the source deleted the topic is lacking, like any record that the source has deleted.
 
 **The test.** The case.
-
-**The cost.** Such a copy fails backups and forced promotions until it is deleted or left out.

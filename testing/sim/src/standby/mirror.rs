@@ -394,7 +394,9 @@ impl Session {
             records.retain(|it| it.offset > from);
             records.insert(0, Record::made_up(from, Kind::AbortAll, 0));
         } else if partition.0 == COMPACTED {
-            let theirs = BTreeSet::from_iter(Outcomes::of(&source.records).committed.iter().map(|it| it.key));
+            let Outcomes { committed, open } = Outcomes::of(&source.records);
+            let undecided = open.values().flatten().filter(|it| it.offset < from);
+            let theirs = BTreeSet::from_iter(committed.iter().chain(undecided).map(|it| it.key));
             // A value whose marker lies beyond the gap counts too.
             let is_committed =
                 |it: &&Record| it.work.is_some_and(|work| history.works[work].committed.is_some());
