@@ -181,7 +181,7 @@ def orphan_loses_its_doubt_of_a_gap(cluster):
     for _ in range(4):
         time.sleep(1), put_lines(cluster, "c", ["other"])
     sh("nft delete table ip far2")
-    assert until(30, lambda: second.cli("consume c --uncommitted").stdout), "nothing of c is copied"
+    assert until(30, lambda: second.cli("consume c~stage --uncommitted").stdout), "nothing of c is copied"
     assert keys(cluster, "c").count("alice") == 1, "nothing is compacted"
     if FAULT:
         assert not (done := cluster.cli("topic delete c --yes")).returncode, said(done)
