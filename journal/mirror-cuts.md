@@ -58,8 +58,8 @@ It beat the first build twice:
 | About 1 of 100 seeds | A standby serves plain records beyond its cut. Its own standby took its copy's ends as the allowance, and compacted an input whose output no cut had. | The allowance is at most the source's. |
 | 1 of 3,000 seeds | A hidden producer had its last open partition in a topic that was made during the round. It passed for still, and its transaction was torn. | A round asks about a new partition before it reads that one's end. |
 
-Then 20,000 seeds kept the promise. Later one of 2,000 showed that a made-up tombstone is not always harmless: one for a key in an undecided transaction took the only free offset from one that was needed.
-That was the model's own flow. The real one leaves such keys out.
+Then 20,000 seeds kept the promise. Later one of 2,000 showed that a needless made-up tombstone is not harmless, as the design had it. The copy had a key's tombstone but not yet its marker, and the source had purged both.
+A second tombstone for that key took the only free offset from a key that needed it. Such keys now come last.
 
 The first version of the model proved nothing: its source was so fast, and its requests failed so often, that hardly a cut was done before the faults ended. The marks showed that.
 

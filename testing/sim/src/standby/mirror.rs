@@ -405,8 +405,13 @@ impl Session {
             for tombstone in Outcomes::of(ours()).committed.iter().filter(|it| it.is_tombstone) {
                 live.retain(|&key, &mut offset| key != tombstone.key || tombstone.offset < offset);
             }
-            let live = BTreeSet::from_iter(live.into_keys());
-            let missed = free.iter().zip(live.difference(&theirs));
+            // A key whose tombstone only lacks its marker may need no other, and has left no offset free.
+            let open = Vec::from_iter(Outcomes::of(ours()).open.into_values().flatten());
+            let mut missed = Vec::from_iter(live.keys().filter(|key| !theirs.contains(key)));
+            missed.sort_by_key(|&key| {
+                open.iter().any(|it| it.is_tombstone && it.key == *key && live[key] < it.offset)
+            });
+            let missed = free.iter().zip(missed);
             records.extend(missed.map(|(&offset, &key)| Record::made_up(offset, Kind::Plain, key)));
             records.sort_by_key(|it| it.offset);
         }
