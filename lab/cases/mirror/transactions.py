@@ -233,27 +233,51 @@ def serve_from_afar(port, to, delay):
     threading.Thread(target=accept, args=[socket.create_server((host(9), port))], daemon=True).start()
 
 
-@case
-def restless_producer_of_kafka_stops_cuts(cluster):
-    """A limit. librdkafka commits without a pause, and the mirror is half a second away. A cut comes once the producer rests."""
+def start_a_far_kafka(cluster):
+    """It has the topic t. Gives the address at which it is half a second away."""
     near, far = f"PLAINTEXT://{host(9)}:9092", f"FAR://{host(9)}"
     listeners = (
         f"listeners={near},{far}:9094,CONTROLLER://{host(9)}:9093\nadvertised.listeners={near},{far}:9194\n"
         "listener.security.protocol.map=PLAINTEXT:PLAINTEXT,FAR:PLAINTEXT,CONTROLLER:PLAINTEXT\n"
     )
-    admin, stop = start_kafka(cluster, PROPERTIES + listeners), threading.Event()
+    admin = start_kafka(cluster, PROPERTIES + listeners)
     admin.create_topics([NewTopic("t", 6)])["t"].result(), cluster.grow(3), serve_from_afar(9194, 9094, 0.25)
+    return f"{host(9)}:9194"
+
+
+def last_cut(site):
+    return next((it["cut_unix_ms"] for it in json.loads(do(site, "mirror status --json"))), None)
+
+
+@case
+def restless_java_gets_cuts_from_afar(cluster):
+    """M6. Java commits every 50 ms at Kafka 4, with an epoch for each transaction, and the mirror is half a second away."""
+    source = start_a_far_kafka(cluster)
+    java = ["java", "-XX:-UsePerfData", "-cp", "target/java-tools/*", "org.apache.kafka.tools.ProducerPerformance"]
+    load = "--topic t --num-records 1000000 --record-size 10 --throughput 500 --transaction-duration-ms 50"
+    settings = f"--bootstrap-server {KAFKA['bootstrap.servers']} --command-property batch.size=100"
+    writer = subprocess.Popen([*java, *load.split(), *settings.split()], stdout=subprocess.DEVNULL)
+    assert until(60, lambda: len(everything(KAFKA, "t")) > 0), "nothing is written"
+    mirror(source, cluster)
+    has_cuts = (first := until(90, lambda: last_cut(cluster))) and until(90, lambda: last_cut(cluster) > first)
+    assert writer.poll() is None, "the producer has ended"
+    return not has_cuts and f"no cuts come: {(cluster.folder / 'mirror.log').read_text()[-300:]}"
+
+
+@case
+def restless_producer_of_kafka_stops_cuts(cluster):
+    """A limit. librdkafka commits without a pause, and the mirror is half a second away. A cut comes once the producer rests."""
+    source, stop = start_a_far_kafka(cluster), threading.Event()
     (writer := threading.Thread(target=transact, args=(KAFKA, "a", "t", stop))).start()
-    cut = lambda: json.loads(do(cluster, "mirror status --json"))[0]["cut_unix_ms"]  # noqa: E731
     is_named = lambda: "has been committing in every round" in (cluster.folder / "mirror.log").read_text()  # noqa: E731
     try:
         assert until(60, lambda: len(everything(KAFKA, "t")) > 0), "nothing is written"
-        mirror(f"{host(9)}:9194", cluster)
-        if not until(90, is_named) or cut():
-            return f"the last cut is {cut()}, and the mirror says: {(cluster.folder / 'mirror.log').read_text()[-300:]}"
+        mirror(source, cluster)
+        if not until(90, is_named) or last_cut(cluster):
+            return f"the last cut is {last_cut(cluster)}, and the mirror says: {(cluster.folder / 'mirror.log').read_text()[-300:]}"
     finally:
         stop.set(), writer.join()
-    return not until(60, cut) and "no cut comes, though the producer rests"
+    return not until(60, lambda: last_cut(cluster)) and "no cut comes, though the producer rests"
 
 
 @case

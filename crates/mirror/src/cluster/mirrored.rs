@@ -51,6 +51,13 @@ impl Mirrored {
         siblings.filter(would_name_it).max_by_key(|view| view.done.map(|done| done.id))
     }
 
+    /// Whether the last cuts of these topics have different scopes.
+    pub fn are_apart(&self, selection: &Selection) -> bool {
+        let mut scopes =
+            self.unpromoted(selection).filter_map(|it| self.view.scopes.get(&self.of(it).cut?.id.term));
+        scopes.next().is_some_and(|first| scopes.any(|scope| scope != first))
+    }
+
     /// What a forced promotion of these would hold.
     pub fn verdict<'a>(&'a self, copies: impl IntoIterator<Item = &'a MirroredTopic>) -> Verdict {
         let candidate = |copy: &'a MirroredTopic| Candidate {

@@ -13,12 +13,14 @@ use super::{Cluster, Mirrored};
 use crate::ends::{Bounds, Cursor, Fetched, Key, Limits, Located, Name, Open, Outcome, Source};
 use crate::flow::Probe;
 
+/// How far a stage has been searched for open transactions, and those that were open there by their producers.
+type Searched = (Offset, BTreeMap<i64, Open>);
+
 pub(crate) struct Staged {
     pub cluster: Arc<Cluster>,
     /// By the ids of their copies.
     stages: RwLock<HashMap<Uuid, Arc<Name>>>,
-    /// How far each stage has been searched for open transactions, and those that were open there.
-    searched: Mutex<BTreeMap<Key, (Offset, BTreeMap<i64, Open>)>>,
+    searched: Mutex<BTreeMap<Key, Searched>>,
 }
 
 impl Staged {

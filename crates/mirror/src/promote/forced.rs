@@ -28,6 +28,8 @@ pub struct Promoted {
     pub topics: Vec<String>,
     /// They hold all that the source had confirmed by then. `None` without a valid cut, and then the groups are at their logs' starts.
     pub unix_ms: Option<i64>,
+    /// Their last cuts are of mirrors that chose different topics, and each vouches only for its own.
+    pub are_apart: bool,
     /// The loss that was accepted.
     pub loss: Option<String>,
 }
@@ -46,6 +48,7 @@ pub async fn promote_by_force(
         topics: mirrored.topics.keys().filter(|name| selection.has(name)).cloned().collect(),
         loss: (!verdict.objections.is_empty()).then(|| objections(&verdict)),
         unix_ms: verdict.unix_ms,
+        are_apart: mirrored.are_apart(selection),
     };
     if mirrored.unpromoted(selection).next().is_none() {
         // An earlier run may have been interrupted before it told the outcome.

@@ -203,13 +203,16 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                     print::confirm("promote")?;
                 }
                 let force = Force { selection: &options.selection, accepts_loss: accept_loss };
-                let Promoted { topics, unix_ms, loss } = promote_by_force(&target, force, |it| restarted.confirm(it)).await?;
+                let Promoted { topics, unix_ms, are_apart, loss } = promote_by_force(&target, force, |it| restarted.confirm(it)).await?;
                 match unix_ms.map(time_of) {
                     Some(time) => eprintln!(
                         "All that the source had confirmed before {time} is here. Groups stand as at that time: repeat any later seek."
                     ),
                     None if loss.is_some() => eprintln!("Every group starts again at the start of these topics."),
                     None => {}
+                }
+                if are_apart {
+                    eprintln!("warning: mirrors with different --topics or --exclude have copied these topics. Work that spans them may be here in part.");
                 }
                 format.show(&topics, |topics| promoted(topics))?;
                 loss.map_or(Ok(()), |loss| Err(anyhow!("the topics are promoted, but {loss}")))
