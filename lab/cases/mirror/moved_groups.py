@@ -63,7 +63,7 @@ def static_member_that_moves_during_the_first_copy_misses_records(cluster):
     reader.close(), time.sleep(15)
     assert lags(cluster, second)["large"] > 0, "the first copy has ended"
     offsets = take(moved := member(servers(second), **static, **{"auto.offset.reset": "latest"}), 80)
-    do(cluster, "quota set --for-client * --consume 1000000000")
+    do(cluster, "quota delete --for-client *")
     offsets += take(moved, 80 - len(offsets), first=50)
     return offsets != list(range(20, 100)) and f"the group gets {len(offsets)} of the 80 records that it had not read"
 

@@ -96,7 +96,7 @@ fn a_standby_has_no_offset_without_its_output() {
     billing.cluster.shell("shoal group seek stopped trips 0 -p 0");
     eventually("the commits of a group that has stopped", || standby.committed("stopped", "trips").is_some());
     drop(billing);
-    standby.shell("shoal mirror promote --force --yes");
+    standby.shell("shoal mirror promote --force --yes --consumers-restarted");
     let invoices =
         records(&standby, "invoices").iter().filter(|it| it.key.starts_with("invoice-")).count() as i64;
     assert!(invoices < TRIPS, "the mirror was not behind");

@@ -71,7 +71,7 @@ fn a_standby_follows_every_change_and_takes_over_when_the_first_site_is_lost() {
     mirror.prints("warning: ");
     standby.refuses("shoal mirror promote", "if the source is gone, add --force");
     standby.refuses("shoal mirror promote --force", "add --yes");
-    standby.says("shoal mirror promote --force --yes", "Promoted 2 topics");
+    standby.says("shoal mirror promote --force --yes --consumers-restarted", "Promoted 2 topics");
     standby.says("shoal group describe dispatch --json", "\"committed\":100");
     standby.says(
         "echo next | shoal produce trips -p 0\nshoal consume trips -p 0 --from -1 --json",
