@@ -46,6 +46,11 @@ pub(crate) trait Handler: Guarded + Send {
         false
     }
 
+    /// Whether it is a write with the bytes that KafkaJS would send.
+    fn may_be_of_kafkajs(&self) -> bool {
+        false
+    }
+
     /// Gives each group and topic whose offsets a client reads or commits by it. No topic stands for all of the group's.
     fn name_offsets(&self, _visit: &mut dyn FnMut(&str, Option<&str>)) {}
 

@@ -72,6 +72,7 @@ impl Parts {
         self.frames.record_before(draft, &requests);
         self.floating.hear(draft, &mut requests);
         brokers::change_duties(draft, &requests);
+        self.timelines.review(draft, &mut self.rng);
         clocks::record(draft, &requests);
         let mut deletions = Vec::new();
         for (from, request) in requests {
@@ -128,7 +129,9 @@ impl Parts {
             }
             Request::ReportVerified(verified) => reassignment::hear_verified(draft, from.id, &verified),
             Request::GiveUp(lost) => losses::give_up(draft, from.id, lost),
-            Request::ReportUnreadable { found, as_of } => self.unreadable.hear(draft, from, found, as_of),
+            Request::ReportUnreadable { found, as_of } => {
+                losses::hear_unreadable(draft, from.id, found, as_of)
+            }
             Request::ReportDeletions(report) => deletions.push((from.id, report)),
             Request::RecallConfigs(recalled) => admin::recall_configs(draft, from.id, recalled),
             Request::ReportMissingTopic(name) => missing_topics::hear(draft, &name),
@@ -199,6 +202,7 @@ impl Parts {
         }
         self.frames.record(draft);
         self.tiers.record(draft);
+        self.timelines.review(draft, &mut self.rng);
         self.refill_at = budget::refill(draft);
     }
 }

@@ -63,9 +63,9 @@ pub struct DataOutputs {
 
 /// What is to be done to one client's connection.
 pub enum ToClient {
-    /// One for each request, in order. An empty one is not sent.
+    /// One for each request, in order. [Silence](Frame::is_silence) is not sent.
     Reply(Frame),
-    /// It has logged in as this user, so its requests are no longer for [`api::Request::parse_login`].
+    /// It has logged in as this user, so its requests are no longer [a stranger's](api::Expected::Login).
     Welcome(String),
     /// It is over its quota, so none of its requests should be read until then.
     Mute(Moment),
@@ -147,8 +147,8 @@ impl DataPlane {
         })
     }
 
-    pub fn use_object_store(&mut self) {
-        self.replicas.use_object_store();
+    pub fn use_object_store(&mut self, location: String) {
+        self.replicas.use_object_store(location);
     }
 
     pub fn handle(&mut self, now: Now, input: DataInput) {
@@ -234,6 +234,7 @@ impl DataPlane {
                     bytes_not_uploaded: tiering.bytes_not_uploaded,
                     bytes_downloaded: tiering.bytes_read,
                     object_store_failures: tiering.failures,
+                    has_due_objects: tiering.has_due_objects,
                     bytes_transferred: replicas.store().bytes_transferred(),
                     bytes_written_once: replicas.store().bytes_written_once(),
                     cold_reads: replicas.store().cold_reads(),
@@ -368,6 +369,17 @@ impl DataPlane {
     /// For how long the request must be held back, before this is asked again. See [`Api::delay`].
     pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &api::Request) -> Duration {
         self.api.delay(now, connection, request, &mut self.replicas)
+    }
+
+    /// See [`Api::delay_of_unread`].
+    pub fn delay_of_unread(
+        &mut self,
+        now: Moment,
+        connection: ConnectionId,
+        head: &[u8],
+        bytes: usize,
+    ) -> Duration {
+        self.api.delay_of_unread(now, connection, head, bytes)
     }
 
     /// See [`api::Api::recompression`].

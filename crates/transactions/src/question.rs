@@ -42,6 +42,11 @@ pub enum Question {
         may_abort_nothing: bool,
     },
     Describe,
+    /// An operator's choice for what is [in doubt](Description::doubt).
+    Resolve {
+        producer: ProducerEpoch,
+        commits: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,7 +90,7 @@ pub enum Answer {
     Paused(Option<Standstill>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     Empty,
     Ongoing,
@@ -95,7 +100,7 @@ pub enum Phase {
     CompleteAbort,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub producer: ProducerEpoch,
     pub phase: Phase,
@@ -113,6 +118,8 @@ pub struct Description {
     pub timeout: Duration,
     /// Those of the open transaction, or else those that have yet to confirm a marker.
     pub partitions: BTreeSet<PartitionId>,
+    /// Why the outcome is not known, if the coordinator has lost it.
+    pub doubt: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -143,3 +150,6 @@ pub enum Refusal {
     #[error("The request may be a late one, since its producer has gone on over a newer connection.")]
     LeftConnection,
 }
+
+#[cfg(test)]
+shoal_golden::pin!("transactions-summary": Summary);

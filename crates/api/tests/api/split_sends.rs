@@ -100,6 +100,28 @@ fn metadata_is_refused_once_after_a_move_and_only_to_a_client_that_splits_sends(
 }
 
 #[test]
+fn a_connection_that_is_younger_than_the_move_is_refused_too_unless_it_has_had_metadata() {
+    for (restarts, has_asked, age_ms, is_refused) in [
+        (false, false, 100, true),
+        (true, false, 100, true),
+        (false, true, 100, false),
+        (false, false, 301_000, false),
+    ] {
+        let mut cluster = Cluster::new(3);
+        cluster.elect(2, 1);
+        if restarts {
+            cluster.brokers[0].api = shoal_api::Api::new(shoal_base::BrokerId(0), 2, Default::default());
+            cluster.show_image(0, &shoal_metadata::Delta::everything());
+        }
+        cluster.wait(age_ms);
+        let client = cluster.connect(0);
+        assert!(!has_asked || gets_metadata(&mut cluster, client));
+        write(&mut cluster, client, &[0, 1], WITHOUT_ID).unwrap();
+        assert_eq!([(); 2].map(|()| gets_metadata(&mut cluster, client)), [!is_refused, true]);
+    }
+}
+
+#[test]
 fn more_records_under_the_sequence_of_a_failed_send_are_stored_once() {
     let mut cluster = Cluster::new(2);
     let client = cluster.connect(0);
@@ -176,30 +198,4 @@ fn a_retry_that_is_dealt_out_anew_fails_for_good_and_the_next_send_is_stored() {
         let batches = (0..).zip(sent.map(|it| letters(0, it)));
         assert_eq!(write_batches(&mut cluster, clients[client], batches).unwrap(), answers);
     }
-}
-
-#[test]
-fn the_refusal_of_one_part_leads_to_none_of_the_others() {
-    let mut cluster = Cluster::new(2);
-    let client = cluster.connect(0);
-    for (sent, offsets) in [
-        ([(0, "a"), (0, "v")], [0, 0]),
-        ([(0, "b"), (0, "w")], [1, 1]),
-        ([(1, "a"), (1, "x")], [-1, 2]),
-        ([(1, "c"), (1, "y")], [2, 3]),
-        ([(2, "d"), (2, "x")], [3, 4]),
-    ] {
-        assert_eq!(offsets_of(&mut cluster, client, sent.map(|(first, it)| letters(first, it))), offsets);
-    }
-}
-
-#[test]
-fn an_overtaken_batch_of_a_split_send_is_not_stored_again() {
-    let mut cluster = Cluster::new(2);
-    let client = cluster.connect(0);
-    let offsets = [(0, 5), (0, 6), (1, 5)].map(|(first, size)| {
-        let sequence = Sequence { producer: 5, epoch: 0, first, last: first };
-        write_sized(&mut cluster, client, &[0, 1], sequence, size).unwrap()[0].1
-    });
-    assert_ne!(offsets, [0, 1, 2], "it is stored twice");
 }

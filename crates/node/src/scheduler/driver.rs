@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_api::{ConnectionId, Recompression, Request};
+use shoal_api::{ConnectionId, Expected, Recompression, Request};
 use shoal_base::Moment;
 
 /// The driver's own part of a connection. The scheduler keeps it, and so sees every change to it.
@@ -83,11 +83,15 @@ pub trait Driver<S> {
     /// Reads once, up to so many bytes, or lets the thread that has the socket go on reading.
     fn read(&mut self, id: ConnectionId, socket: &mut S, most: usize) -> io::Result<()>;
     /// The oldest request that has been read whole.
-    fn take(&mut self, socket: &mut S, is_stranger: bool) -> io::Result<Option<Incoming>>;
+    fn take(&mut self, socket: &mut S, expected: Expected) -> io::Result<Option<Incoming>>;
     /// See [`DataPlane::recompression`](crate::DataPlane::recompression).
     fn recompression(&mut self, id: ConnectionId, request: &mut Request) -> Option<Recompression>;
     /// See [`DataPlane::delay`](crate::DataPlane::delay).
     fn delay(&mut self, id: ConnectionId, request: &Request) -> Duration;
+    /// The same for the request that the socket has begun to read.
+    fn delay_of_unread(&mut self, _: ConnectionId, _: &S) -> Duration {
+        Duration::ZERO
+    }
     /// Does the request's work at once, so that its time is charged to the right tenant.
     fn handle(&mut self, id: ConnectionId, request: Request);
     /// Has the request that went in alone answered at once, with nothing, since its client has hung up.

@@ -1,7 +1,5 @@
 //! A committed offset is durable before it is seen, and never goes back.
 
-use std::time::Duration;
-
 use shoal_api::{Output, Request};
 use shoal_base::TopicId;
 use shoal_kafka_codec::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopic};
