@@ -292,7 +292,11 @@ class Storm:
                 lambda: self.crash(self.source),
             )
             self.source.healthy()
-            refuse(when := f"in backup {claim['name']}", self.load.check_promoted(client(SOURCE), began, bool(began)))
+            when = f"in backup {claim['name']}"
+            if began:
+                refuse(when, self.load.check_promoted(client(SOURCE), began))
+            else:
+                refuse(when, self.check_cut(SOURCE, claim["cut_unix_ms"] / 1000))
             found = bounds(client(SOURCE))
             for it in claim["partitions"]:
                 start, end = found[it["topic"], it["partition"]]
@@ -307,11 +311,12 @@ class Storm:
         self.back_up(STANDBY)
         tool = self.see_through(f"{MIRROR} promote --force --yes --consumers-restarted", 80)
         self.load.stop()
-        cut_time = time_of_cut(tool.log.read_text()) - time.time() + time.monotonic()
-        refuse(
-            "after the forced promotion", ["its cut is older than the last whole copy"] * (cut_time < self.caught_up)
-        )
-        refuse("after the forced promotion", self.load.check_cut(client(STANDBY), cut_time))
+        refuse("after the forced promotion", self.check_cut(STANDBY, time_of_cut(tool.log.read_text())))
+
+    def check_cut(self, addresses, unix_time):
+        if (cut_time := unix_time - time.time() + time.monotonic()) < self.caught_up:
+            return ["its cut is older than the last whole copy"]
+        return self.load.check_cut(client(addresses), cut_time, self.caught_up)
 
     def move(self):
         self.load.stop(), self.see_through(f"{MIRROR} promote", 400)

@@ -148,8 +148,9 @@ class Load:
                 writer.commit_transaction(20)
                 self.done[worker][job] = time.monotonic()
 
-    def check_records(self, settings, found, due, may_keep_keys=False):
-        """Yields what is wrong with a copy's records. Each partition has its jobs up to some point, at least those that are `due`."""
+    def check_records(self, settings, found, due, may_keep_keys=False, whole_at=math.inf):
+        """Yields what is wrong with a copy's records. Each partition has its jobs up to some point, at least those that are `due`.
+        Of those that were done after it was last known to be whole, it may lack records that the source has deleted."""
         starts = {place: start for place, (start, _) in bounds(settings).items()}
         yield from (f"{place} starts at {start}" for place, start in starts.items() if start > self.floors[place])
         # Compaction may overtake our own reading, but then the value has gone too.
@@ -158,7 +159,8 @@ class Load:
             place, done, aborted = (topic, partition_of(worker)), set(self.done[worker]), set(self.aborted[worker])
             jobs = jobs_in(found[place], worker)
             reach, present = max([due.get(worker, 0), *jobs]), set(jobs)
-            owed = {it for it in done if it <= reach and self.offsets[topic, f"{worker}.{it}"] >= starts[place]}
+            first = {it: self.floors[place] if self.done[worker][it] > whole_at else starts[place] for it in done}
+            owed = {it for it in done if it <= reach and self.offsets[topic, f"{worker}.{it}"] >= first[it]}
             wrong = {"shows the aborted": present & aborted, "repeats": Counter(jobs) - Counter(present)}
             wrong["lacks"] = {it for it in owed - present if topic not in KEYED or it + LIFE in aborted}
             if topic in KEYED and not may_keep_keys:
@@ -173,7 +175,7 @@ class Load:
     def check_standby(self, settings, may_keep_keys):
         yield from self.check_records(settings, read(settings, TOPICS.keys() - {"input"}), {}, may_keep_keys)
 
-    def check_cut(self, settings, cut_time):
+    def check_cut(self, settings, cut_time, whole_at):
         """What a forced promotion promises, which has named this time. Every transaction is whole, and the groups stand as at the
         cut or later. All work is there that was done before the cut, or before any commit or deletion that is there."""
         committed, starts = commits(settings), {place: start for place, (start, _) in bounds(settings).items()}
@@ -185,19 +187,19 @@ class Load:
         due = {
             it: max([committed[it], *(job for job, when in self.done[it].items() if when < horizon)]) for it in OUTPUTS
         }
-        yield from self.check_promoted(settings, cut_time, due=due)
+        yield from self.check_promoted(settings, cut_time, due=due, whole_at=whole_at)
 
-    def check_promoted(self, settings, as_of=None, is_whole=True, due=None):
-        """No commit lacks its output. A copy `as_of` some time has all that was done by then, and a whole one no job in part.
+    def check_promoted(self, settings, as_of, due=None, whole_at=math.inf):
+        """No commit lacks its output. A copy `as_of` some time has all that was done by then, and no job in part.
         Only at a cut may output be `due` beyond the commits."""
         found, committed = read(settings, TOPICS.keys() - {"input"}, ends=bounds(settings)), commits(settings)
-        yield from self.check_records(settings, found, due or committed)
-        for worker in OUTPUTS if as_of else ():
+        yield from self.check_records(settings, found, due or committed, whole_at=whole_at)
+        for worker in OUTPUTS:
             if (last := max([0, *(it for it, when in self.done[worker].items() if when < as_of)])) > committed[worker]:
                 yield f"{worker} had committed {last}, and is at {committed[worker]}"
-        for worker in TRANSACTING if is_whole else ():
+        for worker in TRANSACTING:
             whole = set(jobs_in(found["plain", partition_of(worker)], worker))
-            if as_of and not due and max(whole, default=0) != committed[worker]:
+            if not due and max(whole, default=0) != committed[worker]:
                 yield f"{worker} is at {committed[worker]}, and its output at {max(whole, default=0)}"
             for topic in ("tiered", *KEYED):
                 records = found[topic, partition_of(worker)]

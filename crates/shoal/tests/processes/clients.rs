@@ -10,7 +10,7 @@ use shoal_local_cluster::Process;
 use shoal_records::Codec;
 
 use crate::foreign::{fetched, java, source};
-use crate::harness::{Cluster, Expect, PATIENCE, eventually};
+use crate::harness::{Cluster, Expect, PATIENCE, eventually, shoal};
 use crate::kcat::{self, stored_codecs};
 
 const TOPIC: &str = "trips";
@@ -89,7 +89,9 @@ fn goes_on_in_a_mirror(client: &Program) {
     source.await_committed(GROUP, TOPIC, 1000);
     stop(first);
     client.produce(&source, 1000..2000);
-    copy.shell(&format!("shoal mirror --once --from {}", source.bootstrap()));
+    let mirror = format!("mirror --from {} --bootstrap {}", source.bootstrap(), copy.bootstrap());
+    let mut mirror = copy.folder.start("mirror", &mut shoal(&mirror));
+    mirror.prints("caught up");
     let second = copy.folder.start("second", &mut client.consumer(&copy));
     copy.await_committed(GROUP, TOPIC, 2000);
     copy.shell(&format!("shoal mirror promote --from {}", source.bootstrap()));

@@ -88,13 +88,15 @@ fn a_standby_has_no_offset_without_its_output() {
         billing.cluster.bootstrap(),
         standby.bootstrap()
     );
-    // The invoices are behind a backlog, which takes the mirror a minute.
-    billing.cluster.shell("head -c 9000000 /dev/urandom | base64 -w 1000 | shoal produce invoices");
-    standby.shell("shoal quota set --for-client shoal --produce 100KB");
     let _mirror = standby.folder.start("mirror", &mut shoal(&mirror));
-    billing.amid_a_round(|_| {});
     billing.cluster.shell("shoal group seek stopped trips 0 -p 0");
+    // Only a cut brings it.
     eventually("the commits of a group that has stopped", || standby.committed("stopped", "trips").is_some());
+    // The invoices are behind a backlog, which takes the mirror a minute.
+    standby.shell("shoal quota set --for-client shoal --produce 100KB");
+    billing.cluster.shell("head -c 9000000 /dev/urandom | base64 -w 1000 | shoal produce invoices");
+    billing.amid_a_round(|_| {});
+    eventually("the trips", || records(&standby, "trips").len() as i64 == TRIPS);
     drop(billing);
     standby.shell("shoal mirror promote --force --yes --consumers-restarted");
     let invoices =

@@ -69,7 +69,7 @@ fn every_record_and_commit_is_back_up_to_the_point_that_is_stated() {
     let login =
         format!("SHOAL_FROM={} SHOAL_FROM_USER=admin SHOAL_FROM_PASSWORD={PASSWORD}", cluster.bootstrap());
     let copy = "shoal mirror --without-access --once && shoal mirror verify --without-access";
-    has(&standby.shell(&format!("export {login}; {copy}")), "Both sides are equal.");
+    has(&standby.shell(&format!("export {login}; {copy}")), "What is copied is equal");
     drop(cluster);
 
     let (mut cluster, terminal) = site();

@@ -119,7 +119,7 @@ fn a_mistake_is_named_and_changes_nothing() {
 }
 
 #[test]
-fn a_copy_that_has_missed_a_tombstone_is_found_out_and_not_promoted() {
+fn a_copy_that_has_missed_a_tombstone_is_given_one() {
     let (first, second) = (Cluster::of(1), Cluster::of(1));
     let [main, standby] = terminals(&first, &second, ["", ""]);
     main.run("shoal topic create stock --set cleanup.policy=compact --set segment.ms=100 --set delete.retention.ms=100");
@@ -130,17 +130,10 @@ fn a_copy_that_has_missed_a_tombstone_is_found_out_and_not_promoted() {
     eventually("the purge", || {
         !main.run("echo pears:5 | shoal produce stock -s :\nshoal consume stock -s :").contains("plums")
     });
-    standby.refuses("shoal mirror --once", "last value only in the copy");
-    standby.refuses("unset SHOAL_FROM\nshoal mirror status", "last value only in the copy");
-    has(
-        &standby.start("shoal mirror verify").fails(),
-        "the record at offset 1 is its key's last value only in the copy",
-    );
-    standby.refuses("shoal mirror promote", "nothing was promoted");
-    standby.says(
-        "shoal topic delete stock --yes\nshoal mirror --once\nshoal mirror promote",
-        "Promoted 1 topic",
-    );
+    standby.says("shoal mirror --once\nshoal mirror verify", "Both sides are equal.");
+    standby.says("shoal mirror promote", "Promoted 1 topic");
+    let last = "kcat -q -C -e -Z -t stock -f '%k %s\\n' -b $SHOAL_BOOTSTRAP | grep plums | tail -1";
+    assert!(!standby.run(last).contains('7'));
 }
 
 #[test]
