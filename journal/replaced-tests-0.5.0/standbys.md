@@ -46,4 +46,4 @@ See [the brokers' side](../mirror-terms.md). Every forced promotion and restore 
 | `each_library_goes_on_in_a_mirror_of_its_topic` | The mirror keeps running. It had copied once. | A moved group's commits wait for cuts. |
 | `a_standby_has_no_offset_without_its_output` | The backlog comes after the first cut, and the test waits for the input instead of another group's commit. | No commit arrives amid a backlog, and a first copy is not promoted. |
 | `a_copy_that_has_missed_a_tombstone_is_found_out_and_not_promoted` | Replaced by `a_copy_that_has_missed_a_tombstone_is_given_one` | The mirror makes the tombstone up. |
-| `every_record_and_commit_is_back_up_to_the_point_that_is_stated` | `verify` says that what is copied is equal. | Its source has a quota, which no mirror copies. |
+| `every_record_and_commit_is_back_up_to_the_point_that_is_stated`, `a_standby_follows_every_change_and_takes_over_when_the_first_site_is_lost` | `verify` says that what is copied is equal. | One source has a quota, and the other standby an ACL of its own. |

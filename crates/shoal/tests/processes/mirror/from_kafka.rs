@@ -98,6 +98,7 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     fs::write(folder.join("pause"), "").unwrap();
     lingerer.process.prints("paused");
     terminal.says(&guide.next("shoal mirror promote"), "Promoted 6 topics");
+    terminal.refuses(&guide.next("shoal mirror promote --force"), "add --yes");
     guide.end();
     has(&mirror.succeeds(), "Every topic has been promoted.");
     terminal.says("shoal mirror verify", "What is copied is equal");

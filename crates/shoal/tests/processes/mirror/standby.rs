@@ -60,7 +60,7 @@ fn a_standby_follows_every_change_and_takes_over_when_the_first_site_is_lost() {
     standby.await_words(&as_billing("badger"), "late");
     eventually("the loss of a right", || !standby.run("shoal acl list").contains("invoices"));
     standby.says("shoal acl list", "oncall");
-    standby.says("shoal mirror verify", "Both sides are equal.");
+    standby.says("shoal mirror verify", "What is copied is equal, with 1 foreseen difference.");
     standby.says("shoal mirror status --topics trips --json", "\"lag\":0");
 
     // A commit arrives without its records, as it may just before a site is lost.
@@ -71,6 +71,7 @@ fn a_standby_follows_every_change_and_takes_over_when_the_first_site_is_lost() {
     mirror.prints("warning: ");
     standby.refuses("shoal mirror promote", "if the source is gone, add --force");
     standby.refuses("shoal mirror promote --force", "add --yes");
+    standby.refuses("shoal mirror promote --force --yes", "--consumers-restarted");
     standby.says("shoal mirror promote --force --yes --consumers-restarted", "Promoted 2 topics");
     standby.says("shoal group describe dispatch --json", "\"committed\":100");
     standby.says(
