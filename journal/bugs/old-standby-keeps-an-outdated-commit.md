@@ -8,4 +8,4 @@
 
 **The cause.** Where a standby keeps one commit, `Trailing::write` writes nothing for a running group of which it knows no safe one, even if the group has gone back.
 
-**The fix.** The new commands refuse a standby below cluster version 12. With [terms and cuts](../mirror-terms.md), one that has been raised has no cut, so a forced promotion refuses until it gets one. See the case `old-standby-keeps-an-outdated-commit`. [A seek after the last cut](seek-after-the-last-cut-is-lost.md) is a limit.
+**The fix.** The new commands refuse a standby below cluster version 12. With [terms and cuts](../mirror-terms.md), one that has been raised has no cut, so a forced promotion refuses until it gets one. See the case `old-standby-keeps-an-outdated-commit`. [A seek after the last cut](unseen-rewind-passes-for-progress.md) is a limit.

@@ -22,7 +22,7 @@ See [the brokers' side](../mirror-terms.md). Every forced promotion and restore 
 | `busy-standby-of-kafka-is-promoted-without-doubt` | Deleted | It is now the same as the case above. |
 | `lose_site_amid_a_backlog` | The standby has a cut before the backlog. | As above |
 | `remade-output-makes-a-commit-safe`, `safe-commit-of-a-reset-application`, `raise-leaves-compaction-unlimited` | **Weaker in one way:** the promotion must refuse, and end with 1 under `--accept-loss`. It had ended with 0. The group must still redo all work. | A deleted copy voids the cut, and a raised standby has none. |
-| `safe-commit-of-a-group-that-went-back` | **Weaker:** the seek now comes before a cut. `seek-after-the-last-cut-is-lost` has the old order, and asserts what happens. | [That is a limit.](../bugs/seek-after-the-last-cut-is-lost.md) |
+| `safe-commit-of-a-group-that-went-back` | **Weaker:** the seek now comes before a cut. `seek-after-the-last-cut-is-lost` has the old order, and asserts what happens. | [That is a limit.](../bugs/unseen-rewind-passes-for-progress.md) |
 | `old-place-passes-once-the-log-has-regrown` | The commit names its epoch. `position-without-an-epoch-skips-new-records` has the old story. | [That is a limit.](../bugs/position-without-an-epoch-skips-new-records.md) |
 | `monitored-commit-falls-behind-the-start`, and its sibling | Deleted | They followed the advice of a refusal that is gone. The two `monitor-makes-a-promotion-refuse` cases have the same story, and now hold. |
 | `moved-group-outruns-its-output`, `monitor-hides-a-moved-transactional-group` | The group must get no record, and no confirmation. | It cannot move while its output lags. |

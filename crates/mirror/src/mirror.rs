@@ -136,23 +136,25 @@ impl Mirror {
     async fn take_terms(&self, plan: Plan, followed: &Followed, report: &impl Fn(News)) -> Result<()> {
         let told = plan.preview.obstacles.iter().chain(&plan.preview.differences).cloned().collect();
         // A mirror that starts takes the place of another at once, since that one has most likely been killed.
-        let is_free =
-            plan.target.holders(&followed.copies.borrow()).values().all(|it| it.purpose == Purpose::Mirror);
-        let (mut first_plan, mut warnings) = (is_free.then_some(plan), Warnings::default());
+        let is_mirror = |_, purpose| purpose == Purpose::Mirror;
+        let (mut first_plan, mut warnings) = (Some(plan), Warnings::default());
         loop {
             let session = match first_plan.take() {
-                Some(plan) => match Session::begin(self, &plan, Purpose::Mirror).await {
+                Some(plan) => match Session::begin_after(self, &plan, Purpose::Mirror, is_mirror).await {
                     Err(error) if followed.holders().await?.is_empty() => return Err(error),
                     session => session,
                 },
                 None => {
-                    followed.await_rivals().await;
+                    let silent = followed.await_rivals().await;
                     let looked = self.writing_to(self.target.clone()).look().await;
                     // The source may be back, with topics and rights that a promoted cluster must not get.
                     if followed.are_promoted().await {
                         return Ok(());
                     }
-                    async { Session::begin(self, &looked?.1, Purpose::Mirror).await }.await
+                    looked.iter().for_each(|(_, plan)| followed.update(plan));
+                    // A promotion may have begun since the wait ended.
+                    let is_silent = |term, _| silent.contains_key(&term);
+                    async { Session::begin_after(self, &looked?.1, Purpose::Mirror, is_silent).await }.await
                 }
             };
             let failure = match session {
@@ -203,10 +205,14 @@ impl Followed {
         Ok(self.target.mirrored().await?.holders(&self.copies.borrow()))
     }
 
-    async fn await_rivals(&self) {
+    /// Gives the terms of those that have fallen silent.
+    async fn await_rivals(&self) -> BTreeMap<Term, Tenure> {
         let (began, mut rivals) = (Instant::now(), Rivals::default());
-        while !self.holders().await.is_ok_and(|terms| rivals.have_left(began.elapsed(), terms)) {
-            sleep(BETWEEN_LOOKS / 2).await;
+        loop {
+            match self.holders().await {
+                Ok(terms) if rivals.have_left(began.elapsed(), terms.clone()) => return terms,
+                _ => sleep(BETWEEN_LOOKS / 2).await,
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use kafka_protocol::ResponseError::{InvalidRequest, PolicyViolation};
 use shoal_client::Error;
 use shoal_metadata::{
@@ -17,6 +17,7 @@ use tokio::sync::Mutex;
 use uuid::Uuid;
 
 use super::Cluster;
+use crate::session::DISPLACED;
 
 /// With the longest words they take about 1 MB.
 const FACTS_A_REQUEST: usize = 250;
@@ -52,13 +53,26 @@ impl Cluster {
 
     /// Gives this cluster as the only writer of these copies, and of those that it makes. Any earlier writer of one is displaced.
     pub(crate) async fn take_term(&self, purpose: Purpose, topics: &[Uuid]) -> Result<Arc<Self>> {
-        let mut last = self.copies().await?.last_term;
+        self.take_term_from(purpose, topics, |_, _| true).await
+    }
+
+    /// Likewise, but it fails rather than end a term that `may_end` does not allow. No term can come between that check and ours.
+    pub(crate) async fn take_term_from(
+        &self,
+        purpose: Purpose,
+        topics: &[Uuid],
+        may_end: impl Fn(Term, Purpose) -> bool,
+    ) -> Result<Arc<Self>> {
+        let mut view = self.copies().await?;
         for _ in 0..ATTEMPTS_AT_A_TERM {
-            let term = last.next();
+            let mut holders =
+                topics.iter().filter_map(|it| view.terms.get_key_value(&view.topics.get(it)?.term?));
+            ensure!(holders.all(|(&term, tenure)| may_end(term, tenure.purpose)), DISPLACED);
+            let term = view.last_term.next();
             let outcome = self.copying(Copying::TakeTerm { term, purpose, topics: topics.to_vec() }).await;
             if outcome.as_ref().is_err_and(|error| error.code() == Some(PolicyViolation)) {
-                last = self.copies().await?.last_term;
-                if term <= last {
+                view = self.copies().await?;
+                if term <= view.last_term {
                     continue;
                 }
             }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use shoal_cuts::{Copy, Place, Writer};
-use shoal_metadata::{CutScope, Purpose};
+use shoal_metadata::{CutScope, Purpose, Term};
 use shoal_status::MirroredTopic;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -64,7 +64,20 @@ pub(crate) struct Session {
 impl Session {
     /// Takes a term for the copies that the plan has found, and makes those that are lacking. Records flow from then on.
     pub async fn begin(mirror: &Mirror, plan: &Plan, purpose: Purpose) -> Result<Self> {
-        let target = mirror.target.take_term(purpose, &Vec::from_iter(plan.held().map(|it| it.0.id))).await?;
+        Self::begin_after(mirror, plan, purpose, |_, _| true).await
+    }
+
+    /// Likewise, but it ends only those terms that `may_end` allows.
+    pub async fn begin_after(
+        mirror: &Mirror,
+        plan: &Plan,
+        purpose: Purpose,
+        may_end: impl Fn(Term, Purpose) -> bool,
+    ) -> Result<Self> {
+        let target = mirror
+            .target
+            .take_term_from(purpose, &Vec::from_iter(plan.held().map(|it| it.0.id)), may_end)
+            .await?;
         let (source, selection) = (mirror.source.clone(), mirror.planner.options.selection.clone());
         let mut planning = mirror.writing_to(target.clone());
         let plan = match planning.follow_configs().await {
