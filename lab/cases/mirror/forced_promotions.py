@@ -276,7 +276,8 @@ def source_is_lost_before_a_gap_is_compared(cluster):
     assert until(30, lambda: "last" in second.read("t"))
     running.kill(), cluster.end(1, 2, 3)
     done = force(second)
-    return b"erased" in last_values(second, "t") and not done.returncode and f"a deleted key is there: {said(done)}"
+    is_kept = b"erased" in last_values(second, "t")
+    return is_kept == FAULT and not done.returncode and f"the key is there: {is_kept}: {said(done)}"
 
 
 @case(ci=True)

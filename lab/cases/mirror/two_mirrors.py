@@ -13,6 +13,8 @@ from support.standbys import force
 from support.standbys import take_over
 from support.commands import PASSWORD, addresses, do, put_lines, said
 from support.groups import committed
+from support.commands import start_command
+from support.transactions import begin, producer
 from support.logins import enter, log_in
 from support.rig import FAULT, case, host
 from support.standbys import access, mirror, second_cluster
@@ -72,6 +74,25 @@ def mirror_repeats_a_deletion_after_the_promotion(cluster):
         cluster.delete_records(topic, 100), running.wait(30), time.sleep(1)
         if (left := len(second.read(topic))) < 100:
             return f"in turn {turn} the promoted topic has {left} of its 100 records"
+
+
+@case(ci=True)
+def returning_mirror_displaces_a_promotion(cluster):
+    """M3. A mirror has been displaced, finds its topics free again, and is slow to reach the source. A promotion begins meanwhile,
+    and waits for a transaction to end. In the control the mirror is not slow."""
+    cluster.grow(1), cluster.create("t"), put_lines(cluster, "t", range(1000))
+    second, source = second_cluster(cluster), addresses(cluster)
+    line = [cluster.shoal, "mirror", "--from", source, "--bootstrap", addresses(second)]
+    running = subprocess.Popen(line, stdout=subprocess.DEVNULL, group=4242)
+    assert until(30, lambda: len(second.read("t")) == 1000), "nothing is copied"
+    begin(writer := producer(cluster, "a"), "open", "t"), time.sleep(2)
+    chain = "add table ip cases; add chain ip cases out { type filter hook output priority 0; }"
+    FAULT and sh(f"nft '{chain}; add rule ip cases out meta skgid 4242 ip daddr {host(1)} drop'")
+    do(second, f"mirror --once --from {source}"), time.sleep(4)
+    promoting = start_command(second, f"mirror promote --wait 60s --from {source}")
+    time.sleep(1), sh("nft flush ruleset"), time.sleep(12), writer.commit_transaction(20)
+    told = promoting.communicate(timeout=90)[0]
+    return promoting.returncode and told[-200:] or running.wait(30) and "the mirror ends with a failure"
 
 
 def locked_standby(cluster):

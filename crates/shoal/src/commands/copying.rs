@@ -146,7 +146,9 @@ impl Meter {
     fn in_words(&mut self, &Progress { partitions, unattached, lag, bytes, .. }: &Progress) -> String {
         let (at, before, _) = self.sample;
         if at.elapsed() >= Duration::from_secs(1) {
-            self.sample = (Instant::now(), bytes, (bytes - before) as f64 / at.elapsed().as_secs_f64());
+            // A mirror counts anew in each term.
+            let copied = bytes.checked_sub(before).unwrap_or(bytes);
+            self.sample = (Instant::now(), bytes, copied as f64 / at.elapsed().as_secs_f64());
         }
         let state = match (unattached, lag) {
             (0, 0) => "caught up".to_owned(),

@@ -101,7 +101,7 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     terminal.refuses(&guide.next("shoal mirror promote --force"), "add --yes");
     guide.end();
     has(&mirror.succeeds(), "Every topic has been promoted.");
-    terminal.says("shoal mirror verify", "What is copied is equal");
+    terminal.says("shoal mirror verify", "Both sides are equal.");
     terminal.says("shoal consume trimmed --count 1 --json", "\"offset\":777,");
     terminal.says("echo new | shoal produce emptied\nshoal consume emptied --json", "\"offset\":1000,");
 
