@@ -42,6 +42,8 @@ It waits instead until the source's copies have passed the source's bounds. The 
 
 **A cut names its scope.** A topic that is younger than the last cut must not make a promotion refuse, and one that a wider `--topics` has added must. Only the patterns tell them apart.
 
+**A topic that is deleted amid a cut is left out of it.** The first build began again, as for any partition that is attached anew. With five topics made and deleted each second, no cut came in 90 s.
+
 **A source of 0.3.0 is paused only for a moment.** Its markers have numbers, so it is enough to see in two rounds that none is under way.
 
 ## The simulation
@@ -56,7 +58,8 @@ It beat the first build twice:
 | About 1 of 100 seeds | A standby serves plain records beyond its cut. Its own standby took its copy's ends as the allowance, and compacted an input whose output no cut had. | The allowance is at most the source's. |
 | 1 of 3,000 seeds | A hidden producer had its last open partition in a topic that was made during the round. It passed for still, and its transaction was torn. | A round asks about a new partition before it reads that one's end. |
 
-Then 20,000 seeds kept the promise.
+Then 20,000 seeds kept the promise. Later one of 2,000 showed that a needless made-up tombstone is not harmless, as the design had it. The copy had a key's tombstone but not yet its marker, and the source had purged both.
+A second tombstone for that key took the only free offset from a key that needed it. Such keys now come last.
 
 The first version of the model proved nothing: its source was so fast, and its requests failed so often, that hardly a cut was done before the faults ended. The marks showed that.
 
