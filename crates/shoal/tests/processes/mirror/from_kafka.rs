@@ -98,9 +98,10 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     fs::write(folder.join("pause"), "").unwrap();
     lingerer.process.prints("paused");
     terminal.says(&guide.next("shoal mirror promote"), "Promoted 6 topics");
+    terminal.refuses(&guide.next("shoal mirror promote --force"), "add --yes");
     guide.end();
     has(&mirror.succeeds(), "Every topic has been promoted.");
-    terminal.says("shoal mirror verify", "What is copied is equal");
+    terminal.says("shoal mirror verify", "Both sides are equal.");
     terminal.says("shoal consume trimmed --count 1 --json", "\"offset\":777,");
     terminal.says("echo new | shoal produce emptied\nshoal consume emptied --json", "\"offset\":1000,");
 

@@ -60,7 +60,7 @@ fn a_standby_follows_every_change_and_takes_over_when_the_first_site_is_lost() {
     standby.await_words(&as_billing("badger"), "late");
     eventually("the loss of a right", || !standby.run("shoal acl list").contains("invoices"));
     standby.says("shoal acl list", "oncall");
-    standby.says("shoal mirror verify", "Both sides are equal.");
+    standby.says("shoal mirror verify", "What is copied is equal, with 1 foreseen difference.");
     standby.says("shoal mirror status --topics trips --json", "\"lag\":0");
 
     // A commit arrives without its records, as it may just before a site is lost.
@@ -71,7 +71,8 @@ fn a_standby_follows_every_change_and_takes_over_when_the_first_site_is_lost() {
     mirror.prints("warning: ");
     standby.refuses("shoal mirror promote", "if the source is gone, add --force");
     standby.refuses("shoal mirror promote --force", "add --yes");
-    standby.says("shoal mirror promote --force --yes", "Promoted 2 topics");
+    standby.refuses("shoal mirror promote --force --yes", "--consumers-restarted");
+    standby.says("shoal mirror promote --force --yes --consumers-restarted", "Promoted 2 topics");
     standby.says("shoal group describe dispatch --json", "\"committed\":100");
     standby.says(
         "echo next | shoal produce trips -p 0\nshoal consume trips -p 0 --from -1 --json",
@@ -119,7 +120,7 @@ fn a_mistake_is_named_and_changes_nothing() {
 }
 
 #[test]
-fn a_copy_that_has_missed_a_tombstone_is_found_out_and_not_promoted() {
+fn a_copy_that_has_missed_a_tombstone_is_given_one() {
     let (first, second) = (Cluster::of(1), Cluster::of(1));
     let [main, standby] = terminals(&first, &second, ["", ""]);
     main.run("shoal topic create stock --set cleanup.policy=compact --set segment.ms=100 --set delete.retention.ms=100");
@@ -130,17 +131,10 @@ fn a_copy_that_has_missed_a_tombstone_is_found_out_and_not_promoted() {
     eventually("the purge", || {
         !main.run("echo pears:5 | shoal produce stock -s :\nshoal consume stock -s :").contains("plums")
     });
-    standby.refuses("shoal mirror --once", "last value only in the copy");
-    standby.refuses("unset SHOAL_FROM\nshoal mirror status", "last value only in the copy");
-    has(
-        &standby.start("shoal mirror verify").fails(),
-        "the record at offset 1 is its key's last value only in the copy",
-    );
-    standby.refuses("shoal mirror promote", "nothing was promoted");
-    standby.says(
-        "shoal topic delete stock --yes\nshoal mirror --once\nshoal mirror promote",
-        "Promoted 1 topic",
-    );
+    standby.says("shoal mirror --once\nshoal mirror verify", "Both sides are equal.");
+    standby.says("shoal mirror promote", "Promoted 1 topic");
+    let last = "kcat -q -C -e -Z -t stock -f '%k %s\\n' -b $SHOAL_BOOTSTRAP | grep plums | tail -1";
+    assert!(!standby.run(last).contains('7'));
 }
 
 #[test]
