@@ -12,4 +12,4 @@
 
 **What failed.** c37503a6 ended such backups with 1. A busy standby was never without such a doubt, so [it got no backup at all](standby-beside-long-transactions-gets-no-backup.md).
 
-**The tests.** The case and `old-backup-in-doubt-is-restored-only-on-request` failed before.
+**The tests.** The case failed before, when it demanded only a whole restore. `old-backup-in-doubt-is-restored-only-on-request` checks the old backups.

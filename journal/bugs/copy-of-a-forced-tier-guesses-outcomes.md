@@ -4,7 +4,7 @@
 
 **Found by:** an independent check of 0.3.0. It read the journal and the code.
 
-**How it showed.** A committed record was in the store, and its marker only on the lost disks. The source still served it, and a mirror or a restored backup aborted it. An aborted one was committed by its producer's next marker.
+**How it showed.** A committed record was in the store, and its marker only on the lost disks. The source still served it, and a mirror or a restored backup aborted it.
 
 **The cause.** `Shortfall::make_up` goes on right behind the last object. The source still hides aborted records by that object's index, but a copy derives outcomes from markers. It has no offset for one of its own there.
 
@@ -16,4 +16,4 @@ failover of an idle tiered partition would have waited for the store. A placehol
 **Older tiers.** No object is read again. The first upload at version 12 takes every producer that has a later marker in the log, since a marker for a producer with nothing open ends nothing. A log remembers the last 256 of those.
 A partition that lost its disks before that upload has no such markers. Its backup still asks a reader of committed records for the outcomes, as in 0.4.0, and its mirror cannot: compare them with `shoal mirror verify`.
 
-**The tests.** The case, `next-commit-revives-an-abort-of-a-forced-tier` and `backup-of-a-forced-tier-guesses-outcomes` failed before.
+**The tests.** The case failed before, and `backup-of-a-forced-tier-guesses-outcomes` before 0.4.0. Three attempts to have the producer's next marker give the lost transaction another outcome held even without the fix, so none is kept.

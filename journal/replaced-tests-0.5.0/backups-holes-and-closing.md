@@ -8,7 +8,6 @@
 | `repeated-promotion-leaves-the-source-open` | Its first promotion has `--leave-source-open` | It is refused otherwise, which `kafka-that-cannot-be-closed-is-left-open-only-on-request` checks. |
 | `overtaken-mirror-must-be-made-again` | Its standby has version 12. It demands that the keys go, and that `verify`, the status and the promotion end with 0. | It passed if the promotion only told. No mirror runs below version 12. |
 | `running-mirror-misses-a-tombstone-in-silence` | Demands that the key goes, and that nothing tells of a flaw | It also passed if the key stayed and both told. |
-| `orphan-loses-its-doubt-of-a-gap` | Waits until the standby has the records of c, before c is deleted | It waited for the first commit in t, which then showed the same. A first copy now takes that marker at once. |
 | `consumers_change_only_their_address_and_miss_and_repeat_nothing` | Expects "What is copied is equal" | Its move has foreseen differences, so `verify` no longer says that both sides are equal. |
 | `backup-of-a-standby-hides-its-flaw` | 0.4.0 makes the flaw, and the standby is then upgraded. The backup must fail, and name the flaw. | A new mirror misses no tombstone. A warning was enough before. |
 | `backup-of-a-standby-may-tear-a-transaction` | The second marker waits in a stage, and is covered | Without a cut no marker enters a copy. `backup-of-a-standby-aborts-what-no-cut-covers` has the other history. |
