@@ -59,11 +59,11 @@ It beat the first build twice:
 | 1 of 3,000 seeds | A hidden producer had its last open partition in a topic that was made during the round. It passed for still, and its transaction was torn. | A round asks about a new partition before it reads that one's end. |
 
 Then 20,000 seeds kept the promise. Later one of 2,000 showed that a needless made-up tombstone is not harmless, as the design had it. The copy had a key's tombstone but not yet its marker, and the source had purged both.
-A second tombstone for that key took the only free offset from a key that needed it. Such keys now come last.
+A second tombstone for that key took the only free offset from a key that needed it. The model gives such keys the last offsets. The real flow stops before the gap until there is room.
 
 The first version of the model proved nothing: its source was so fast, and its requests failed so often, that hardly a cut was done before the faults ended. The marks showed that.
 
-The seeds catch all 18 bugs that `testing/planted` has for `crates/cuts`, and 15 of them within the first 30 seeds. The slowest is
+The seeds catch all 18 bugs that `testing/planted` has for `crates/cuts`, and 14 of them within the first 30 seeds. The slowest is
 `new-partition-hides-no-producer`, at seed 552.
 
 The model's brokers are its own, so the faults of terms and serials that the check planted are caught by [the brokers' tests](mirror-terms.md). Its source never loses records, and its answers are current.

@@ -117,8 +117,8 @@ def standby_aborts_a_committed_tombstone(cluster):
         return f"the deleted key has its value; status ended with {status.returncode}, and the promotion with {promoted.returncode}"
 
 
-def first_marker(cluster):
-    request = pack("iiiib", -1, 500, 1, 1 << 20, 0) + about("t", pack("qi", 0, 1 << 20))
+def first_marker(cluster, start=0):
+    request = pack("iiiib", -1, 500, 1, 1 << 20, 0) + about("t", pack("qi", start, 1 << 20))
     reply = ask(cluster.leader("t"), 1, 4, request)
     reply.take("i"), reply.partition("hqqii")
     return next((it.last_offset for it in reply.batches() if it.attributes & CONTROL and it.records), None)
@@ -147,6 +147,33 @@ def standby_commits_an_aborted_record(cluster):
     begin(writer, "kept", "t"), writer.commit_transaction(20), time.sleep(1)
     do(second, copy)
     assert "aborted" not in committed_values(cluster, "t"), "the source serves it"
+    assert "kept" in (values := committed_values(second, "t")), "the standby's readers are held up"
+    return "aborted" in values and "a committed reader of the standby gets the aborted record"
+
+
+@case(ci=True)
+def standby_commits_an_aborted_record_of_its_stage(cluster):
+    """Likewise, but the record lies in the stage, since a topic that cannot be copied keeps every cut from coming."""
+    cluster.grow(1), cluster.create("t")
+    do(cluster, "topic set t cleanup.policy=compact segment.ms=1000 max.compaction.lag.ms=1000 delete.retention.ms=5s")
+    running = mirror(addresses(cluster), second := second_cluster(cluster))
+    assert until(30, lambda: last_cut(second))
+    second.create("x"), cluster.create("x"), time.sleep(3)
+    first, writer = producer(cluster, "first"), producer(cluster, "a")
+    begin(first, "first", "t"), first.commit_transaction(20), time.sleep(1), begin(writer, "aborted", "t")
+    assert until(20, lambda: "aborted" in second.cli("consume t~stage --uncommitted").stdout), "it is not staged"
+    assert "aborted" not in second.cli("consume t --uncommitted").stdout, "it is in the copy"
+    running.kill(), writer.abort_transaction(20)
+    assert until(10, lambda: first_marker(cluster, 3) == 3), "no marker came"
+
+    def is_purged():
+        begin(writer, "kept", "t"), writer.commit_transaction(20), time.sleep(1)
+        return first_marker(cluster, 3) != 3
+
+    assert until(120, is_purged), "the marker stays"
+    do(cluster, "topic set t delete.retention.ms=1d")
+    begin(writer, "kept", "t"), writer.commit_transaction(20), time.sleep(1)
+    do(second, "topic delete x --yes"), do(second, f"mirror --once --from {addresses(cluster)}")
     assert "kept" in (values := committed_values(second, "t")), "the standby's readers are held up"
     return "aborted" in values and "a committed reader of the standby gets the aborted record"
 
