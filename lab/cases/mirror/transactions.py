@@ -174,8 +174,9 @@ def standby_commits_an_aborted_record_of_its_stage(cluster):
     do(cluster, "topic set t delete.retention.ms=1d")
     begin(writer, "kept", "t"), writer.commit_transaction(20), time.sleep(1)
     do(second, "topic delete x --yes"), do(second, f"mirror --once --from {addresses(cluster)}")
-    assert "kept" in (values := committed_values(second, "t")), "the standby's readers are held up"
-    return "aborted" in values and "a committed reader of the standby gets the aborted record"
+    values = [it[2] for it in everything(servers(second), "t").values()]
+    assert b"kept" in values, "the standby's readers are held up"
+    return b"aborted" in values and "a committed reader of the standby gets the aborted record"
 
 
 @case
