@@ -68,6 +68,15 @@ fn python_and_java_share_a_consumer_group() {
 
 #[test]
 fn each_library_goes_on_in_a_mirror_of_its_topic() {
+    with_each_library(goes_on_in_a_mirror);
+}
+
+#[test]
+fn each_library_that_fails_over_early_waits_for_the_promotion() {
+    with_each_library(waits_for_a_forced_promotion);
+}
+
+fn with_each_library(story: fn(&Program)) {
     let programs: [fn() -> Command; 5] = [
         || java_member("consumer"),
         || python("classic"),
@@ -76,8 +85,28 @@ fn each_library_goes_on_in_a_mirror_of_its_topic() {
         node,
     ];
     std::thread::scope(|scope| {
-        programs.map(|program| scope.spawn(move || goes_on_in_a_mirror(&Program(program)))).map(drop)
+        programs.map(|program| scope.spawn(move || story(&Program(program)))).map(drop)
     });
+}
+
+/// The source is lost, and the consumer is started at the standby, where no mirror runs.
+fn waits_for_a_forced_promotion(client: &Program) {
+    let (mut source, copy) = (Cluster::of(1), Cluster::of(1));
+    source.create_topic(TOPIC, 3);
+    client.produce(&source, 0..1000);
+    let first = source.folder.start("first", &mut client.consumer(&source));
+    source.await_committed(GROUP, TOPIC, 1000);
+    stop(first);
+    client.produce(&source, 1000..2000);
+    copy.shell(&format!("shoal mirror --once --from {}", source.bootstrap()));
+    drop(source);
+    let second = copy.folder.start("second", &mut client.consumer(&copy));
+    eventually("the group to wait in vain", || copy.shell("shoal status").contains("release-group"));
+    copy.shell("sleep 20; shoal mirror promote --force --yes --consumers-restarted");
+    client.produce(&copy, 2000..3000);
+    copy.await_committed(GROUP, TOPIC, 3000);
+    // The promotion removes the member, which may read on until it hears of that.
+    assert_eq!(BTreeSet::from_iter(stop(second)), BTreeSet::from_iter(1000..3000));
 }
 
 /// It moves before the producers, and runs through the promotion.
