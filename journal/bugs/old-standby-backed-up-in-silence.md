@@ -8,8 +8,6 @@
 
 **The cause.** It warned only if some mirrored transaction was open. A partition that lacks the records has none open.
 
-**The fix.** Before version 11, every backup with a mirrored topic warns. That [it only warns](backup-of-an-unsure-standby-only-warns.md) stays open: the backup is as torn as it was.
+**The fix.** In 0.4.0 every such backup warned, and [was as torn as before](backup-of-an-unsure-standby-only-warns.md). A standby below cluster version 12, or without a cut, now gets no backup.
 
-**The test.** The case failed before.
-
-**The cost.** It warns even if nobody uses transactions, until the version is raised.
+**The tests.** `backup-of-an-unsure-standby-only-warns` and `backup-amid-a-backlog-passes-for-whole` demand those refusals.
