@@ -60,6 +60,7 @@ A commit that names a lost leader epoch is refused instead. [One without an epoc
   coordinator did the same. A request now counts as arriving when its wait ends, and a copied commit fences nobody. The first test of a seal found this.
 - A displaced mirror at first waited until its topics were free, looked at the source, and then took a term whoever held them by then. So it displaced a promotion that had begun in between, in one of three runs of the move from Kafka.
   It now names the terms that it may end, and the next number makes that check and the taking one step.
+- Removing a member whose OffsetFetch was waiting ended Java's consumer under the consumer protocol, since it takes UNKNOWN_MEMBER_ID there for fatal. Four other libraries joined again. In such topics an unknown member may now read offsets, as any outsider may.
 - Writing only the commits that have changed let an idle group's commit expire just after the promotion. Commits now age from the promotion's date.
 - Refusing every lost epoch beyond the copied end would have stopped Sarama, which commits the epoch that it was given, however far it reads. OffsetFetch now gives no epoch from before the promotion. That is from reading Sarama, and was not run.
 

@@ -181,7 +181,13 @@ impl Group {
             }
             Question::Offsets(caller, wanted) => {
                 if self.kind() == Kind::Consumer && caller.epoch.is_some() {
-                    self.consumer.check_reader(&caller)?;
+                    match self.consumer.check_reader(&caller) {
+                        // A restore or a forced promotion removes the members that wait for these offsets. This refusal would
+                        // end Java's consumer, which joins again by itself once its heartbeat is refused.
+                        Err(Refusal::UnknownMember)
+                            if wanted.iter().flatten().any(|id| has_reused_offsets(cx, *id)) => {}
+                        checked => checked?,
+                    }
                 }
                 Ok(Answer::Offsets(self.offsets.read(wanted.as_ref()), self.pending.partitions()))
             }
@@ -440,6 +446,11 @@ impl Group {
         }
         *self = Self { alarm: self.alarm, owner: self.owner, ..Self::default() };
     }
+}
+
+fn has_reused_offsets(cx: &Context, id: PartitionId) -> bool {
+    let copy = cx.world.image.topic(id.topic).filter(|it| it.mirror.is_some());
+    copy.and_then(|it| cx.world.image.copies.state(it.uuid)).is_some_and(|it| !it.reused.is_empty())
 }
 
 #[cfg(test)]

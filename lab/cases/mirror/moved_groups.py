@@ -34,7 +34,7 @@ def moved_groups_later_output_is_lost(cluster):
     return unless_redone(second, force(second), worker)
 
 
-@case
+@case(ci=True)
 def moved_group_is_forgotten_in_a_failover(cluster):
     """M6. As above, but the standby's coordinator restarts before the group's first commit there."""
     running, second, worker = move_and_work(cluster)

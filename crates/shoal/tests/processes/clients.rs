@@ -102,6 +102,7 @@ fn waits_for_a_forced_promotion(client: &Program) {
     drop(source);
     let second = copy.folder.start("second", &mut client.consumer(&copy));
     eventually("the group to wait in vain", || copy.shell("shoal status").contains("release-group"));
+    // A library that gives up after a few refusals has done so by then.
     copy.shell("sleep 20; shoal mirror promote --force --yes --consumers-restarted");
     client.produce(&copy, 2000..3000);
     copy.await_committed(GROUP, TOPIC, 3000);
