@@ -6,7 +6,7 @@ use shoal_metadata::Purpose;
 
 use super::log::{Kind, Outcomes, Record};
 use super::mirror::{Mirror, Session};
-use super::site::Site;
+use super::site::{PLAIN, Site};
 use super::{Actor, Shared, World, check, pause};
 
 /// A forced one, on a clone of the site.
@@ -107,6 +107,10 @@ async fn promote(world: Shared, mirror: Mirror) {
                 }
             }
             PlannedStep::Look => {
+                // A write that was under way at the closing is stored only now.
+                if world.get().history.is_closed && world.get().dice.chance(0.2) {
+                    world.get().write_plainly(PLAIN);
+                }
                 let objection = world.get().objection(session);
                 planned.handle_look(objection.map(Into::into), true);
                 continue;

@@ -133,7 +133,7 @@ impl World {
         work.into_iter().for_each(|work| self.history.works[work].records.push((partition, record)));
     }
 
-    fn write_plainly(&mut self, topic: u8) {
+    pub fn write_plainly(&mut self, topic: u8) {
         self.history.works.push(Work { committed: Some(self.now), records: Vec::new() });
         self.write((topic, 0), Some(self.history.works.len() - 1), Kind::Plain);
     }
