@@ -10,10 +10,11 @@ use shoal_groups::Tick;
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_kafka_codec::{Encodable, Header, Writer};
 use shoal_metadata::{Issued, QuotaKey};
+pub use shoal_partitions::ConnectionId;
 
 use crate::admin::unconfirmed;
 use crate::alarms::Alarms;
-use crate::data::{Gaps, GivenUp, Owed};
+use crate::data::{Gaps, GivenUp};
 use crate::failure::Failure;
 use crate::fence::{Fence, Point, Probe};
 use crate::lists::Listed;
@@ -27,10 +28,6 @@ const MISROUTED_MAY_STAY: Duration = Duration::from_secs(1);
 const LARGE_ANSWER_BYTES: usize = 32 << 10;
 /// Kafka's name for the user of a client that does not authenticate.
 pub(crate) const ANONYMOUS: &str = "ANONYMOUS";
-
-/// Chosen by the driver, and never used twice. A later connection has a higher one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
 
 /// What the transport knows of a client.
 #[derive(Clone, Debug)]
@@ -100,7 +97,6 @@ struct Connection {
     limits: Option<Box<Limits>>,
     gaps: Gaps,
     given_up: GivenUp,
-    owed: Owed,
     is_of_java: bool,
     /// For each [`Listed`], a bit for each shard that its next list must cover.
     owed_shards: [u64; 2],
@@ -161,7 +157,6 @@ impl Connections {
             limits: None,
             gaps: Gaps::default(),
             given_up: GivenUp::default(),
-            owed: Owed::default(),
             is_of_java: false,
             owed_shards: [0; 2],
             fence: Box::new(Fence::new(now)),
@@ -407,11 +402,10 @@ impl Connections {
         self.open.get_mut(&id).map(|connection| &mut connection.gaps)
     }
 
-    /// Nothing is kept for KafkaJS. It judges each batch by its own answer, and a needless refusal can cost it records.
-    pub fn owed(&mut self, id: ConnectionId) -> Option<&mut Owed> {
-        let connection =
-            self.open.get_mut(&id).filter(|it| it.has_named_software || !it.has_asked_for_versions);
-        connection.map(|connection| &mut connection.owed)
+    /// Whether a batch must not overtake one that its client was told to send again. KafkaJS judges each batch by its
+    /// own answer, and a needless refusal can cost it records.
+    pub fn keeps_order_of_retries(&self, id: ConnectionId) -> bool {
+        self.open.get(&id).is_some_and(|it| it.has_named_software || !it.has_asked_for_versions)
     }
 
     /// That client takes a new epoch whenever it aborts with a write in doubt.

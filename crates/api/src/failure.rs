@@ -5,11 +5,8 @@ use std::borrow::Cow;
 use shoal_base::BatchError;
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::RefusalKind;
+use shoal_partitions::{Refusal, Rejection};
 use shoal_records::RecordError;
-use shoal_replication::Refusal;
-
-pub const EVICTED_MESSAGE: &str = "This batch may or may not have been stored: the broker no longer knows \
-    what this producer wrote. It was evicted (see producer.state.max.bytes), or its last records were deleted.";
 
 /// Why one part of a request failed.
 #[derive(Clone, Debug)]
@@ -52,40 +49,15 @@ impl From<ErrorCode> for Failure {
     }
 }
 
-pub(crate) fn code_of(refusal: Refusal) -> ErrorCode {
-    match refusal {
-        Refusal::UnknownPartition => ErrorCode::UnknownTopicOrPartition,
-        Refusal::NotLeader => ErrorCode::NotLeaderOrFollower,
-        Refusal::TooFewReplicas => ErrorCode::NotEnoughReplicas,
-        Refusal::TooFewReplicasAfterAppend => ErrorCode::NotEnoughReplicasAfterAppend,
-        Refusal::Overdue => ErrorCode::RequestTimedOut,
-        Refusal::DiskTrouble | Refusal::StoreTrouble => ErrorCode::KafkaStorageError,
-        Refusal::OutOfOrderSequence => ErrorCode::OutOfOrderSequenceNumber,
-        // On this one, clients abort and take a new epoch.
-        Refusal::ReusedSequence => ErrorCode::UnknownProducerId,
-        Refusal::OutsideTransaction => ErrorCode::InvalidTxnState,
-        Refusal::EndsElsewhere => ErrorCode::OffsetOutOfRange,
-        Refusal::StaleProducerEpoch => ErrorCode::InvalidProducerEpoch,
-        // Told UNKNOWN_PRODUCER_ID or OUT_OF_ORDER_SEQUENCE_NUMBER, Java's producer renumbers the batch and
-        // sends it again, and so stores it twice without a word. This error reaches the application.
-        Refusal::EvictedProducer => ErrorCode::UnknownServerError,
+impl From<Rejection> for Failure {
+    fn from(Rejection { code, message }: Rejection) -> Self {
+        Self { code, message: message.map(Cow::Borrowed) }
     }
 }
 
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
-        let message = match refusal {
-            Refusal::EvictedProducer => Some(EVICTED_MESSAGE),
-            Refusal::ReusedSequence => {
-                Some("An earlier batch had this sequence. Abort the transaction, and do it again.")
-            }
-            Refusal::EndsElsewhere => Some("The log does not end where this copy begins."),
-            Refusal::Overdue => {
-                Some("The replicas are overloaded or cut off, and do not confirm writes in time.")
-            }
-            _ => None,
-        };
-        Self { code: code_of(refusal), message: message.map(Cow::Borrowed) }
+        Rejection::from(refusal).into()
     }
 }
 

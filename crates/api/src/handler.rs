@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shoal_base::Now;
-use shoal_replication::Replicas;
-use shoal_storage::Log;
+use shoal_metadata::Image;
+use shoal_partitions::{Prefetch, ReplicaHandle};
 
 use crate::Api;
 use crate::admin::ReadIndexNeed;
@@ -34,7 +34,7 @@ pub(crate) trait Handler: Guarded + Send {
     }
 
     /// A hint that it will soon be handled, so that it can bring into the cache what that takes.
-    fn expect<'a>(&'a self, _: &'a Replicas, _appends: &mut Vec<(&'a Log, shoal_base::BatchHeader<'a>)>) {}
+    fn expect<'a>(&'a self, _: &Image, _: &mut Prefetch<'a>) {}
 
     /// The time-out that it names, if it is a write whose client waits for the answer.
     fn write_timeout(&self) -> Option<Duration> {
@@ -63,6 +63,6 @@ pub(crate) trait Handler: Guarded + Send {
 
 pub(crate) struct Call<'a> {
     pub now: Now,
-    pub replicas: &'a mut Replicas,
+    pub replicas: &'a mut ReplicaHandle,
     pub to: Responder,
 }

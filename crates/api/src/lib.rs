@@ -4,6 +4,8 @@
 //! found through the one table in `table.rs`. A handler owns a `Responder`, and either uses it at once or
 //! parks it until replication, the controller or an alarm has something to say.
 //!
+//! No log is borrowed here: handlers reach the partitions only through a [`ReplicaHandle`].
+//!
 //! - `data`: writing and reading records. Their cost follows the traffic, never what sits idle.
 //! - `cluster`: questions that this broker's image answers.
 //! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
@@ -39,17 +41,17 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Versions, earliest};
+use shoal_base::{BrokerId, Frame, Moment, Now, Versions, earliest};
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{Access, Admin, Delta, FencingToken, Image, QuorumStatus, Reply};
-use shoal_replication::{Notice, Owner, Replicas, Waiter};
+use shoal_partitions::{self as partitions, Message, Notice, Owner, ReplicaHandle, Waiter};
 use shoal_status::{Load, Meter, Modes};
 
 use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed, RepeatedDeletions};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Connections, Responder};
 use crate::data::{
-    Fetches, KafkajsWarnings, Lookups, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends,
+    Fetches, KafkajsWarnings, Lookups, Pace, ProduceQuota, Produces, Recompressing, SplitSends,
 };
 use crate::fence::{Point, Probe};
 use crate::groups::{Arrivals, Groups, PastEnds, Referrals, Unlogged};
@@ -59,11 +61,11 @@ use crate::security::{Lease, Logins, Rights};
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
 pub use connections::{ConnectionId, Origin};
-pub use data::{GAP_MESSAGE, Recompression};
-pub use failure::EVICTED_MESSAGE;
+pub use data::Recompression;
 pub use request::{Expected, Request};
 pub use security::{AuditProgress, CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_kafka_codec::Malformed;
+pub use shoal_partitions::{EVICTED_MESSAGE, GAP_MESSAGE};
 pub use table::supported_versions;
 
 /// In [`Request::memory`], which makes about 4,000 partitions. A handler cannot be interrupted, and merely refusing each
@@ -132,7 +134,6 @@ pub struct Api {
     produces: Produces,
     split_sends: SplitSends,
     kafkajs_warnings: KafkajsWarnings,
-    participant: Participant,
     pace: Pace,
     fetches: Fetches,
     lookups: Lookups,
@@ -174,7 +175,6 @@ impl Api {
             produces: Produces::default(),
             split_sends: SplitSends::default(),
             kafkajs_warnings: KafkajsWarnings::default(),
-            participant: Participant::new(seed),
             pace: Pace::default(),
             fetches: Fetches::new(seed),
             lookups: Lookups::default(),
@@ -208,7 +208,7 @@ impl Api {
         self.connections.prefetch(connection);
     }
 
-    pub fn handle_gone(&mut self, connection: ConnectionId) {
+    pub fn handle_gone(&mut self, now: Now, connection: ConnectionId, replicas: &mut ReplicaHandle) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.forget(connection);
         self.split_sends.forget(connection);
@@ -222,11 +222,12 @@ impl Api {
         self.logins.forget(connection);
         self.fetches.handle_gone(connection);
         self.lookups.forget(connection);
+        replicas.send(now, Message::Closed(connection));
         self.gate.forget(connection);
     }
 
     /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
-    pub fn handle_given_up(&mut self, connection: ConnectionId) {
+    pub fn handle_given_up(&mut self, now: Now, connection: ConnectionId, replicas: &mut ReplicaHandle) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.give_up(connection);
         self.arrivals.forget(connection);
@@ -236,6 +237,7 @@ impl Api {
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
         self.lookups.forget(connection);
+        replicas.send(now, Message::CancelLookup(connection));
     }
 
     /// Answers [`Output::Probe`].
@@ -250,7 +252,7 @@ impl Api {
         now: Now,
         connection: ConnectionId,
         request: Request,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) {
         let read_index = self.gate.leave(connection, replicas);
         let Some(to) = self.connections.admit(connection, &request, read_index) else { return };
@@ -282,7 +284,8 @@ impl Api {
             _ => true,
         };
         if needs_metadata && (!self.registered || self.doubts(now.at, &to.rights)) {
-            return request.handler.turn_away(self, Call { now, replicas, to });
+            request.handler.turn_away(self, Call { now, replicas, to });
+            return self.take_replies(now, replicas);
         }
         if (request.requires_read_index() || request.deletes_offsets()) && self.logins.policy.audit.is_full()
         {
@@ -315,7 +318,7 @@ impl Api {
     }
 
     /// The connection's request, which has waited for a probe, goes on.
-    fn resume(&mut self, now: Now, connection: ConnectionId, present: Point, replicas: &mut Replicas) {
+    fn resume(&mut self, now: Now, connection: ConnectionId, present: Point, replicas: &mut ReplicaHandle) {
         self.forwarded_requests.handle_present(connection, present.index);
         self.groups.coordinator.handle_present(now, replicas, connection.0, present.tick);
         if let Some((handler, mut to)) = self.probed.remove(&connection)
@@ -344,6 +347,7 @@ impl Api {
                 Passage::Closed => self.connections.close(to, "its producer may have left it"),
             },
         }
+        self.take_replies(now, replicas);
         self.groups.answer_at_once(connection, replicas.image(), &mut self.connections);
         self.transactions.answer_at_once(connection, replicas.image(), &mut self.connections);
         self.forwarded_requests.answer_at_once(connection, replicas.image(), &mut self.connections);
@@ -356,7 +360,7 @@ impl Api {
         now: Moment,
         connection: ConnectionId,
         request: &Request,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) -> Duration {
         if request.pipelines() {
             ProduceQuota::delay(now, &mut self.connections, connection, request)
@@ -396,8 +400,7 @@ impl Api {
     }
 
     /// To be called once `replicas` has the new image.
-    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut Replicas) {
-        self.participant.permits.handle_image(now, replicas);
+    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut ReplicaHandle) {
         self.logins
             .handle_image(replicas.image(), &mut self.connections, |it| self.forwarded_requests.has(it));
         self.propose_decoy_key();
@@ -429,27 +432,18 @@ impl Api {
         self.troubles = troubles;
     }
 
-    pub fn load(&mut self, now: Now, replicas: &mut Replicas, modes: Modes) -> Load {
-        let producers = replicas.producer_usage();
+    pub fn load(&mut self, now: Now, replicas: &mut ReplicaHandle, modes: Modes) -> Load {
         Load {
             traffic: self.meter.total(now.unix_ms).clone(),
             connections: self.connections.len(),
             rights_lapse_at: self.lease.end(),
-            unerased_seconds: replicas.store().unerased_for().map_or(0, |time| time.as_secs().max(1)),
-            producer_state_bytes: producers.bytes,
-            evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
-            slow_peers: replicas.slow_peers_if_near(now),
-            refuses_overdue_writes: replicas.refuses_overdue_writes(),
-            has_long_write_stall: replicas.has_long_write_stall(now),
             cannot_read_groups: self.groups.coordinator.has_unreadable_log(),
             cannot_read_transactions: self.transactions.coordinator.has_unreadable_log(),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
-            shedding: Default::default(),
-            busiest: None,
-            kept_busy: None,
             transactions: self.transactions.coordinator.tally(now.at),
             throttling: self.connections.throttles.report(now.at),
+            ..replicas.load(now)
         }
     }
 
@@ -462,7 +456,7 @@ impl Api {
         self.forwarded_requests.handle_reply(token, reply);
     }
 
-    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
+    pub fn poll(&mut self, now: Now, replicas: &mut ReplicaHandle, outputs: &mut Vec<Output>) {
         self.pace.note_turn();
         if self.logins.policy.authenticates() && self.lease.poll(now, self.registered, replicas) {
             tracing::warn!(
@@ -477,7 +471,8 @@ impl Api {
         while let Some((connection, present)) = self.connections.next_present(now.at) {
             self.resume(now, connection, present, replicas);
         }
-        self.poll_participant(now, replicas);
+        replicas.poll_writes(now);
+        self.take_replies(now, replicas);
         self.poll_arrivals(now, replicas);
         self.poll_past_ends(now, replicas);
         self.poll_unlogged(now, replicas);
@@ -488,7 +483,8 @@ impl Api {
             self.transactions.poll(now, replicas, &mut self.connections);
             self.poll_peer_lists(now, replicas);
             self.fetches.poll(now, replicas, &mut self.connections);
-            self.lookups.poll(now, replicas, &mut self.connections);
+            replicas.poll_lookups(now);
+            self.take_replies(now, replicas);
             if !self.take_notices(now, replicas) {
                 break;
             }
@@ -506,6 +502,8 @@ impl Api {
             if let Output::Close(connection) = output {
                 self.logins.forget(connection);
                 self.fetches.handle_gone(connection);
+                self.lookups.forget(connection);
+                replicas.send(now, Message::Closed(connection));
                 self.gate.forget(connection);
                 self.split_sends.forget(connection);
                 self.transactions.hang_ups.forget(connection);
@@ -527,8 +525,6 @@ impl Api {
             self.connections.deadline(),
             self.fetches.deadline(),
             self.split_sends.deadline(),
-            self.participant.deadline(),
-            self.lookups.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.lease.deadline(),
@@ -556,14 +552,15 @@ impl Api {
     }
 
     /// Whether there were any.
-    fn take_notices(&mut self, now: Now, replicas: &mut Replicas) -> bool {
+    fn take_notices(&mut self, now: Now, replicas: &mut ReplicaHandle) -> bool {
         let mut any = false;
         while let Some((from, message)) = replicas.next_transaction() {
             any = true;
             self.handle_transaction_message(now, from, message, replicas);
+            self.take_replies(now, replicas);
         }
         let mut expected = 0;
-        while let Some(notice) = replicas.next_notice() {
+        while let Some(notice) = replicas.next_notice(now) {
             any = true;
             if expected == 0 {
                 expected = NOTICES_AHEAD;
@@ -581,41 +578,59 @@ impl Api {
                 Notice::Confirmed(waiter, outcome) => {
                     self.handle_outcome(now, waiter, outcome.is_ok(), replicas)
                 }
-                Notice::Readable(id) => self.wake(id),
-                Notice::AtBarrier(id) => {
-                    self.fetches.wake_at_barrier(id);
-                    self.lookups.wake(id);
-                }
+                Notice::Readable(id) => self.fetches.wake(id),
+                Notice::AtBarrier(id) => self.fetches.wake_at_barrier(id),
                 Notice::Elected(id) => {
                     groups.handle_elected(now, replicas.image(), id);
                     transactions.handle_elected(now, replicas.image(), id, groups.tick());
-                    self.participant.watch(now, id, replicas);
-                    self.participant.writers.handle_elected(id, replicas);
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);
                     if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {
                         self.fetches.handle_leader_moved(now, replicas.image(), id);
                     }
-                    self.wake(id);
+                    self.fetches.wake(id);
                 }
                 Notice::Deposed(id) => {
                     groups.handle_deposed(id);
                     transactions.handle_deposed(id, groups.tick());
-                    self.turn_away_parked(now, id, replicas);
                     self.fetches.handle_leader_moved(now, replicas.image(), id);
-                    self.wake(id);
+                    self.fetches.wake(id);
                 }
             }
+            self.take_replies(now, replicas);
         }
         any
     }
 
+    /// To be called after anything that may have sent the partitions a message.
+    fn take_replies(&mut self, now: Now, replicas: &mut ReplicaHandle) {
+        while let Some(reply) = replicas.next_reply() {
+            match reply {
+                partitions::Reply::Taken(waiter) => self.handle_receipt(now, waiter, true),
+                partitions::Reply::Replaced(waiter) => self.handle_replaced(waiter),
+                partitions::Reply::Rejected { waiter, rejection, was_taken } => {
+                    if !was_taken {
+                        self.handle_receipt(now, waiter, false);
+                    }
+                    self.handle_rejected(now, waiter, rejection, replicas);
+                }
+                partitions::Reply::Gap(waiter, gap) => self.handle_gap(now, waiter, gap, replicas),
+                partitions::Reply::OwesTooMuch(connection) => {
+                    self.connections.hang_up(connection, "too many of its batches have been refused")
+                }
+                partitions::Reply::LookedUp(connection, answers) => {
+                    self.lookups.handle_answers(connection, answers, &mut self.connections)
+                }
+            }
+        }
+    }
+
     /// For the owners that need to know only whether an append or a confirmation succeeded.
-    fn handle_outcome(&mut self, now: Now, waiter: Waiter, is_ok: bool, replicas: &mut Replicas) {
+    fn handle_outcome(&mut self, now: Now, waiter: Waiter, is_ok: bool, replicas: &mut ReplicaHandle) {
         match waiter.owner {
-            Owner::Nobody => {}
+            // The partitions' side has taken a marker's.
+            Owner::Nobody | Owner::Markers => {}
             Owner::Produce => unreachable!("a produced batch asks for no confirmation"),
-            Owner::Markers => self.participant.markers.handle_written(now, waiter, is_ok, replicas),
             Owner::LogEnds => self.tell_confirmed_end(now, waiter, is_ok, replicas),
             Owner::GroupCoordinator => {
                 self.groups.coordinator.handle_replicated(now, replicas, waiter, is_ok)
@@ -624,10 +639,5 @@ impl Api {
                 self.transactions.coordinator.handle_replicated(now, replicas, waiter, is_ok)
             }
         }
-    }
-
-    fn wake(&mut self, id: PartitionId) {
-        self.fetches.wake(id);
-        self.lookups.wake(id);
     }
 }

@@ -7,8 +7,7 @@ use bytes::Bytes;
 use shoal_base::prefetch_value;
 use shoal_kafka_codec::messages::{ApiKey, SaslAuthenticateRequest};
 use shoal_kafka_codec::{Decoded, Header, Malformed, Reader};
-use shoal_replication::Replicas;
-use shoal_storage::Log;
+use shoal_partitions::ReplicaHandle;
 use smallvec::SmallVec;
 
 use crate::admin::ReadIndexNeed;
@@ -124,10 +123,10 @@ impl Request {
     }
 
     /// A hint that these will soon be handled. In one pass their cache misses overlap.
-    pub fn expect<'a>(requests: impl ExactSizeIterator<Item = &'a Self>, replicas: &'a Replicas) {
-        let mut appends = Vec::with_capacity(requests.len());
-        requests.for_each(|request| request.handler.expect(replicas, &mut appends));
-        Log::expect_appends(&appends);
+    pub fn expect<'a>(requests: impl ExactSizeIterator<Item = &'a Self>, replicas: &'a ReplicaHandle) {
+        let mut prefetch = replicas.prefetch(requests.len());
+        requests.for_each(|request| request.handler.expect(replicas.image(), &mut prefetch));
+        prefetch.finish();
     }
 
     /// An estimate of the bytes that it takes until it is answered. That can be forty times its frame.

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use rustc_hash::FxHashMap;
 use shoal_base::{BrokerId, TopicId};
 use shoal_metadata::Image;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 use shoal_status::{TopicLoad, TopicLoads, TopicTraffic};
 
 #[derive(Default)]
@@ -22,18 +22,18 @@ impl TopicMeter {
     }
 
     /// Of the topics of which this broker has a copy, or only of the one `named`.
-    pub fn report(&self, me: BrokerId, replicas: &Replicas, named: Option<&str>) -> TopicLoads {
+    pub fn report(&self, me: BrokerId, replicas: &ReplicaHandle, named: Option<&str>) -> TopicLoads {
         let image = replicas.image();
         let only = named.map(|name| image.topic_named(name).map(|topic| topic.id));
         let mut loads = FxHashMap::<TopicId, TopicLoad>::default();
-        for (id, log) in replicas.logs().filter(|(id, _)| only.is_none_or(|only| only == Some(id.topic))) {
+        for (id, bytes) in replicas.sizes().filter(|(id, _)| only.is_none_or(|only| only == Some(id.topic))) {
             let Some(partition) = image.partition(id) else { continue };
             let load = loads.entry(id.topic).or_default();
             load.copies += 1;
-            load.stored_bytes += log.bytes();
+            load.stored_bytes += bytes;
             if partition.leader == Some(me) {
                 load.leaders += 1;
-                load.led_bytes += log.bytes();
+                load.led_bytes += bytes;
             }
         }
         let mut loads = Vec::from_iter(loads);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use shoal_replication::Waiter;
+use shoal_partitions::Waiter;
 
 /// An append or a confirmation, and the outputs that need it and every one before it.
 struct Gate<Output> {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use shoal_base::{Batch, Moment, Now, Offset, PartitionId, Threshold, earliest, mark, threshold};
 use shoal_metadata::Image;
+use shoal_partitions::{Read, Refusal, ReplicaHandle, Waiter};
 use shoal_records::Records;
-use shoal_replication::{Read, Refusal, Replicas, Waiter};
 
 use crate::held::Held;
 use crate::{PARTITIONS, Shard, Term};
@@ -83,12 +83,12 @@ impl<S: Shard> Runtime<S> {
     }
 
     /// What it decides is written by the next poll.
-    pub fn shard_mut(&mut self, replicas: &Replicas, index: u32) -> Option<(Readiness, &mut S)> {
+    pub fn shard_mut(&mut self, replicas: &ReplicaHandle, index: u32) -> Option<(Readiness, &mut S)> {
         self.busy = true;
         self.led.get_mut(&index).map(|led| (led.readiness(replicas), &mut led.shard))
     }
 
-    pub fn shards_mut(&mut self, replicas: &Replicas) -> impl Iterator<Item = (Readiness, &mut S)> {
+    pub fn shards_mut(&mut self, replicas: &ReplicaHandle) -> impl Iterator<Item = (Readiness, &mut S)> {
         self.busy = true;
         self.led.values_mut().map(|led| (led.readiness(replicas), &mut led.shard))
     }
@@ -128,7 +128,7 @@ impl<S: Shard> Runtime<S> {
         &mut self,
         shared: &mut S::Shared,
         now: Now,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
         waiter: Waiter,
         succeeded: bool,
     ) {
@@ -144,7 +144,7 @@ impl<S: Shard> Runtime<S> {
     }
 
     /// Replication's notices must have been passed on first, so that no shard writes in another's epoch.
-    pub fn poll(&mut self, shared: &mut S::Shared, now: Now, replicas: &mut Replicas) {
+    pub fn poll(&mut self, shared: &mut S::Shared, now: Now, replicas: &mut ReplicaHandle) {
         if !self.busy && self.deadline.is_none_or(|at| at > now.at) {
             return;
         }
@@ -174,7 +174,7 @@ impl<S: Shard> LedPartition<S> {
         Self { term, stage, shard: S::new(shared, now.at, term), held: Held::new() }
     }
 
-    fn readiness(&self, replicas: &Replicas) -> Readiness {
+    fn readiness(&self, replicas: &ReplicaHandle) -> Readiness {
         match self.stage {
             _ if replicas.leading(self.term.id).is_err() => Readiness::NotLeading,
             Stage::Serving => Readiness::Serving,
@@ -184,17 +184,23 @@ impl<S: Shard> LedPartition<S> {
     }
 
     /// Reads on, for as long as the allowance lasts and the log is in memory.
-    fn load(&mut self, shared: &mut S::Shared, now: Now, replicas: &mut Replicas, allowance: &mut usize) {
+    fn load(
+        &mut self,
+        shared: &mut S::Shared,
+        now: Now,
+        replicas: &mut ReplicaHandle,
+        allowance: &mut usize,
+    ) {
         if matches!(self.stage, Stage::Resting { until } if until <= now.at) {
             self.stage = Stage::Loading { next: 0 };
         }
         let id = self.term.id;
         while let Stage::Loading { next } = self.stage {
             let Ok(leading) = replicas.leading(id) else { return };
-            let (next, committed) = (next.max(leading.log.start()), leading.high_watermark);
+            let (next, committed) = (next.max(leading.local_start), leading.high_watermark);
             // What lies above the high watermark may have been acknowledged, or may yet be committed.
-            if next >= leading.log.end() {
-                mark!("coordinator: loads a log that has been compacted", if leading.log.clean_before() > leading.log.start());
+            if next >= leading.log_end {
+                mark!("coordinator: loads a log that has been compacted", if leading.clean_before > leading.local_start);
                 self.stage = Stage::Serving;
                 return self.shard.resume(shared, now, replicas);
             }
@@ -226,7 +232,7 @@ impl<S: Shard> LedPartition<S> {
     }
 
     /// An append that commits shows that we still led, so only a turn without records needs a confirmation.
-    fn write(&mut self, now: Now, replicas: &mut Replicas, serial: &mut u64) -> Result<(), Refusal> {
+    fn write(&mut self, now: Now, replicas: &mut ReplicaHandle, serial: &mut u64) -> Result<(), Refusal> {
         let (id, turn) = (self.term.id, self.shard.turn());
         let mut gate = || {
             *serial += 1;
@@ -246,9 +252,9 @@ impl<S: Shard> LedPartition<S> {
     }
 
     /// Memory may now be ahead of the log, and only the log can say what took effect.
-    fn start_over(&mut self, shared: &mut S::Shared, now: Now, replicas: &Replicas) {
+    fn start_over(&mut self, shared: &mut S::Shared, now: Now, replicas: &ReplicaHandle) {
         mark!("coordinator: a shard starts over");
-        let mib = replicas.leading(self.term.id).map_or(0, |leading| leading.log.bytes() >> 20);
+        let mib = replicas.leading(self.term.id).map_or(0, |_| replicas.size_of(self.term.id) >> 20);
         self.begin_anew(
             shared,
             now,

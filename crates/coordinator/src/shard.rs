@@ -1,7 +1,7 @@
 //! What the runtime asks of a state machine.
 
 use shoal_base::{LeaderEpoch, Moment, Now, PartitionId};
-use shoal_replication::{Owner, Replicas};
+use shoal_partitions::{Owner, ReplicaHandle};
 
 use crate::Unwritten;
 
@@ -46,17 +46,23 @@ pub trait Shard: Sized {
     fn restore(&mut self, written_in: LeaderEpoch, key: &[u8], value: Option<&[u8]>) -> Option<()>;
 
     /// All of the log is committed, and has been restored.
-    fn resume(&mut self, shared: &mut Self::Shared, now: Now, replicas: &Replicas);
+    fn resume(&mut self, shared: &mut Self::Shared, now: Now, replicas: &ReplicaHandle);
 
     /// Does what is due, just before its turn is written. Until it has been resumed it may only refuse.
-    fn poll(&mut self, shared: &mut Self::Shared, now: Now, replicas: &Replicas, is_resumed: bool);
+    fn poll(&mut self, shared: &mut Self::Shared, now: Now, replicas: &ReplicaHandle, is_resumed: bool);
 
     fn deadline(&self) -> Option<Moment>;
 
     fn turn(&mut self) -> &mut Turn<Self::Output>;
 
     /// Outputs come back in their order, once they are known to be true.
-    fn release(&mut self, shared: &mut Self::Shared, now: Now, replicas: &Replicas, output: Self::Output);
+    fn release(
+        &mut self,
+        shared: &mut Self::Shared,
+        now: Now,
+        replicas: &ReplicaHandle,
+        output: Self::Output,
+    );
 
     /// What it has written may or may not take effect. It must refuse all who wait, here or for an `unreleased` output.
     fn abandon(self, shared: &mut Self::Shared, was_resumed: bool, unreleased: Vec<Self::Output>);

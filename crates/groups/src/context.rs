@@ -7,7 +7,7 @@ use shoal_base::{
 };
 use shoal_coordinator::Turn;
 use shoal_metadata::Image;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use crate::coordinator::Shared;
 use crate::fence::Fence;
@@ -19,14 +19,14 @@ use crate::{Outcome, Ticket};
 pub struct World<'a> {
     pub now: Now,
     pub time: ClusterTime,
-    /// See [`Replicas::confirmed_time`].
+    /// See [`ReplicaHandle::confirmed_time`].
     pub confirmed_time: Option<ClusterTime>,
     pub image: &'a Image,
     pub shared: &'a mut Shared,
 }
 
 impl<'a> World<'a> {
-    pub fn new(now: Now, replicas: &'a Replicas, shared: &'a mut Shared) -> Self {
+    pub fn new(now: Now, replicas: &'a ReplicaHandle, shared: &'a mut Shared) -> Self {
         let (time, confirmed_time) = (replicas.timekeeper().time(now), replicas.confirmed_time());
         Self { now, time, confirmed_time, image: replicas.image(), shared }
     }

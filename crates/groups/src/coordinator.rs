@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, Marker, Moment, Now, PartitionId, earliest, mark};
 use shoal_coordinator::{Readiness, Runtime};
 use shoal_metadata::{Delta, Image};
-use shoal_replication::{Replicas, Waiter};
+use shoal_partitions::{ReplicaHandle, Waiter};
 
 use crate::context::World;
 use crate::hosted::{FormerTerm, Hosted};
@@ -35,7 +35,7 @@ pub struct Shared {
     pub rng: SmallRng,
     /// It counts the groups of the shards that serve.
     pub room: Room,
-    /// Set by a group that has something which has expired since [`Replicas::confirmed_time`].
+    /// Set by a group that has something which has expired since [`ReplicaHandle::confirmed_time`].
     pub wants_time_confirmed: bool,
     /// The topics, partitions and pairs that groups have walked since the last poll began.
     pub effort: usize,
@@ -69,7 +69,7 @@ impl Coordinator {
     /// Exactly one answer follows. That to a join or a sync waits for the other members.
     ///
     /// Returns the size of the answers and records that this made, which are held until they are replicated.
-    pub fn ask(&mut self, now: Now, replicas: &Replicas, asked: Asked<&str>) -> usize {
+    pub fn ask(&mut self, now: Now, replicas: &ReplicaHandle, asked: Asked<&str>) -> usize {
         let (ticket, group) = (asked.ticket, asked.group);
         let home = home_of(replicas.image(), group);
         let refusal = match home.and_then(|id| self.runtime.shard_mut(replicas, id.index)) {
@@ -123,7 +123,7 @@ impl Coordinator {
     }
 
     /// Asks one shard for its list, whether or not this broker leads it.
-    pub fn list_shard(&mut self, replicas: &Replicas, index: u32, ticket: Ticket) {
+    pub fn list_shard(&mut self, replicas: &ReplicaHandle, index: u32, ticket: Ticket) {
         match self.runtime.shard_mut(replicas, index) {
             Some((Readiness::Serving, hosted)) => _ = hosted.shard.list(ticket),
             _ => self.shared.answers.push_back((ticket, Err(Refusal::Loading))),
@@ -131,7 +131,7 @@ impl Coordinator {
     }
 
     /// Asks each shard for its groups. One answer follows for each ticket taken. Returns their size.
-    pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) -> usize {
+    pub fn list(&mut self, replicas: &ReplicaHandle, mut take_ticket: impl FnMut() -> Ticket) -> usize {
         let mut bytes = 0;
         for (readiness, hosted) in self.runtime.shards_mut(replicas) {
             match readiness {
@@ -150,7 +150,7 @@ impl Coordinator {
     pub fn handle_markers(
         &mut self,
         now: Now,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
         from: BrokerId,
         index: u32,
         markers: &[Marker],
@@ -161,7 +161,12 @@ impl Coordinator {
     }
 
     /// The producer's transactions that have pending offsets in a partition of our topic, if we serve that.
-    pub fn pending_numbers(&mut self, replicas: &Replicas, index: u32, producer: i64) -> Option<Vec<u64>> {
+    pub fn pending_numbers(
+        &mut self,
+        replicas: &ReplicaHandle,
+        index: u32,
+        producer: i64,
+    ) -> Option<Vec<u64>> {
         let (readiness, hosted) = self.runtime.shard_mut(replicas, index)?;
         (readiness == Readiness::Serving).then(|| hosted.shard.pending_numbers(producer))
     }
@@ -170,7 +175,7 @@ impl Coordinator {
     pub fn handle_unknown_transaction(
         &mut self,
         now: Now,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
         index: u32,
         producer: i64,
         number: u64,
@@ -200,7 +205,7 @@ impl Coordinator {
     }
 
     /// The connection's client was still there after that tick.
-    pub fn handle_present(&mut self, now: Now, replicas: &Replicas, connection: u64, present: Tick) {
+    pub fn handle_present(&mut self, now: Now, replicas: &ReplicaHandle, connection: u64, present: Tick) {
         for Asked { ticket, account, sender, group, question } in self.take_fenced(connection) {
             let sender = Sender { present, ..sender };
             self.ask(now, replicas, Asked { ticket, account, sender, group: &group, question });
@@ -244,12 +249,12 @@ impl Coordinator {
     }
 
     /// The end of one of our appends or confirmations.
-    pub fn handle_replicated(&mut self, now: Now, replicas: &Replicas, waiter: Waiter, succeeded: bool) {
+    pub fn handle_replicated(&mut self, now: Now, replicas: &ReplicaHandle, waiter: Waiter, succeeded: bool) {
         self.runtime.handle_replicated(&mut self.shared, now, replicas, waiter, succeeded);
     }
 
     /// Replication's notices must have been passed on first, so that no shard writes in another's epoch.
-    pub fn poll(&mut self, now: Now, replicas: &mut Replicas) {
+    pub fn poll(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         while let Some((_, ticket)) = self.early_beats.pop_front_if(|(at, _)| *at <= now.at) {
             self.shared.answers.push_back((ticket, Err(Refusal::Loading)));
         }

@@ -2,7 +2,7 @@
 
 use shoal_base::{BrokerId, LeaderEpoch, Marker, Moment, Now, earliest, mark};
 use shoal_coordinator::{Term, Turn};
-use shoal_replication::{Owner, Replicas};
+use shoal_partitions::{Owner, ReplicaHandle};
 
 use crate::context::{Output, World};
 use crate::coordinator::Shared;
@@ -94,12 +94,12 @@ impl shoal_coordinator::Shard for Hosted {
         self.shard.restore(written_in, key, value, fence)
     }
 
-    fn resume(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas) {
+    fn resume(&mut self, shared: &mut Shared, now: Now, replicas: &ReplicaHandle) {
         let long_silent = shared.long_silent.remove(&self.term.id).unwrap_or_default();
         self.shard.resume(&mut World::new(now, replicas, shared), long_silent);
     }
 
-    fn poll(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, is_resumed: bool) {
+    fn poll(&mut self, shared: &mut Shared, now: Now, replicas: &ReplicaHandle, is_resumed: bool) {
         while let Some(ticket) = self.early_commits.take_overdue(now.at) {
             shared.answers.push_back((ticket, Err(Refusal::Loading)));
         }
@@ -121,7 +121,7 @@ impl shoal_coordinator::Shard for Hosted {
         &mut self.shard.turn
     }
 
-    fn release(&mut self, shared: &mut Shared, now: Now, _: &Replicas, output: Output) {
+    fn release(&mut self, shared: &mut Shared, now: Now, _: &ReplicaHandle, output: Output) {
         match output {
             Output::Answer(ticket, outcome) => {
                 self.served_at = now.at;

@@ -9,6 +9,7 @@ use shoal_api::{self as api, Api, ConnectionId};
 use shoal_base::{BrokerId, Frame, Moment, Now, PeerHealth, earliest, mark};
 use shoal_disk::Disk;
 use shoal_metadata::{DiskMark, LogDisk};
+use shoal_partitions::Partitions;
 use shoal_replication::{self as replication, LOOK_AHEAD, LinkId, Replicas};
 use shoal_status::Modes;
 use shoal_storage::{Done, Identity, Job, Limits, Store};
@@ -99,7 +100,7 @@ pub enum DataOutput {
 pub struct DataPlane {
     me: BrokerId,
     api: Api,
-    replicas: Replicas,
+    replicas: Partitions,
     /// Small writes wait here for a few others, or for any other input, so that their memory can be fetched together.
     writes: Vec<(ConnectionId, api::Request)>,
     serving: bool,
@@ -131,7 +132,7 @@ impl DataPlane {
         Ok(Self {
             api: Api::new(config.registration.id, config.seed, config.policy.clone())
                 .supporting(config.versions),
-            replicas: Replicas::new(config.registration.sender(), store),
+            replicas: Partitions::new(Replicas::new(config.registration.sender(), store), config.seed),
             writes: Vec::new(),
             serving: false,
             me: config.registration.id,
@@ -173,8 +174,10 @@ impl DataPlane {
 
     fn handle_writes(&mut self, now: Now) {
         let Self { api, replicas, writes, .. } = self;
-        api::Request::expect(writes.iter().map(|(_, request)| request), replicas);
-        writes.drain(..).for_each(|(from, request)| api.handle_request(now, from, request, replicas));
+        api::Request::expect(writes.iter().map(|(_, request)| request), replicas.handle());
+        writes
+            .drain(..)
+            .for_each(|(from, request)| api.handle_request(now, from, request, replicas.handle()));
     }
 
     fn handle_at_once(&mut self, now: Now, input: DataInput) {
@@ -185,11 +188,11 @@ impl DataPlane {
                 api.handle_connected(now, connection, from)
             }
             DataInput::ClientRequest(connection, request) => {
-                api.handle_request(now, connection, request, replicas)
+                api.handle_request(now, connection, request, replicas.handle())
             }
-            DataInput::ClientGaveUp(connection) => api.handle_given_up(connection),
+            DataInput::ClientGaveUp(connection) => api.handle_given_up(now, connection, replicas.handle()),
             DataInput::ClientAcknowledged(connection) => api.handle_acknowledged(connection),
-            DataInput::ClientGone(connection) => api.handle_gone(connection),
+            DataInput::ClientGone(connection) => api.handle_gone(now, connection, replicas.handle()),
             DataInput::CheckedPassword(checked) => api.handle_checked_password(now, checked),
             DataInput::LinkUp { link, dialed } => replicas.handle_link_up(now, link, dialed),
             DataInput::LinkFrame(link, frame) => replicas.handle_frame(now, link, frame),
@@ -202,7 +205,7 @@ impl DataPlane {
             DataInput::ObjectStore(done) => replicas.handle_object_store(now, done),
             DataInput::Control(ToData::Image(image, delta)) => {
                 replicas.handle_image(now, *image, &delta);
-                api.handle_image(now, &delta, replicas);
+                api.handle_image(now, &delta, replicas.handle());
                 self.outputs.extend(replicas.last_frames().map(FromData::Ask).map(DataOutput::Control));
                 if !std::mem::replace(&mut self.serving, true) {
                     self.outputs.push(DataOutput::Serve);
@@ -242,7 +245,7 @@ impl DataPlane {
                 };
                 let health_check = FromData::HealthCheck(
                     replicas.disk_health(now),
-                    Box::new(api.load(now, replicas, modes)),
+                    Box::new(api.load(now, replicas.handle(), modes)),
                 );
                 self.outputs.push(DataOutput::Control(health_check));
                 let reports = replicas.unreported_set_aside().into_iter().chain(replicas.unreported_damage());
@@ -265,7 +268,7 @@ impl DataPlane {
     pub fn poll(&mut self, now: Now, DataOutputs { work, clients }: &mut DataOutputs) {
         self.handle_writes(now);
         self.replicas.settle(now);
-        self.api.poll(now, &mut self.replicas, &mut self.from_api);
+        self.api.poll(now, self.replicas.handle(), &mut self.from_api);
         self.replicas.poll(now, &mut self.from_replicas);
         let gathers = !self.pace(now.at).is_zero();
         mark!("node: a turn lets work gather for the next", if gathers);
@@ -330,7 +333,12 @@ impl DataPlane {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.api.deadline(), self.replicas.deadline(), self.new_clients_due()])
+        earliest([
+            self.api.deadline(),
+            self.replicas.requests_due(),
+            self.replicas.deadline(),
+            self.new_clients_due(),
+        ])
     }
 
     /// See [`Api::large_answers`].
@@ -368,7 +376,7 @@ impl DataPlane {
 
     /// For how long the request must be held back, before this is asked again. See [`Api::delay`].
     pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &api::Request) -> Duration {
-        self.api.delay(now, connection, request, &mut self.replicas)
+        self.api.delay(now, connection, request, self.replicas.handle())
     }
 
     /// See [`Api::delay_of_unread`].

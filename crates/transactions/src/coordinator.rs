@@ -9,7 +9,7 @@ use shoal_base::{
 };
 use shoal_coordinator::{Doubt, Readiness, Runtime, Sender, Tick, Ticket};
 use shoal_metadata::Image;
-use shoal_replication::{Replicas, Waiter};
+use shoal_partitions::{ReplicaHandle, Waiter};
 use shoal_status::TransactionTally;
 
 use crate::limits::{LONGEST_ID, Room};
@@ -50,7 +50,7 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// For a producer without transactions. `None` while this broker is not registered.
-    pub fn new_producer_id(&mut self, replicas: &Replicas, owner: ProducerOwner) -> Option<i64> {
+    pub fn new_producer_id(&mut self, replicas: &ReplicaHandle, owner: ProducerOwner) -> Option<i64> {
         self.shared.producer_ids.next(replicas, owner)
     }
 
@@ -72,7 +72,7 @@ impl Coordinator {
     }
 
     /// Exactly one answer follows.
-    pub fn ask(&mut self, now: Now, replicas: &Replicas, asked: Asked) {
+    pub fn ask(&mut self, now: Now, replicas: &ReplicaHandle, asked: Asked) {
         let (ticket, name) = (asked.ticket, asked.transactional_id);
         let longest = replicas.image().settings().longest_transaction;
         let home = home_of(replicas.image(), name);
@@ -92,7 +92,7 @@ impl Coordinator {
     }
 
     /// Asks one shard for its list, whether or not this broker leads it.
-    pub fn list_shard(&mut self, replicas: &Replicas, index: u32, ticket: Ticket) {
+    pub fn list_shard(&mut self, replicas: &ReplicaHandle, index: u32, ticket: Ticket) {
         match self.runtime.shard_mut(replicas, index) {
             Some((Readiness::Serving, shard)) => shard.list(ticket),
             _ => self.shared.answers.push_back((ticket, Err(Refusal::Loading))),
@@ -100,7 +100,7 @@ impl Coordinator {
     }
 
     /// Asks each shard for its ids. One answer follows for each ticket taken. Returns their size.
-    pub fn list(&mut self, replicas: &Replicas, mut take_ticket: impl FnMut() -> Ticket) -> usize {
+    pub fn list(&mut self, replicas: &ReplicaHandle, mut take_ticket: impl FnMut() -> Ticket) -> usize {
         for (readiness, shard) in self.runtime.shards_mut(replicas) {
             match readiness {
                 Readiness::Serving => shard.list(take_ticket()),
@@ -114,7 +114,7 @@ impl Coordinator {
     pub fn pause(
         &mut self,
         now: Now,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
         length: Duration,
         mut take_ticket: impl FnMut() -> Ticket,
     ) {
@@ -141,7 +141,7 @@ impl Coordinator {
     pub fn handle_question(
         &mut self,
         now: Now,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
         from: BrokerId,
         question: (u64, ProducerEpoch, PartitionId, &About),
     ) {
@@ -158,13 +158,19 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_marked(&mut self, now: Now, replicas: &Replicas, partition: PartitionId, marker: Marker) {
+    pub fn handle_marked(
+        &mut self,
+        now: Now,
+        replicas: &ReplicaHandle,
+        partition: PartitionId,
+        marker: Marker,
+    ) {
         if let Some((Readiness::Serving, shard)) = self.runtime.shard_mut(replicas, marker.producer.home()) {
             shard.handle_marked(&mut World { now, replicas, shared: &mut self.shared }, partition, marker);
         }
     }
 
-    pub fn handle_reply(&mut self, now: Now, replicas: &Replicas, query: Query, is_open: bool) {
+    pub fn handle_reply(&mut self, now: Now, replicas: &ReplicaHandle, query: Query, is_open: bool) {
         if let Some((Readiness::Serving, shard)) = self.runtime.shard_mut(replicas, query.producer.home()) {
             shard.handle_reply(&mut World { now, replicas, shared: &mut self.shared }, query, is_open);
         }
@@ -173,7 +179,7 @@ impl Coordinator {
     pub fn handle_last_marker(
         &mut self,
         now: Now,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
         query: Query,
         marker: Option<Marker>,
     ) {
@@ -185,7 +191,7 @@ impl Coordinator {
     pub fn handle_traces(
         &mut self,
         now: Now,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
         producer: i64,
         after: u64,
         traces: Vec<(PartitionId, Traces)>,
@@ -220,12 +226,12 @@ impl Coordinator {
     }
 
     /// The end of one of our appends or confirmations.
-    pub fn handle_replicated(&mut self, now: Now, replicas: &Replicas, waiter: Waiter, succeeded: bool) {
+    pub fn handle_replicated(&mut self, now: Now, replicas: &ReplicaHandle, waiter: Waiter, succeeded: bool) {
         self.runtime.handle_replicated(&mut self.shared, now, replicas, waiter, succeeded);
     }
 
     /// Replication's notices must have been passed on first, so that no shard writes in another's epoch.
-    pub fn poll(&mut self, now: Now, replicas: &mut Replicas) {
+    pub fn poll(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         self.runtime.poll(&mut self.shared, now, replicas);
         for (to, message) in self.shared.messages.drain(..) {
             replicas.send_transaction(now, to, message);

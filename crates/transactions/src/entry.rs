@@ -8,7 +8,7 @@ use shoal_base::{
 };
 use shoal_coordinator::{Term, Tick, Ticket};
 use shoal_metadata::Image;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use crate::coordinator::Shared;
 use crate::inquest::Inquest;
@@ -132,7 +132,7 @@ impl Entry {
         }
     }
 
-    pub fn describe(&self, replicas: &Replicas) -> Result<Description, Refusal> {
+    pub fn describe(&self, replicas: &ReplicaHandle) -> Result<Description, Refusal> {
         let Some(inquest) = &self.inquest else {
             return self.state.describe(|&id| replicas.leader_of(id).is_some());
         };
@@ -163,12 +163,12 @@ impl Entry {
     }
 
     /// The decisions up to this number are durable.
-    pub fn handle_decided(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, number: u64) {
+    pub fn handle_decided(&mut self, shared: &mut Shared, now: Now, replicas: &ReplicaHandle, number: u64) {
         let known = std::mem::replace(&mut self.decided, number);
         self.send_markers(shared, now, replicas, self.state.unconfirmed(known + 1..=number));
     }
 
-    pub fn resend_markers(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas) {
+    pub fn resend_markers(&mut self, shared: &mut Shared, now: Now, replicas: &ReplicaHandle) {
         if self.resend_at.take_if(|at| *at <= now.at).is_some() {
             mark!("transactions: markers are sent again");
             let first = shared.messages.len();
@@ -183,7 +183,7 @@ impl Entry {
     }
 
     /// Asks the leaders that have yet to say what they have of the current transaction, if that is due.
-    pub fn send_queries(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, term: Term) {
+    pub fn send_queries(&mut self, shared: &mut Shared, now: Now, replicas: &ReplicaHandle, term: Term) {
         if now.at < self.query_at {
             return;
         }
@@ -224,7 +224,13 @@ impl Entry {
         Query { partition, producer, number, coordinator_epoch: term.epoch }
     }
 
-    fn send_markers(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, partitions: Partitions) {
+    fn send_markers(
+        &mut self,
+        shared: &mut Shared,
+        now: Now,
+        replicas: &ReplicaHandle,
+        partitions: Partitions,
+    ) {
         for partition in partitions {
             self.resend_at.get_or_insert(now.at + MARKERS_AGAIN_AFTER.get());
             if is_deleted(replicas.image(), partition) {

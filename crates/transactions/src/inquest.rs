@@ -12,7 +12,7 @@ use shoal_base::{
     TransactionMessage, Version,
 };
 use shoal_metadata::{Image, Topic, words};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use crate::state::{Loss, Partitions, State};
 
@@ -61,7 +61,7 @@ impl Inquest {
     pub fn ask(
         &mut self,
         now: Moment,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
         state: &State,
     ) -> Vec<(BrokerId, TransactionMessage)> {
         if now < self.ask_at {
@@ -110,7 +110,7 @@ impl Inquest {
 
     /// Why it cannot end by itself yet. A partition without a leader is waited for only if it is on record, or if some
     /// verdict depends on it. Whatever it has open then gets an inquest of its own.
-    pub fn obstacle(&self, replicas: &Replicas, state: &State) -> Option<String> {
+    pub fn obstacle(&self, replicas: &ReplicaHandle, state: &State) -> Option<String> {
         let image = replicas.image();
         if image.version < Version::V12 {
             return Some(

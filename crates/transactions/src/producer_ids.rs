@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use shoal_base::{ClusterId, Incarnation, ProducerEpoch, ProducerOwner, crc32c};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 /// Those places lie from here on, and within half as much again. Earlier releases began at zero.
 const FIRST_PLACE: u32 = 1 << 18;
@@ -24,7 +24,7 @@ pub struct ProducerIds {
 }
 
 impl ProducerIds {
-    pub fn next(&mut self, replicas: &Replicas, owner: ProducerOwner) -> Option<i64> {
+    pub fn next(&mut self, replicas: &ReplicaHandle, owner: ProducerOwner) -> Option<i64> {
         let run = replicas.own_registration()?;
         let count = self.next_count(run.incarnation(), owner)?;
         Some(owner.id(giver(replicas.image().cluster, run.ordinal), count))
@@ -37,7 +37,7 @@ impl ProducerIds {
     }
 
     /// One by which a leader finds the coordinator, when all that it has is a batch in its log.
-    pub fn next_at_home(&mut self, replicas: &Replicas, owner: ProducerOwner, home: u32) -> Option<i64> {
+    pub fn next_at_home(&mut self, replicas: &ReplicaHandle, owner: ProducerOwner, home: u32) -> Option<i64> {
         std::iter::from_fn(|| self.next(replicas, owner))
             .find(|&id| ProducerEpoch { id, epoch: 0 }.home() == home)
     }

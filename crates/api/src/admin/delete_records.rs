@@ -3,15 +3,15 @@
 //!
 //! A deposed leader would go by an end that the partition has left behind. The [gate](super::gate) keeps it from that.
 
-use shoal_base::{LeaderEpoch, Offset};
+use shoal_base::Offset;
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::delete_records_request::DeleteRecordsPartition;
 use shoal_kafka_codec::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
 };
 use shoal_kafka_codec::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
-use shoal_metadata::{Admin, ElectionHistory, Floor, Image, MIRROR_TAG, Operation};
-use shoal_replication::Replicas;
+use shoal_metadata::{Admin, Image, MIRROR_TAG, Operation};
+use shoal_partitions::{Deletion, ReplicaHandle};
 
 use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
@@ -79,7 +79,7 @@ impl Handler for DeleteRecordsRequest {
 
 /// What to ask of the controller, and where the log will then start.
 fn plan(
-    replicas: &Replicas,
+    replicas: &ReplicaHandle,
     rights: &Rights,
     topic: &str,
     asked: &DeleteRecordsPartition,
@@ -98,25 +98,10 @@ fn plan(
     }
     let before = match asked.offset {
         offset if (0..=leading.high_watermark).contains(&offset) => offset,
-        _ if !leading.is_settled() => return Err(ErrorCode::LeaderNotAvailable.into()),
+        _ if !leading.is_settled => return Err(ErrorCode::LeaderNotAvailable.into()),
         HIGH_WATERMARK => leading.high_watermark,
         _ => return Err(ErrorCode::OffsetOutOfRange.into()),
     };
-    if let Some(remote) = leading.log.remote() {
-        // Every leader goes on from what its predecessors have uploaded, so only the present one's word is needed.
-        let floor = Floor { offset: before.max(remote.start), epoch: leading.epoch };
-        let start = floor.offset.max(leading.log.kept_from());
-        return Ok((Admin::DeleteRecords { partition, floor, earlier: Vec::new() }, start));
-    }
-    let offset = before.max(leading.log.start());
-    let floor = Floor { offset, epoch: leading.log.epoch_at(offset - 1).unwrap_or(leading.epoch) };
-    // A floor does not reach across an unvouched election, since other logs may have other records there. Ours is
-    // the witness that the records from before it led up to the floor.
-    let partings =
-        replicas.image().election_history(partition).into_iter().flat_map(ElectionHistory::recovery_epochs);
-    let before_each = partings.filter(|&began| began <= floor.epoch).filter_map(|began| {
-        let (epoch, end) = leading.log.end_of_epoch(LeaderEpoch(began.0.saturating_sub(1)))?;
-        Some(Floor { offset: end.min(offset), epoch })
-    });
-    Ok((Admin::DeleteRecords { partition, floor, earlier: before_each.collect() }, offset))
+    let Deletion { floor, earlier, start } = replicas.plan_deletion(partition, before)?;
+    Ok((Admin::DeleteRecords { partition, floor, earlier }, start))
 }

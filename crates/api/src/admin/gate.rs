@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::Moment;
 use shoal_metadata::Issued;
-use shoal_replication::{Arrival, Replicas};
+use shoal_partitions::{Arrival, ReplicaHandle};
 
 use crate::ConnectionId;
 
@@ -44,7 +44,7 @@ impl Gate {
         connection: ConnectionId,
         need: ReadIndexNeed,
         has_controller: bool,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) -> Duration {
         let patience = match need {
             ReadIndexNeed::Required => PATIENCE,
@@ -62,7 +62,7 @@ impl Gate {
     }
 
     /// For every request, as it goes to its handler. Ends its wait, and gives its read index if that has come.
-    pub fn leave(&mut self, connection: ConnectionId, replicas: &Replicas) -> Option<Issued> {
+    pub fn leave(&mut self, connection: ConnectionId, replicas: &ReplicaHandle) -> Option<Issued> {
         let (arrival, _) = self.waiting.remove(&connection)?;
         replicas.read_index_for(arrival)
     }

@@ -21,8 +21,8 @@ impl Handler for DescribeLogDirsRequest {
             topics::find_all(image, asked.iter().map(|topic| (&topic.topic, &topic.partitions)))
         });
         let logs =
-            call.replicas.logs().filter(|(id, _)| asked.as_ref().is_none_or(|asked| asked.contains(id)));
-        let sizes = Vec::from_iter(logs.map(|(id, log)| (id, log.bytes())).collect::<BTreeMap<_, _>>());
+            call.replicas.sizes().filter(|(id, _)| asked.as_ref().is_none_or(|asked| asked.contains(id)));
+        let sizes = Vec::from_iter(logs.collect::<BTreeMap<_, _>>());
         let topics = sizes.chunk_by(|(a, _), (b, _)| a.topic == b.topic).filter_map(|sizes| {
             let partitions = sizes.iter().map(|&(id, bytes)| {
                 DescribeLogDirsPartition::default()

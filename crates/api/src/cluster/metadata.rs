@@ -10,7 +10,7 @@ use shoal_base::{BrokerId, Moment, TopicId};
 use shoal_kafka_codec::messages::MetadataRequest;
 use shoal_kafka_codec::{ErrorCode, Header, Writer};
 use shoal_metadata::{Broker, Delta, Image, Operation, Partition, ResourceKind, Topic};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 use smallvec::SmallVec;
 use uuid::Uuid;
 
@@ -156,7 +156,7 @@ impl MetadataCache {
         now: Moment,
         listener: Option<&'static str>,
         hides_leaders: bool,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
     ) -> &mut Pieces {
         let beyond_a_cut = replicas.beyond_a_cut();
         let has_just_started = now < *self.first_asked.get_or_insert(now) + UNHEARD_ARE_DOUBTED_FOR;
@@ -221,7 +221,7 @@ impl Pieces {
         })
     }
 
-    fn all_topics(&mut self, header: Header, replicas: &Replicas) -> Bytes {
+    fn all_topics(&mut self, header: Header, replicas: &ReplicaHandle) -> Bytes {
         let image = replicas.image();
         let mut all = std::mem::take(&mut self.all_topics);
         let encoded = all.get(header, |writer| {
@@ -236,7 +236,7 @@ impl Pieces {
     }
 
     /// Without its end, which may differ from one client to another.
-    fn topic(&mut self, header: Header, replicas: &Replicas, topic: &Topic) -> Bytes {
+    fn topic(&mut self, header: Header, replicas: &ReplicaHandle, topic: &Topic) -> Bytes {
         let image = replicas.image();
         if self.live.is_empty() {
             self.live.extend(image.brokers().filter(|broker| serves(broker, self.listener)).map(Broker::id));

@@ -16,13 +16,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, Sequence};
-use shoal_metadata::Topic;
-use shoal_replication::{Refusal, Replicas};
+use shoal_metadata::{Image, Topic};
+use shoal_partitions::{Refusal, Rejection};
 
-use crate::failure::Failure;
-
-/// On the wire, this is all that tells a young gap from an overload, which often causes one.
-pub const GAP_MESSAGE: &str = "An earlier batch is missing. Send that again first.";
 /// A producer that retries for this long has no batch to fill the gap with.
 const LASTING: Duration = Duration::from_secs(10);
 /// Longer than clients wait between retries.
@@ -49,7 +45,14 @@ struct Gap {
 }
 
 impl Gaps {
-    pub fn refuse(&mut self, now: Moment, replicas: &Replicas, id: PartitionId, batch: Sequence) -> Failure {
+    pub fn refuse(
+        &mut self,
+        now: Moment,
+        image: &Image,
+        id: PartitionId,
+        batch: Sequence,
+        is_producer_unknown: bool,
+    ) -> Rejection {
         let (key, is_forgiven) = ((id, batch.producer), |gap: &Gap| now - gap.last_refused >= FORGIVEN);
         if self.open.len() == MOST_TIMED && self.next_sweep <= now {
             self.open.retain(|_, gap| !is_forgiven(gap));
@@ -67,11 +70,11 @@ impl Gaps {
             gap.last_refused = now;
             let is_final = now - gap.first_refused >= LASTING
                 || self.is_of_java && self.has_lost_a_batch == Some(batch.producer);
-            if is_final && !self.cannot_fill(replicas, id, batch) {
+            if is_final && !(is_producer_unknown && self.may_never_fill(image, id, batch)) {
                 return Refusal::OutOfOrderSequence.into();
             }
         }
-        Failure::overloaded(GAP_MESSAGE)
+        Rejection::YOUNG_GAP
     }
 
     /// The producer has got a batch in, so any gap that follows is a new one.
@@ -85,23 +88,20 @@ impl Gaps {
         self.has_lost_a_batch = Some(batch.producer);
     }
 
-    /// Whether the batch is to be its producer's first in this log, whatever its sequence.
-    pub fn lets_begin(&mut self, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
+    /// Whether the batch is to be its producer's first in this log, whatever its sequence, should the log not know the producer.
+    pub fn lets_begin(&mut self, image: &Image, id: PartitionId, batch: Sequence) -> bool {
         let Some(&Gap { earliest, .. }) = self.open.get(&(id, batch.producer)) else { return false };
         // It has an earlier batch to send, even if that is now refused for some other reason.
         if batch.first < earliest.first {
             self.close(id, batch);
         }
         (earliest.epoch, earliest.first) == (batch.epoch, batch.first)
-            && self.cannot_fill(replicas, id, batch)
+            && self.may_never_fill(image, id, batch)
     }
 
-    /// Whether the log does not know the producer, and there is a reason why it might never.
-    fn cannot_fill(&self, replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
-        let image = replicas.image();
+    /// Whether there is a reason why a log that does not know the producer might never get its earlier batches.
+    fn may_never_fill(&self, image: &Image, id: PartitionId, batch: Sequence) -> bool {
         let has_a_namesake = |topic: &Topic| image.deleted_names().may_have_been_used(&topic.name);
-        replicas.leading(id).is_ok_and(|leading| !leading.log.knows_producer(batch.producer))
-            && (self.has_lost_a_batch == Some(batch.producer)
-                || image.topic(id.topic).is_some_and(has_a_namesake))
+        self.has_lost_a_batch == Some(batch.producer) || image.topic(id.topic).is_some_and(has_a_namesake)
     }
 }

@@ -1,55 +1,23 @@
-//! Whether a client has come to the right leader, and where to send it if not (KIP-951). A client with a
-//! hint goes straight to the new leader, without backing off or asking for metadata.
+//! Where to send a client that has come to the wrong leader (KIP-951). A client with a hint goes straight to the new
+//! leader, without backing off or asking for metadata.
 
-use std::cmp::Ordering;
-
-use shoal_base::{LeaderEpoch, Moment, Now, PartitionId};
+use shoal_base::{LeaderEpoch, PartitionId};
 use shoal_kafka_codec::{ErrorCode, Writer};
 use shoal_metadata::Broker;
-use shoal_replication::{Arrival, Claim, Leading, Passage, Replicas};
+use shoal_partitions::ReplicaHandle;
 
 use crate::cluster::write_broker;
-use crate::failure::code_of;
-
-/// The partition, if we lead it in the epoch that the client believes in. A negative `epoch` is no belief.
-pub(super) fn leading_in(replicas: &Replicas, id: PartitionId, epoch: i32) -> Result<Leading<'_>, ErrorCode> {
-    let leading = replicas.leading(id);
-    let of_image = || replicas.image().partition(id).map(|partition| partition.epoch);
-    let known = leading.as_ref().ok().map(|leading| leading.epoch).or_else(of_image);
-    match known.map(|known| epoch.cmp(&known.0)) {
-        // As in Kafka, a broker without a copy only says that it does not lead.
-        Some(Ordering::Less) if epoch >= 0 && replicas.log(id).is_some() => Err(ErrorCode::FencedLeaderEpoch),
-        Some(Ordering::Greater) => Err(ErrorCode::UnknownLeaderEpoch),
-        _ => leading.map_err(code_of),
-    }
-}
-
-/// `None` once the read has passed, and otherwise until when it may wait.
-pub(super) fn pass_barrier(
-    now: Now,
-    replicas: &mut Replicas,
-    id: PartitionId,
-    arrival: Arrival,
-    claim: Claim,
-) -> Result<Option<Moment>, ErrorCode> {
-    match replicas.pass_barrier(now, id, arrival, claim) {
-        Passage::Passed => Ok(None),
-        Passage::Pending { until } => Ok(Some(until)),
-        // This is the error that makes a client look for the leader again.
-        Passage::Failed => Err(ErrorCode::NotLeaderOrFollower),
-    }
-}
 
 /// The hints of one response, which ends with the addresses of the leaders that they name.
 pub(super) struct Hints<'a> {
     /// `None` if the response's version has no hints.
-    replicas: Option<&'a Replicas>,
+    replicas: Option<&'a ReplicaHandle>,
     listener: Option<&'a str>,
     leaders: Vec<&'a Broker>,
 }
 
 impl<'a> Hints<'a> {
-    pub fn new(replicas: &'a Replicas, listener: Option<&'a str>, understood: bool) -> Self {
+    pub fn new(replicas: &'a ReplicaHandle, listener: Option<&'a str>, understood: bool) -> Self {
         Self { replicas: understood.then_some(replicas), listener, leaders: Vec::new() }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use shoal_base::{Moment, Threshold, threshold};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use super::congestion::Congestion;
 use crate::ConnectionId;
@@ -37,7 +37,7 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    pub fn note_request(&mut self, now: Moment, from: ConnectionId, replicas: &Replicas) {
+    pub fn note_request(&mut self, now: Moment, from: ConnectionId, replicas: &ReplicaHandle) {
         let elapsed = now - self.window_start;
         if elapsed >= WINDOW {
             let longest = self.congestion.review(replicas.image().settings());

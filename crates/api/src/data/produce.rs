@@ -3,28 +3,30 @@
 //!
 //! Every `acks` waits for the same thing, a write synced on every in-sync replica.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem;
 use std::time::Duration;
 
 use shoal_base::{
-    About, BatchHeader, Frame, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, prefetch_value,
+    BatchHeader, Frame, Moment, NewBatch, Now, PartitionId, Sequence, Timekeeper, prefetch_value,
 };
 use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
-use shoal_metadata::{MIRROR_TAG, Mirror, Operation};
+use shoal_metadata::{Image, MIRROR_TAG, Mirror, Operation};
+use shoal_partitions::{
+    Copies, Evidence, ExplicitFlow, Gap, Message, Notice, OwedKey, Owner, Prefetch, Refusal, Rejection,
+    ReplicaHandle, Shown, Transaction, Waiter, Write, Written,
+};
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
-use shoal_replication::{Notice, Owner, Refusal, Replicas, Shown, Waiter, Written};
-use shoal_storage::{Log, SequenceCheck};
 use slab::Slab;
 use smallvec::SmallVec;
+use smol_str::SmolStr;
 
 use super::copies::{Copied, admit_copy};
-use super::gaps::GAP_MESSAGE;
 use super::leadership::Hints;
 use super::recompression::Target;
 use super::split_sends::may_be_of_kafkajs;
 use super::throttling::ProduceQuota;
 use super::timestamps;
-use super::transactions::{Participant, Retry, Writers};
 use crate::Api;
 use crate::connections::{ConnectionId, Connections, Responder};
 use crate::failure::Failure;
@@ -52,7 +54,7 @@ const ENTRY_BYTES: usize = 256;
 const PREFETCHED_BYTES: usize = 512;
 
 pub(crate) struct Produce {
-    transactional_id: Option<Box<str>>,
+    transactional_id: Option<SmolStr>,
     acks: i16,
     timeout: Duration,
     /// By its bytes.
@@ -156,7 +158,7 @@ impl Produce {
     }
 
     /// KafkaJS takes one partition's refusal for that of all, so none is stored if one has moved.
-    fn review_split(&mut self, connection: ConnectionId, replicas: &Replicas, api: &mut Api) {
+    fn review_split(&mut self, connection: ConnectionId, replicas: &ReplicaHandle, api: &mut Api) {
         let found =
             || self.entries.iter().filter_map(|it| Some((it.topic.find(replicas.image()).ok()?, it.index)));
         let written = Vec::from_iter(found().map(|(topic, _)| topic));
@@ -218,54 +220,55 @@ fn check(
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         api.pace.note_request(now.at, to.connection, replicas);
-        let quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout());
+        self.quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout()).map(Box::new);
         if self.may_be_split {
             self.review_split(to.connection, replicas, api);
         }
         let vacancy = api.produces.waiting.vacant_entry();
-        let mut unwritten = 0;
+        let (mut sent, wants_receipt) = (0, self.quota.is_some());
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter =
                 Waiter { owner: Owner::Produce, index: (vacancy.key() * MAX_ENTRIES + position) as u64 };
-            let connections = &mut api.connections;
-            let taken = if matches!(entry.stage, Stage::Copied(_)) {
-                entry.append_copies(now, replicas, &to, waiter)
+            let (image, connections) = (replicas.image(), &mut api.connections);
+            let message = if matches!(entry.stage, Stage::Copied(_)) {
+                entry.copies(image, &to, waiter, wants_receipt).map(Message::Copies)
             } else {
-                entry.prepare(now, replicas, &to, connections).and_then(|batch| {
-                    let (name, participant) = (self.transactional_id.as_deref(), &mut api.participant);
-                    let admitted = match batch.header().transactional_producer() {
-                        Some(it) => entry.admit(
-                            now,
-                            replicas,
+                entry.prepare(now, image, replicas.timekeeper(), &to, connections).and_then(|(id, batch)| {
+                    let transaction = match batch.header().is_transactional() {
+                        true => Some(entry.transaction(
+                            image,
                             &to,
-                            (
-                                participant,
-                                connections,
-                                api.transactions.hang_ups.is_librdkafka(to.connection),
-                            ),
-                            (name, it),
-                            (waiter, batch),
-                        )?,
-                        None => Some(batch),
+                            connections,
+                            self.transactional_id.as_ref(),
+                            api.transactions.hang_ups.is_librdkafka(to.connection),
+                        )?),
+                        false => None,
                     };
-                    let Some(batch) = admitted else { return Ok(()) };
-                    entry.append(now, replicas, &to, connections, &participant.writers, (waiter, batch))
+                    let evidence = entry.evidence(image, id, to.connection, connections);
+                    Ok(Message::Write(Write { waiter, id, batch, evidence, transaction, wants_receipt }))
                 })
             };
-            match taken {
-                Ok(()) => unwritten += 1,
+            match message {
+                Ok(message) => {
+                    replicas.send(now, message);
+                    sent += 1;
+                }
                 Err(failure) => entry.stage = Stage::Failed(failure),
             }
         }
-        if let Some(quota) = quota {
-            self.throttled_until =
-                quota.charge(now.at, &mut api.connections, (unwritten > 0).then_some(self.bytes));
-            self.quota = Some(Box::new(quota));
+        if sent == 0 {
+            self.charge(now.at, false, &mut api.connections);
+            return self.answer(to, now, replicas, api);
         }
-        match unwritten {
-            0 => self.answer(to, now, replicas, api),
-            _ => _ = vacancy.insert(Waiting { to, request: self, unwritten, since: now.at }),
-        }
+        let receipts_due = if wants_receipt { sent } else { 0 };
+        vacancy.insert(Waiting {
+            to,
+            request: self,
+            unwritten: sent,
+            taken: sent,
+            receipts_due,
+            since: now.at,
+        });
     }
 
     fn turn_away(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
@@ -273,12 +276,13 @@ impl Handler for Produce {
         self.answer(to, now, replicas, api);
     }
 
-    fn expect<'a>(&'a self, replicas: &'a Replicas, appends: &mut Vec<(&'a Log, BatchHeader<'a>)>) {
+    fn expect<'a>(&'a self, image: &Image, prefetch: &mut Prefetch<'a>) {
         for entry in &self.entries {
             let Stage::Checked(Validated { batch, .. }) = &entry.stage else { continue };
             prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
-            let id = entry.topic.find(replicas.image()).and_then(|it| topics::partition_of(it, entry.index));
-            appends.extend(id.ok().and_then(|id| replicas.expect(id)).map(|log| (log, batch.header())));
+            if let Ok(id) = entry.topic.find(image).and_then(|it| topics::partition_of(it, entry.index)) {
+                prefetch.add(id, batch.header());
+            }
         }
     }
 
@@ -321,12 +325,13 @@ impl Entry {
     fn prepare(
         &mut self,
         now: Now,
-        replicas: &Replicas,
+        image: &Image,
+        timekeeper: &Timekeeper,
         to: &Responder,
         connections: &mut Connections,
-    ) -> Result<NewBatch, Failure> {
-        to.rights.on_topic_key(replicas.image(), Operation::Write, &self.topic)?;
-        let topic = self.topic.find(replicas.image())?;
+    ) -> Result<(PartitionId, NewBatch), Failure> {
+        to.rights.on_topic_key(image, Operation::Write, &self.topic)?;
+        let topic = self.topic.find(image)?;
         let id = topics::partition_of(topic, self.index)?;
         if let Some(target) = self.checked().and_then(|it| Target::of(&it.batch, &topic.config)) {
             self.recompress(target);
@@ -353,7 +358,7 @@ impl Entry {
         } else if topic.config.retention.compact && !all_keyed {
             Err(Failure::new(ErrorCode::InvalidRecord, "A compacted topic's records need keys."))
         } else {
-            timestamps::settle(&mut batch, timestamps, &topic.config, replicas.timekeeper(), now)
+            timestamps::settle(&mut batch, timestamps, &topic.config, timekeeper, now)
         };
         if let (Err(Failure { code, .. }), Some(sequence)) = (&fitness, self.sequence)
             && !code.is_retriable()
@@ -369,105 +374,66 @@ impl Entry {
         {
             return Err(Failure::new(ErrorCode::ClusterAuthorizationFailed, ID_OF_ANOTHER));
         }
-        Ok(batch)
+        Ok((id, batch))
     }
 
-    fn append_copies(
+    fn copies(
         &mut self,
-        now: Now,
-        replicas: &mut Replicas,
+        image: &Image,
         to: &Responder,
         waiter: Waiter,
-    ) -> Result<(), Failure> {
+        wants_receipt: bool,
+    ) -> Result<Copies, Failure> {
         let Stage::Copied(copied) = &mut self.stage else { unreachable!("it is a mirror's") };
-        let id = admit_copy(replicas.image(), &to.rights, &self.topic, self.index, copied)?;
+        let id = admit_copy(image, &to.rights, &self.topic, self.index, copied)?;
         let (records, log_end, batches) = (copied.records(), copied.log_end, mem::take(&mut copied.batches));
         self.stage = Stage::Appended { broker_time: false, records, first_record: 0 };
-        Ok(replicas.append_copies(now, id, log_end, batches, waiter)?)
+        Ok(Copies { waiter, id, log_end, batches, wants_receipt })
     }
 
-    /// For a transactional batch. Gives it back unless it is parked for a permit.
-    fn admit(
+    /// For a transactional batch.
+    fn transaction(
         &self,
-        now: Now,
-        replicas: &mut Replicas,
-        to: &Responder,
-        (participant, connections, is_librdkafka): (&mut Participant, &mut Connections, bool),
-        (name, producer): (Option<&str>, ProducerEpoch),
-        write: (Waiter, NewBatch),
-    ) -> Result<Option<NewBatch>, Failure> {
-        let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
-        to.rights.on_transactional_id(replicas.image(), Operation::Write, name)?;
-        let is_implicit = to.header.version >= IMPLICIT_FLOW;
-        let about = || if is_implicit { About::Add(name.into()) } else { About::Verify(name.into()) };
-        let key @ (id, _) = (self.id.expect("it has been prepared"), producer);
-        if let Some(batch) = self.sequence.filter(|_| !is_implicit) {
-            let opened = connections.fence(to.connection).map_or(Moment::START, |it| it.opened.at);
-            if !participant.writers.admit(id, batch, (to.connection, opened), replicas) {
-                return Err(Failure::new(ErrorCode::NetworkException, LEFT_CONNECTION));
-            }
-            if let Some(leading) =
-                replicas.leading(id).ok().filter(|_| !connections.is_of_java(to.connection))
-            {
-                match participant.writers.judge_retry(now.at, id, batch, is_librdkafka, leading.log) {
-                    Retry::Free => {}
-                    Retry::EndsDoubt => participant.doubted.vouch((id, producer.id)),
-                    Retry::Doubted { until, is_final } => {
-                        participant.doubted.hold((id, producer.id), (until, is_final), leading.epoch, write);
-                        return Ok(None);
-                    }
-                }
-            }
-        }
-        participant.permits.admit(now, key, about, write, replicas)
-    }
-
-    fn append(
-        &self,
-        now: Now,
-        replicas: &mut Replicas,
+        image: &Image,
         to: &Responder,
         connections: &mut Connections,
-        writers: &Writers,
-        (waiter, batch): (Waiter, NewBatch),
-    ) -> Result<(), Failure> {
-        let (Some(id), &Stage::Appended { first_record, .. }) = (self.id, &self.stage) else {
-            unreachable!("it has been prepared")
-        };
-        let Some(sequence) = self.sequence else { return Ok(replicas.append(now, id, batch, waiter)?) };
-        if batch.header().is_transactional()
-            && let Some(owed) = connections.owed(to.connection)
-        {
-            if !owed.has_earlier(&self.topic, self.index, sequence) {
-                owed.forget(&self.topic, self.index, sequence);
-            } else if replicas
-                .log(id)
-                .is_none_or(|log| log.check_sequence(sequence) != SequenceCheck::OutOfOrder)
-            {
-                return Err(Failure::overloaded(GAP_MESSAGE));
-            }
+        name: Option<&SmolStr>,
+        retries_in_rounds: bool,
+    ) -> Result<Transaction, Failure> {
+        let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
+        to.rights.on_transactional_id(image, Operation::Write, name)?;
+        let explicit = (to.header.version < IMPLICIT_FLOW).then(|| ExplicitFlow {
+            connection: to.connection,
+            opened: connections.fence(to.connection).map_or(Moment::START, |it| it.opened.at),
+            may_reuse_sequences: !connections.is_of_java(to.connection),
+            retries_in_rounds,
+            owed: self.owed_key(to, connections),
+        });
+        Ok(Transaction { transactional_id: name.clone(), explicit })
+    }
+
+    /// Present if its partition must keep the order of its client's retries.
+    fn owed_key(&self, to: &Responder, connections: &Connections) -> Option<OwedKey> {
+        let is_kept = to.header.version < IMPLICIT_FLOW && connections.keeps_order_of_retries(to.connection);
+        let named = (&self.topic, self.index, self.sequence.filter(|_| is_kept)?.producer);
+        Some(OwedKey(BuildHasherDefault::<DefaultHasher>::new().hash_one(named)))
+    }
+
+    fn evidence(
+        &self,
+        image: &Image,
+        id: PartitionId,
+        from: ConnectionId,
+        connections: &mut Connections,
+    ) -> Evidence {
+        let Stage::Appended { first_record, .. } = self.stage else { unreachable!("it has been prepared") };
+        let mut evidence = Evidence { may_be_first: false, is_replacement: false, guess: self.guessed };
+        if let Some(batch) = self.sequence {
+            evidence.may_be_first = connections.gaps(from).is_some_and(|it| it.lets_begin(image, id, batch));
+            evidence.is_replacement =
+                connections.given_up(from).is_some_and(|it| it.is_replaced_by(id, batch, first_record));
         }
-        if connections.gaps(to.connection).is_some_and(|it| it.lets_begin(replicas, id, sequence)) {
-            return Ok(replicas.append_shown(now, id, batch, Shown::First, waiter)?);
-        }
-        let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
-        let shown = match batch.header().is_transactional().then(|| replicas.log(id)).flatten().filter(begins)
-        {
-            Some(_) if to.header.version >= IMPLICIT_FLOW => Shown::NewEpoch,
-            Some(log) => writers.shown(id, sequence, to.connection, log),
-            None => Shown::None,
-        };
-        let given_up =
-            connections.given_up(to.connection).filter(|it| it.is_replaced_by(id, sequence, first_record));
-        let shown = match shown {
-            Shown::None if given_up.is_some() => Shown::Replacement,
-            Shown::None => self.guessed,
-            shown => shown,
-        };
-        // One that is turned away at once has replaced nothing yet.
-        replicas.append_shown(now, id, batch, shown, waiter)?;
-        given_up.into_iter().for_each(|it| it.forget(id, sequence));
-        Ok(())
+        evidence
     }
 }
 
@@ -482,18 +448,13 @@ pub(crate) struct Produces {
 struct Waiting {
     to: Responder,
     request: Box<Produce>,
+    /// The entries that were sent to their partitions, and have no outcome yet.
     unwritten: usize,
+    /// Those that were sent, and not rejected on arrival.
+    taken: usize,
+    /// With a quota, those that have yet to be taken or rejected. The request is charged once there is none.
+    receipts_due: usize,
     since: Moment,
-}
-
-/// Whether the batch would begin a transaction, and its producer's last one here was aborted.
-fn follows_abort(log: &Log, batch: Sequence) -> bool {
-    let known = log.transactions();
-    !known.open().contains_key(&batch.producer)
-        && known
-            .last_markers()
-            .get(&batch.producer)
-            .is_some_and(|it| it.epoch == batch.epoch && !known.may_have_committed(it))
 }
 
 fn place_of(waiter: Waiter) -> (usize, usize) {
@@ -502,8 +463,8 @@ fn place_of(waiter: Waiter) -> (usize, usize) {
 
 impl Api {
     /// A hint. A write was last touched two syncs ago, and together their cache misses overlap.
-    pub(crate) fn expect_notices<'a>(&self, notices: impl Iterator<Item = &'a Notice>) {
-        let waiting = notices.filter_map(|notice| match *notice {
+    pub(crate) fn expect_notices(&self, notices: impl Iterator<Item = Notice>) {
+        let waiting = notices.filter_map(|notice| match notice {
             Notice::Written(waiter, _) if waiter.owner == Owner::Produce => {
                 self.produces.waiting.get(place_of(waiter).0)
             }
@@ -520,13 +481,14 @@ impl Api {
         now: Now,
         waiter: Waiter,
         outcome: Result<Written, Refusal>,
-        replicas: &Replicas,
+        replicas: &mut ReplicaHandle,
     ) {
         let (key, position) = place_of(waiter);
         self.produces.refused_after_eviction += u64::from(matches!(outcome, Err(Refusal::EvictedProducer)));
         let waiting = &mut self.produces.waiting[key];
-        let Produce { entries, quota, transactional_id, .. } = &mut *waiting.request;
-        let Entry { topic, index, id, sequence, stage, bytes, guessed, .. } = &mut entries[position];
+        let Produce { entries, quota, .. } = &mut *waiting.request;
+        let entry = &mut entries[position];
+        let Entry { id, sequence, stage, bytes, guessed, .. } = entry;
         let Stage::Appended { broker_time, records, first_record } = *stage else {
             unreachable!("an append has one outcome")
         };
@@ -543,29 +505,14 @@ impl Api {
             let given_up = self.connections.given_up(waiting.to.connection);
             given_up.into_iter().for_each(|it| it.note(id, batch, first_record));
         }
-        // An abort of librdkafka can drop a batch that it has numbered. Nothing will fill that gap.
-        let is_gap_final = outcome == Err(Refusal::OutOfOrderSequence)
-            && waiting.to.header.version < IMPLICIT_FLOW
-            && self.transactions.hang_ups.is_librdkafka(waiting.to.connection)
-            && id.zip(*sequence).is_some_and(|(id, batch)| {
-                replicas.log(id).is_some_and(|log| follows_abort(log, batch))
-                    && self
-                        .connections
-                        .owed(waiting.to.connection)
-                        .is_some_and(|it| !it.has_earlier(topic, *index, batch))
-            });
-        // Sarama takes a new epoch for each record that fails, and sends what it has numbered before under that. If those
-        // gaps linger, more records are numbered meanwhile, and each fails in its turn. It need not ask for versions.
-        let has_stale_numbers = outcome == Err(Refusal::OutOfOrderSequence)
-            && transactional_id.is_none()
-            && sequence.is_some_and(|it| it.epoch > 0)
-            && waiting.to.header.version <= NEWEST_OF_AN_OLDER_SARAMA
-            && (self.connections.is_of_sarama(waiting.to.connection)
-                || !self.connections.has_asked_for_versions(waiting.to.connection));
-        let gaps = id.zip(*sequence).and_then(|it| Some((self.connections.gaps(waiting.to.connection)?, it)));
         *stage = match outcome {
             Ok(Written { base_offset, max_timestamp, is_new }) => {
-                gaps.into_iter().for_each(|(gaps, (id, batch))| gaps.close(id, batch));
+                if let Some((id, batch)) = id.zip(*sequence) {
+                    self.connections
+                        .gaps(waiting.to.connection)
+                        .into_iter()
+                        .for_each(|it| it.close(id, batch));
+                }
                 if is_new {
                     let traffic = self.meter.at(now.unix_ms);
                     traffic.records_in += u64::from(records);
@@ -578,58 +525,89 @@ impl Api {
                 }
                 Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
             }
-            // On OUT_OF_ORDER_SEQUENCE_NUMBER it queues the batch again, and its abort then awaits that batch's time-out.
-            Err(_) if is_gap_final => Stage::Failed(Failure::new(ErrorCode::UnknownProducerId, GAP_OF_ABORT)),
-            Err(refusal) if has_stale_numbers => Stage::Failed(refusal.into()),
-            Err(refusal) => Stage::Failed(match gaps {
-                Some((gaps, (id, batch))) if refusal == Refusal::OutOfOrderSequence => {
-                    gaps.refuse(now.at, replicas, id, batch)
-                }
-                _ => refusal.into(),
-            }),
+            Err(Refusal::OutOfOrderSequence) if let Some((id, batch)) = id.zip(*sequence) => {
+                let owed =
+                    entry.owed_key(&waiting.to, &self.connections).map(|key| (waiting.to.connection, key));
+                return replicas.send(now, Message::ExplainGap { waiter, id, batch, owed });
+            }
+            Err(refusal) => Stage::Failed(refusal.into()),
         };
         self.count_outcome(now, key, outcome.is_ok(), replicas);
     }
 
-    /// The batch's transaction may begin in its partition.
-    pub(super) fn append_parked(
-        &mut self,
-        now: Now,
-        waiter: Waiter,
-        batch: NewBatch,
-        replicas: &mut Replicas,
-    ) {
-        let (key, position) = place_of(waiter);
-        let Waiting { to, request, .. } = &self.produces.waiting[key];
-        let (entry, writers) = (&request.entries[position], &self.participant.writers);
-        if let Err(failure) = entry.append(now, replicas, to, &mut self.connections, writers, (waiter, batch))
-        {
-            self.refuse_parked(now, waiter, failure, replicas);
-        }
-    }
-
-    pub(super) fn refuse_parked(
-        &mut self,
-        now: Now,
-        waiter: Waiter,
-        mut failure: Failure,
-        replicas: &Replicas,
-    ) {
+    /// Chooses the error for a batch that is out of order.
+    pub(crate) fn handle_gap(&mut self, now: Now, waiter: Waiter, gap: Gap, replicas: &mut ReplicaHandle) {
         let (key, position) = place_of(waiter);
         let Waiting { to, request, .. } = &mut self.produces.waiting[key];
-        if failure.code == ErrorCode::TransactionAbortable && to.header.version < 11 {
-            failure.code = ErrorCode::InvalidTxnState;
-        }
-        request.entries[position].stage = Stage::Failed(failure);
+        let (entry, connections) = (&mut request.entries[position], &mut self.connections);
+        let (id, batch) = entry.id.zip(entry.sequence).expect("it has asked with those");
+        // An abort of librdkafka can drop a batch that it has numbered. Nothing will fill that gap.
+        let is_gap_final = gap.follows_abort
+            && !gap.owes_earlier
+            && entry.owed_key(to, connections).is_some()
+            && self.transactions.hang_ups.is_librdkafka(to.connection);
+        // Sarama takes a new epoch for each record that fails, and sends what it has numbered before under that. If those
+        // gaps linger, more records are numbered meanwhile, and each fails in its turn. It need not ask for versions.
+        let has_stale_numbers = request.transactional_id.is_none()
+            && batch.epoch > 0
+            && to.header.version <= NEWEST_OF_AN_OLDER_SARAMA
+            && (connections.is_of_sarama(to.connection)
+                || !connections.has_asked_for_versions(to.connection));
+        entry.stage = Stage::Failed(match connections.gaps(to.connection) {
+            // On OUT_OF_ORDER_SEQUENCE_NUMBER it queues the batch again, and its abort then awaits that batch's time-out.
+            _ if is_gap_final => Failure::new(ErrorCode::UnknownProducerId, GAP_OF_ABORT),
+            Some(gaps) if !has_stale_numbers => {
+                gaps.refuse(now.at, replicas.image(), id, batch, gap.is_producer_unknown).into()
+            }
+            _ => Refusal::OutOfOrderSequence.into(),
+        });
         self.count_outcome(now, key, false, replicas);
     }
 
-    fn count_outcome(&mut self, now: Now, key: usize, is_written: bool, replicas: &Replicas) {
+    pub(crate) fn handle_replaced(&mut self, waiter: Waiter) {
+        let (key, position) = place_of(waiter);
+        let Waiting { to, request, .. } = &self.produces.waiting[key];
+        let Entry { id, sequence, .. } = request.entries[position];
+        if let Some(((id, batch), given_up)) = id.zip(sequence).zip(self.connections.given_up(to.connection))
+        {
+            given_up.forget(id, batch);
+        }
+    }
+
+    /// The partition has taken a batch, or rejected it on arrival.
+    pub(crate) fn handle_receipt(&mut self, now: Now, waiter: Waiter, is_taken: bool) {
+        let waiting = &mut self.produces.waiting[place_of(waiter).0];
+        waiting.taken -= usize::from(!is_taken);
+        if waiting.receipts_due == 1 {
+            waiting.request.charge(now.at, waiting.taken > 0, &mut self.connections);
+        }
+        waiting.receipts_due = waiting.receipts_due.saturating_sub(1);
+    }
+
+    pub(crate) fn handle_rejected(
+        &mut self,
+        now: Now,
+        waiter: Waiter,
+        mut rejection: Rejection,
+        replicas: &mut ReplicaHandle,
+    ) {
+        let (key, position) = place_of(waiter);
+        let Waiting { to, request, .. } = &mut self.produces.waiting[key];
+        if rejection.code == ErrorCode::TransactionAbortable && to.header.version < 11 {
+            rejection.code = ErrorCode::InvalidTxnState;
+        }
+        request.entries[position].stage = Stage::Failed(rejection.into());
+        self.count_outcome(now, key, false, replicas);
+    }
+
+    fn count_outcome(&mut self, now: Now, key: usize, is_written: bool, replicas: &mut ReplicaHandle) {
         let waiting = &mut self.produces.waiting[key];
         waiting.unwritten -= 1;
         if waiting.unwritten == 0 {
-            let Waiting { to, request, since, .. } = self.produces.waiting.remove(key);
-            self.meter.note_wait(now.unix_ms, now.at - since);
+            let Waiting { to, request, taken, since, .. } = self.produces.waiting.remove(key);
+            if taken > 0 {
+                self.meter.note_wait(now.unix_ms, now.at - since);
+            }
             // A refusal or a recognised retry takes no time, and says nothing about how quick a write can be.
             if is_written && since < now.at {
                 self.pace.note_wait(now.at - since);
@@ -640,20 +618,26 @@ impl Api {
 }
 
 impl Produce {
-    fn answer(&self, to: Responder, now: Now, replicas: &Replicas, api: &mut Api) {
+    fn charge(&mut self, now: Moment, is_any_taken: bool, connections: &mut Connections) {
+        if let Some(quota) = &self.quota {
+            self.throttled_until = quota.charge(now, connections, is_any_taken.then_some(self.bytes));
+        }
+    }
+
+    fn answer(&self, to: Responder, now: Now, replicas: &mut ReplicaHandle, api: &mut Api) {
         let errors = || self.entries.iter().filter_map(Entry::error);
         let refused = errors().count();
         api.meter.at(now.unix_ms).refused += refused as u64;
         if self.transactional_id.is_some() && errors().any(|it| !it.is_retriable()) {
             for (id, batch) in self.entries.iter().filter_map(|it| it.id.zip(it.sequence)) {
-                let note = |log| api.participant.writers.note_failure(id, batch, to.connection, log);
-                replicas.log(id).into_iter().for_each(note);
+                replicas.send(now, Message::Failed { connection: to.connection, id, batch });
             }
         }
         let connections = &mut api.connections;
-        if refused > 0 && !self.note_owed(&to, connections) {
-            connections.close(to, "too many of its batches have been refused");
-        } else if errors().any(|it| it == ErrorCode::NetworkException) {
+        if refused > 0 && self.transactional_id.is_some() {
+            self.note_owed(now, &to, connections, replicas);
+        }
+        if errors().any(|it| it == ErrorCode::NetworkException) {
             // A client that is still there connects again, and repeats the write.
             connections.close(to, LEFT_CONNECTION);
         } else if self.may_be_split && errors().any(|it| it == ErrorCode::NotLeaderOrFollower) {
@@ -669,19 +653,19 @@ impl Produce {
         }
     }
 
-    /// False if there is no room for that.
-    fn note_owed(&self, to: &Responder, connections: &mut Connections) -> bool {
-        let is_explicit = self.transactional_id.is_some() && to.header.version < IMPLICIT_FLOW;
-        let Some(owed) = connections.owed(to.connection).filter(|_| is_explicit) else { return true };
-        let mut retried = self.entries.iter().filter(|it| it.error().is_some_and(|it| it.is_retriable()));
-        retried.all(|it| it.sequence.is_none_or(|batch| owed.note(&it.topic, it.index, batch)))
+    fn note_owed(&self, now: Now, to: &Responder, connections: &Connections, replicas: &mut ReplicaHandle) {
+        for entry in self.entries.iter().filter(|it| it.error().is_some_and(|it| it.is_retriable())) {
+            if let Some((key, batch)) = entry.owed_key(to, connections).zip(entry.sequence) {
+                replicas.send(now, Message::Owes { connection: to.connection, key, batch });
+            }
+        }
     }
 
     fn encode(
         &self,
         now: Now,
         &Responder { header, listener, .. }: &Responder,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
     ) -> Frame {
         let mut writer = Writer::responding(header, 16 + 72 * self.entries.len());
         let mut hints = Hints::new(replicas, listener, header.version >= 10);
@@ -704,7 +688,7 @@ impl Entry {
         if let Stage::Failed(failure) = &self.stage { Some(failure.code) } else { None }
     }
 
-    fn write(&self, now: Now, writer: &mut Writer, replicas: &Replicas, hints: &mut Hints<'_>) {
+    fn write(&self, now: Now, writer: &mut Writer, replicas: &ReplicaHandle, hints: &mut Hints<'_>) {
         let (failure, base_offset, broker_time) = match &self.stage {
             Stage::Written { base_offset, broker_time } => (None, *base_offset, *broker_time),
             Stage::Failed(failure) => (Some(failure), -1, None),

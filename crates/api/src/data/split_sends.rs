@@ -17,7 +17,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHasher};
 use shoal_base::{BatchHeader, Frame, LeaderEpoch, Moment, ProducerEpoch, TopicId};
 use shoal_metadata::{Delta, Image, Topic};
-use shoal_replication::{Replicas, Shown};
+use shoal_partitions::{ReplicaHandle, Shown};
 
 use crate::ConnectionId;
 use crate::connections::{Connections, Responder};
@@ -123,7 +123,7 @@ impl SplitSends {
         now: Moment,
         to: &Responder,
         mut topics: impl Iterator<Item = &'a Topic>,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
     ) -> bool {
         if to.header.version != VERSION_OF_METADATA {
             return false;
@@ -207,7 +207,7 @@ fn hash_of(topic: &Topic, count: u32) -> u64 {
 }
 
 /// A client sees a crash as soon as we do, and before the controller has decided anything.
-fn may_soon_move(topic: &Topic, replicas: &Replicas) -> bool {
+fn may_soon_move(topic: &Topic, replicas: &ReplicaHandle) -> bool {
     let mut is_lost = false;
     topic.partitions.peek_at_each(|_, it| is_lost |= it.leader.is_some_and(|it| replicas.lacks_link_to(it)));
     is_lost

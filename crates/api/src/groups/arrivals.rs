@@ -10,7 +10,7 @@ use shoal_base::{Moment, Now, TopicId};
 use shoal_groups::Viewer;
 use shoal_kafka_codec::messages::OffsetFetchRequest;
 use shoal_metadata::{Image, MIRROR_TAG, Topic};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 use uuid::Uuid;
 
 use super::offset_fetch;
@@ -120,7 +120,7 @@ impl Api {
         offset_fetch::answer(*request, viewer, self, call);
     }
 
-    pub(crate) fn poll_arrivals(&mut self, now: Now, replicas: &mut Replicas) {
+    pub(crate) fn poll_arrivals(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         if self.arrivals.due.take_if(|due| *due <= now.at).is_none() {
             return;
         }

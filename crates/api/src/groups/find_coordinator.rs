@@ -10,7 +10,7 @@ use shoal_kafka_codec::messages::find_coordinator_response::Coordinator;
 use shoal_kafka_codec::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Broker, Endpoint, Operation};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use crate::cluster::CUT_OFF;
 use crate::failure::{Failure, Outcome};
@@ -84,7 +84,7 @@ impl Handler for FindCoordinatorRequest {
 
 /// If a cut has stopped the leader on record, each connection is told one of those that may have succeeded it.
 fn likely_leader(
-    replicas: &Replicas,
+    replicas: &ReplicaHandle,
     home: PartitionId,
     asker: ConnectionId,
 ) -> Option<shoal_base::BrokerId> {

@@ -5,7 +5,7 @@ use shoal_kafka_codec::messages::list_groups_response::ListedGroup;
 use shoal_kafka_codec::messages::{GroupId, ListGroupsRequest, ListGroupsResponse};
 use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Image, Operation, ResourceKind};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 use shoal_status::UNLISTED_TAG;
 
 use super::name_of_state;
@@ -35,7 +35,7 @@ impl Handler for ListGroupsRequest {
                 }
             };
         let (now, rights) = (call.now, call.to.rights.clone());
-        let ask_peers = |parts: &mut Parts<Answer>, replicas: &mut Replicas| {
+        let ask_peers = |parts: &mut Parts<Answer>, replicas: &mut ReplicaHandle| {
             api.peer_lists.ask(now, cover, parts, replicas)
         };
         api.groups.list(call, ask_peers, move |image, answers| {

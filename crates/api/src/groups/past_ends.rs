@@ -11,7 +11,7 @@ use shoal_base::{BrokerId, Moment, Now, Offset, PartitionId, Ruling, Transaction
 use shoal_groups::{Committed, Position};
 use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{CopyNote, Image};
-use shoal_replication::{Owner, Replicas, Waiter};
+use shoal_partitions::{Owner, ReplicaHandle, Waiter};
 use slab::Slab;
 
 use super::offset_commit::Commit;
@@ -84,7 +84,7 @@ fn passed_end(image: &Image, id: PartitionId, position: &Position) -> Option<Off
 }
 
 impl Waiting {
-    fn ask(&self, now: Now, serial: u64, replicas: &mut Replicas) {
+    fn ask(&self, now: Now, serial: u64, replicas: &mut ReplicaHandle) {
         for &partition in self.doubted.keys() {
             if let Some((leader, _)) = replicas.leader_of(partition) {
                 replicas.send_transaction(now, leader, TransactionMessage::AskEnd { serial, partition });
@@ -125,7 +125,7 @@ impl Api {
         now: Now,
         held: Held,
         doubted: BTreeMap<PartitionId, Offset>,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) {
         let PastEnds { waiting, serial, due, .. } = &mut self.past_ends;
         *serial += 1;
@@ -142,7 +142,7 @@ impl Api {
         to: BrokerId,
         serial: u64,
         partition: PartitionId,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) {
         let vacancy = self.past_ends.unconfirmed.vacant_entry();
         let waiter = Waiter { owner: Owner::LogEnds, index: vacancy.key() as u64 };
@@ -156,10 +156,10 @@ impl Api {
         now: Now,
         waiter: Waiter,
         leads: bool,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) {
         let (to, serial, partition) = self.past_ends.unconfirmed.remove(waiter.index as usize);
-        if leads && let Ok(end) = replicas.leading(partition).map(|it| it.log.end()) {
+        if leads && let Ok(end) = replicas.leading(partition).map(|it| it.log_end) {
             replicas.send_transaction(now, to, TransactionMessage::End { serial, partition, end });
         }
     }
@@ -170,7 +170,7 @@ impl Api {
         serial: u64,
         id: PartitionId,
         end: Offset,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) {
         let Some(Waiting { held, doubted, .. }) = self.past_ends.waiting.get_mut(&serial) else { return };
         let positions = match held {
@@ -187,7 +187,7 @@ impl Api {
         }
     }
 
-    pub(crate) fn poll_past_ends(&mut self, now: Now, replicas: &mut Replicas) {
+    pub(crate) fn poll_past_ends(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         if self.past_ends.due.take_if(|due| *due <= now.at).is_none() {
             return;
         }
@@ -207,7 +207,7 @@ impl Api {
         now: Now,
         serial: u64,
         leave: Result<(), ErrorCode>,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) {
         match self.past_ends.waiting.remove(&serial).map(|it| it.held) {
             Some(Held::Commit(commit, to)) => commit.submit(leave, self, Call { now, replicas, to }),

@@ -5,7 +5,7 @@ use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Sender};
 use shoal_kafka_codec::messages::ListGroupsResponse;
 use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::{Image, Operation};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use crate::ConnectionId;
 use crate::connections::Connections;
@@ -87,7 +87,7 @@ impl Groups {
     pub(super) fn list(
         &mut self,
         call: Call<'_>,
-        ask_peers: impl FnOnce(&mut Parts<Answer>, &mut Replicas),
+        ask_peers: impl FnOnce(&mut Parts<Answer>, &mut ReplicaHandle),
         response: impl FnOnce(&Image, Vec<Answered>) -> ListGroupsResponse + Send + 'static,
     ) {
         let put = |parts: &mut Parts<Answer>| {
@@ -110,7 +110,7 @@ impl Groups {
         self.inquiries.answer_at_once(connection, image, connections);
     }
 
-    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+    pub fn poll(&mut self, now: Now, replicas: &mut ReplicaHandle, connections: &mut Connections) {
         self.coordinator.poll(now, replicas);
         while let Some((connection, doubt)) = self.coordinator.next_doubt() {
             let connection = ConnectionId(connection);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use shoal_base::{Moment, Now};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use crate::connections::Responder;
 use crate::failure::Failure;
@@ -66,7 +66,7 @@ impl Api {
         unlogged.waiting.insert(to.connection, Waiting { delete: Box::new(delete), to, end, until });
     }
 
-    pub(crate) fn poll_unlogged(&mut self, now: Now, replicas: &mut Replicas) {
+    pub(crate) fn poll_unlogged(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         if self.unlogged.due.take_if(|due| *due <= now.at).is_none() {
             return;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Moment, Now, PartitionId, TransactionMessage, decode, encode};
 use shoal_coordinator::Ticket;
 use shoal_kafka_codec::ErrorCode;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 use slab::Slab;
 
 use super::{Cover, Listed};
@@ -45,7 +45,7 @@ impl PeerLists {
         now: Now,
         Cover { listed, here, elsewhere }: Cover,
         parts: &mut Parts<A>,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) {
         if parts.count() < here || self.asked.len() + elsewhere.len() > MOST_ASKED {
             return parts.refuse(ErrorCode::CoordinatorLoadInProgress.into());
@@ -69,7 +69,7 @@ impl Api {
         from: BrokerId,
         serial: u64,
         shard: PartitionId,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
     ) {
         let is_its = |it: &Listed| it.topic(replicas.image()).is_some_and(|it| it.id == shard.topic);
         let Some(listed) = Listed::BOTH.into_iter().find(is_its) else { return };
@@ -100,7 +100,7 @@ impl Api {
     }
 
     /// To be called after the coordinators have been polled.
-    pub(crate) fn poll_peer_lists(&mut self, now: Now, replicas: &mut Replicas) {
+    pub(crate) fn poll_peer_lists(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         while let Some((&serial, _)) =
             self.peer_lists.asked.first_key_value().filter(|(_, it)| it.due <= now.at)
         {

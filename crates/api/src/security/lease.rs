@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shoal_base::{Moment, Now, earliest};
-use shoal_replication::{Arrival, Replicas};
+use shoal_partitions::{Arrival, ReplicaHandle};
 
 const LASTS: Duration = Duration::from_secs(110);
 const RENEW_AFTER: Duration = Duration::from_secs(10);
@@ -36,7 +36,7 @@ impl Lease {
     }
 
     /// Returns whether it has just lapsed.
-    pub fn poll(&mut self, now: Now, is_registered: bool, replicas: &mut Replicas) -> bool {
+    pub fn poll(&mut self, now: Now, is_registered: bool, replicas: &mut ReplicaHandle) -> bool {
         let answered = self.question.take_if(|(arrival, _)| replicas.read_index_for(*arrival).is_some());
         let (began, end) = match answered {
             Some((_, asked)) => self.term.insert((asked, asked.at + LASTS)),

@@ -4,8 +4,7 @@
 
 use shoal_base::{BrokerId, PartitionId, TransactionMessage};
 use shoal_metadata::Image;
-
-use crate::data::coordinator_of;
+use shoal_partitions::coordinator_of;
 
 /// The broker to which `me` should pass a message on, if any.
 pub(super) fn addressee(

@@ -15,7 +15,7 @@ use shoal_base::{
 use shoal_kafka_codec::messages::ProducerId;
 use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::{Image, QuotaKey};
-use shoal_replication::Replicas;
+use shoal_partitions::{Message, ReplicaHandle};
 use shoal_transactions::{Answer, Asked, Coordinator, Question, Refusal};
 
 use crate::connections::Connections;
@@ -42,7 +42,7 @@ impl Transactions {
         self.inquiries.answer_at_once(connection, image, connections);
     }
 
-    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+    pub fn poll(&mut self, now: Now, replicas: &mut ReplicaHandle, connections: &mut Connections) {
         self.coordinator.poll(now, replicas);
         self.take_answers();
         self.inquiries.poll(replicas.image(), connections);
@@ -71,7 +71,7 @@ impl Api {
         now: Now,
         from: BrokerId,
         message: TransactionMessage,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) {
         if let Some(to) = detours::addressee(replicas.image(), self.me, from, &message) {
             mark!("api: a message about a transaction is passed on");
@@ -105,7 +105,9 @@ impl Api {
                 self.transactions.coordinator.handle_marked(now, replicas, partition, marker);
             }
             TransactionMessage::Query(query) => self.handle_query(now, from, query, replicas),
-            TransactionMessage::AskLastMarker(query) => queries::tell_last_marker(now, from, query, replicas),
+            TransactionMessage::AskLastMarker(query) => {
+                replicas.send(now, Message::LastMarker { from, query })
+            }
             TransactionMessage::LastMarker { query, marker } => {
                 self.transactions.coordinator.handle_last_marker(now, replicas, query, marker);
             }
@@ -134,7 +136,12 @@ impl Api {
                 self.handle_ask_list(from, serial, partition, replicas)
             }
             TransactionMessage::List { serial, entries } => self.handle_list(serial, entries.as_deref()),
-            _ => self.handle_transaction_for_partition(now, from, message, replicas),
+            TransactionMessage::Answer { serial, partition, ruling } => {
+                replicas.send(now, Message::Ruling { serial, partition, ruling })
+            }
+            TransactionMessage::Mark { partition, markers } => {
+                replicas.send(now, Message::Markers { from, partition, markers })
+            }
         }
     }
 
@@ -188,7 +195,7 @@ impl Api {
 }
 
 /// Tells the id's coordinator that a producer of librdkafka is looking for it.
-pub(crate) fn tell_of_search(now: Now, replicas: &mut Replicas, transactional_id: &str) {
+pub(crate) fn tell_of_search(now: Now, replicas: &mut ReplicaHandle, transactional_id: &str) {
     if transactional_id.len() <= shoal_transactions::LONGEST_ID
         && let Some(partition) = shoal_transactions::home_of(replicas.image(), transactional_id)
         && let Some((coordinator, _)) = replicas.leader_of(partition)

@@ -18,7 +18,7 @@ use shoal_kafka_codec::messages::txn_offset_commit_response::{
 };
 use shoal_kafka_codec::messages::{GroupId, TxnOffsetCommitRequest, TxnOffsetCommitResponse};
 use shoal_metadata::Operation;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use super::{Step, producer};
 use crate::Api;
@@ -189,7 +189,7 @@ impl OffsetPermits {
     fn ask(
         &mut self,
         now: Now,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
         producer: ProducerEpoch,
         partition: PartitionId,
         about: About,
@@ -215,7 +215,7 @@ impl Api {
     pub(crate) fn handle_markers_for_groups(
         &mut self,
         now: Now,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
         from: BrokerId,
         partition: PartitionId,
         markers: &[Marker],
@@ -235,7 +235,7 @@ impl Api {
     pub(crate) fn handle_ruling_for_groups(
         &mut self,
         now: Now,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
         from: BrokerId,
         serial: u64,
         partition: PartitionId,
@@ -256,7 +256,7 @@ impl Api {
     pub(crate) fn follow_ruling_for_groups(
         &mut self,
         now: Now,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
         from: BrokerId,
         serial: u64,
         partition: PartitionId,
@@ -312,7 +312,7 @@ impl Api {
         self.connections.respond(to, &named.response(error.code()));
     }
 
-    pub(crate) fn poll_offset_permits(&mut self, now: Now, replicas: &mut Replicas) {
+    pub(crate) fn poll_offset_permits(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         while let Some(first) =
             self.offset_permits.asked.first_entry().filter(|first| first.get().until <= now.at)
         {

@@ -84,7 +84,7 @@ fn check_deletion<R: shoal_kafka_codec::Request>(request: &R, error: fn(R::Respo
         cluster.wait(1000 + stall_ms);
         assert!(has_offset(&mut cluster), "the deletion went ahead of its line");
         if answer.is_none() {
-            cluster.brokers[0].api.handle_given_up(client.id);
+            cluster.give_up(client);
         }
         log.note_written(written);
         cluster.wait(1000);

@@ -11,6 +11,7 @@ use shoal_disk::MemoryDisk;
 use shoal_kafka_codec::messages::{ApiKey, RequestHeader, ResponseHeader};
 use shoal_kafka_codec::{Decodable, Encodable};
 use shoal_metadata::{Admin, Delta, Endpoint, Image, Issued, Partition, Record, Registration, TopicConfig};
+use shoal_partitions::Partitions;
 use shoal_replication::{self as replication, LinkId, Replicas};
 use shoal_storage::{Limits, Store};
 use uuid::Uuid;
@@ -43,8 +44,15 @@ pub struct Cluster {
 
 pub struct Broker {
     pub api: Api,
-    pub replicas: Replicas,
+    pub replicas: Partitions,
     pub disk: MemoryDisk,
+}
+
+impl Broker {
+    /// Of the requests that wait on either side.
+    pub fn deadline(&self) -> Option<shoal_base::Moment> {
+        shoal_base::earliest([self.api.deadline(), self.replicas.requests_due()])
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -95,7 +103,11 @@ impl Cluster {
             let (me, disk) = (registration(id).sender(), MemoryDisk::new());
             let mut replicas = Replicas::new(me, Store::recover_with(&disk, limits()).unwrap());
             replicas.handle_controller(Now::default(), Some(BrokerId(2)));
-            Broker { api: Api::new(me.id, 1, Policy::default()), replicas, disk }
+            Broker {
+                api: Api::new(me.id, 1, Policy::default()),
+                replicas: Partitions::new(replicas, 1),
+                disk,
+            }
         });
         let (image, asked, password_checks, closed, in_flight, links, replies) = Default::default();
         let (now, brokers) = (Now { unix_ms: 5000, ..Now::default() }, brokers.collect());
@@ -167,7 +179,7 @@ impl Cluster {
     pub fn show_image(&mut self, broker: usize, delta: &Delta) {
         let Broker { api, replicas, .. } = &mut self.brokers[broker];
         replicas.handle_image(self.now, self.image.clone(), delta);
-        api.handle_image(self.now, delta, replicas);
+        api.handle_image(self.now, delta, replicas.handle());
         self.settle();
     }
 
@@ -216,7 +228,7 @@ impl Cluster {
         let (mut answers, mut work) = (Vec::new(), Vec::new());
         replicas.handle_date(Date { agreed: true, ..Date::by_own_clock(now) });
         replicas.settle(now);
-        api.poll(now, replicas, &mut answers);
+        api.poll(now, replicas.handle(), &mut answers);
         replicas.poll(now, &mut work);
         let busy = !answers.is_empty() || !work.is_empty();
         for answer in answers {
@@ -308,17 +320,27 @@ impl Cluster {
         self.submit(client, Request::parse(frame_of(request, version)).unwrap());
     }
 
+    pub fn hang_up(&mut self, client: Client) {
+        let Broker { api, replicas, .. } = &mut self.brokers[client.broker];
+        api.handle_gone(self.now, client.id, replicas.handle());
+    }
+
+    pub fn give_up(&mut self, client: Client) {
+        let Broker { api, replicas, .. } = &mut self.brokers[client.broker];
+        api.handle_given_up(self.now, client.id, replicas.handle());
+    }
+
     pub fn submit(&mut self, client: Client, request: Request) {
         let delay = |cluster: &mut Self| {
             let Broker { api, replicas, .. } = &mut cluster.brokers[client.broker];
-            api.delay(cluster.now.at, client.id, &request, replicas)
+            api.delay(cluster.now.at, client.id, &request, replicas.handle())
         };
         while request.awaits_read_index() && !delay(self).is_zero() {
             self.settle();
             self.now.at = self.now.at + delay(self);
         }
         let Broker { api, replicas, .. } = &mut self.brokers[client.broker];
-        api.handle_request(self.now, client.id, request, replicas);
+        api.handle_request(self.now, client.id, request, replicas.handle());
         self.settle();
     }
 

@@ -74,7 +74,7 @@ fn metadata_for_many_partitions() {
             broker.api.handle_image(
                 cluster.now,
                 &Delta { topics: changed.into(), ..Delta::default() },
-                &mut broker.replicas,
+                broker.replicas.handle(),
             );
             cluster.send(client, 12, &request);
             cluster.frame(client).unwrap()

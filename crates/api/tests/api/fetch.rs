@@ -122,9 +122,9 @@ fn a_connection_that_goes_leaves_no_alarm_and_no_watcher() {
     let mut cluster = Cluster::new(1);
     let mut consumer = Consumer::open(&mut cluster, 17, 1);
     consumer.send(&mut cluster, fetch(&[]));
-    assert!(cluster.brokers[0].api.deadline().is_some());
-    cluster.brokers[0].api.handle_gone(consumer.client.id);
-    assert!(cluster.brokers[0].api.deadline().is_none());
+    assert!(cluster.brokers[0].deadline().is_some());
+    cluster.hang_up(consumer.client);
+    assert!(cluster.brokers[0].deadline().is_none());
     cluster.write(0, &small());
     assert_eq!(consumer.receive(&mut cluster), None);
 }
@@ -477,7 +477,7 @@ fn a_write_goes_in_behind_a_fetch_that_its_client_gave_up() {
     let mut cluster = Cluster::new(1);
     let client = cluster.connect(0);
     cluster.send(client, 12, &fetch(&[(0, 0)]).with_min_bytes(1).with_max_wait_ms(i32::MAX));
-    cluster.brokers[0].api.handle_given_up(client.id);
+    cluster.give_up(client);
     cluster.send(client, 9, &produce(&[(0, &small())]).with_acks(0));
     assert!([(); 2].map(|()| cluster.frame(client).unwrap()).iter().all(|frame| frame.is_empty()));
     assert_eq!(cluster.brokers[0].replicas.leading(partition(0)).unwrap().high_watermark, 1);

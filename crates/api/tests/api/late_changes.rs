@@ -134,7 +134,7 @@ fn a_deletion_by_name_is_refused_once_if_the_last_one_may_have_timed_out() {
         let (mut cluster, first) = made_anew();
         cluster.wait(silent_ms);
         if closes {
-            cluster.brokers[0].api.handle_gone(first.id);
+            cluster.hang_up(first);
         }
         cluster.wait(6000);
         assert_eq!(deletes(&mut cluster, 0), [!is_repeat, true]);

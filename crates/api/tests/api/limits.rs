@@ -23,13 +23,13 @@ fn session_on(partitions: i32) -> FetchRequest {
 }
 
 fn hang_up(cluster: &mut Cluster, client: Client) {
-    cluster.brokers[client.broker].api.handle_gone(client.id);
+    cluster.hang_up(client);
 }
 
 /// How many replies one poll of the first broker gives.
 fn poll_once(cluster: &mut Cluster) -> usize {
     let (broker, mut outputs) = (&mut cluster.brokers[0], Vec::new());
-    broker.api.poll(cluster.now, &mut broker.replicas, &mut outputs);
+    broker.api.poll(cluster.now, broker.replicas.handle(), &mut outputs);
     outputs.iter().filter(|output| matches!(output, Output::Reply(..))).count()
 }
 
@@ -130,9 +130,9 @@ fn fetches_that_are_due_together_are_answered_over_several_polls() {
     }
     cluster.now.at = cluster.now.at + Duration::from_millis(500);
     assert_eq!(poll_once(&mut cluster), 34);
-    assert_eq!(cluster.brokers[0].api.deadline(), Some(cluster.now.at));
+    assert_eq!(cluster.brokers[0].deadline(), Some(cluster.now.at));
     assert_eq!(poll_once(&mut cluster), 26);
-    assert_eq!(cluster.brokers[0].api.deadline(), None);
+    assert_eq!(cluster.brokers[0].deadline(), None);
 }
 
 #[test]
@@ -151,7 +151,7 @@ fn a_search_through_many_large_batches_takes_several_polls() {
         if let Some(response) = cluster.receive::<ListOffsetsRequest>(client, 7) {
             break response;
         }
-        assert_eq!(cluster.brokers[0].api.deadline(), Some(cluster.now.at));
+        assert_eq!(cluster.brokers[0].deadline(), Some(cluster.now.at));
         cluster.settle();
         polls += 1;
     };
@@ -175,7 +175,7 @@ fn searches_whose_batches_take_long_get_a_quarter_of_the_time() {
         cluster.now.at = cluster.now.at + turn;
         assert_eq!(poll_once(&mut cluster), 0);
         cluster.now.at = cluster.now.at + 3 * turn;
-        assert_eq!(cluster.brokers[0].api.deadline(), Some(cluster.now.at));
+        assert_eq!(cluster.brokers[0].deadline(), Some(cluster.now.at));
         pauses += 1;
         if poll_once(&mut cluster) == 1 {
             break;
@@ -194,9 +194,9 @@ fn a_search_ends_with_its_connection() {
         add(&mut it.topics[0].partitions).timestamp = -1;
     });
     cluster.send(client, 7, &request);
-    assert!(cluster.brokers[0].api.deadline().is_some());
+    assert!(cluster.brokers[0].deadline().is_some());
     hang_up(&mut cluster, client);
-    assert_eq!(cluster.brokers[0].api.deadline(), None);
+    assert_eq!(cluster.brokers[0].deadline(), None);
 }
 
 #[test]

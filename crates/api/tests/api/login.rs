@@ -274,7 +274,7 @@ fn a_guesser_cannot_tell_a_recognised_password_by_a_quick_answer_even_if_it_hang
     cluster.check_one_password();
     cluster.offer_plain(2, "admin", "keeps the thread busy");
     let given_up = cluster.offer_plain(3, "admin", "wrong");
-    cluster.brokers[0].api.handle_gone(given_up.id);
+    cluster.hang_up(given_up);
     let clients = [1, 2, 3].map(|host| cluster.offer_plain(host, "admin", ADMIN_PASSWORD));
     cluster.check_one_password();
     assert_eq!(clients.map(|client| cluster.verdict(client)), [Some(0), None, None]);
@@ -406,7 +406,7 @@ fn a_scram_guesser_learns_nothing_from_silence_and_a_crowd_with_the_right_passwo
     let mut cluster = Cluster::locked(1);
     cluster.offer_proof(1, "admin", "wrong");
     let given_up = cluster.offer_proof(1, "admin", "wrong too");
-    cluster.brokers[0].api.handle_gone(given_up.id);
+    cluster.hang_up(given_up);
     let crowd = [(); 5].map(|()| cluster.offer_proof(1, "admin", ADMIN_PASSWORD));
     assert_eq!(crowd.map(|client| cluster.verdict(client)), [None; 5]);
     cluster.wait(50);

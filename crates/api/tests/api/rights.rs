@@ -323,6 +323,6 @@ fn a_large_admin_request_that_is_refused_outright_is_answered_as_it_is_handled()
     let (client, request) =
         (cluster.connect_as("nobody"), shoal_api::Request::parse(frame_of(&request, 7)).unwrap());
     let broker = &mut cluster.brokers[0];
-    broker.api.handle_request(cluster.now, client.id, request, &mut broker.replicas);
+    broker.api.handle_request(cluster.now, client.id, request, broker.replicas.handle());
     assert_eq!(broker.api.large_answers(), [client.id]);
 }

@@ -114,7 +114,7 @@ fn survives(cluster: &mut Cluster, frame: Bytes) -> bool {
         cluster.frame(client).is_some() || may_wait || (closed && may_close),
         "{described} was not answered"
     );
-    cluster.brokers[0].api.handle_gone(client.id);
+    cluster.hang_up(client);
     true
 }
 

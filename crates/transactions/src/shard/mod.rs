@@ -12,7 +12,7 @@ use shoal_base::{
 };
 use shoal_coordinator::{Doubt, Sender, Term, Tick, Ticket, Turn, read_key};
 use shoal_metadata::Topic;
-use shoal_replication::{Owner, Replicas};
+use shoal_partitions::{Owner, ReplicaHandle};
 use shoal_status::Standstill;
 
 use crate::coordinator::{FormerConnection, Shared};
@@ -54,7 +54,7 @@ pub enum Output {
 /// What a shard acts in.
 pub struct World<'a> {
     pub now: Now,
-    pub replicas: &'a Replicas,
+    pub replicas: &'a ReplicaHandle,
     pub shared: &'a mut Shared,
 }
 
@@ -536,7 +536,7 @@ impl shoal_coordinator::Shard for Shard {
     }
 
     /// Any connection that is older than our term may hold the end of a transaction before the open one.
-    fn resume(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas) {
+    fn resume(&mut self, shared: &mut Shared, now: Now, replicas: &ReplicaHandle) {
         let world = &mut World { now, replicas, shared };
         let (unix_ms, expiry, image) = (world.unix_ms(), world.expiry(), replicas.image());
         for (name, mut entry) in std::mem::take(&mut self.entries) {
@@ -582,7 +582,7 @@ impl shoal_coordinator::Shard for Shard {
         }
     }
 
-    fn poll(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, _: bool) {
+    fn poll(&mut self, shared: &mut Shared, now: Now, replicas: &ReplicaHandle, _: bool) {
         let world = &mut World { now, replicas, shared };
         self.pause.poll(now.at).iter().for_each(|held| self.handle(world, held.asked()));
         while self.alarms.first().is_some_and(|(at, _)| *at <= now.at)
@@ -601,7 +601,7 @@ impl shoal_coordinator::Shard for Shard {
         &mut self.turn
     }
 
-    fn release(&mut self, shared: &mut Shared, now: Now, replicas: &Replicas, output: Output) {
+    fn release(&mut self, shared: &mut Shared, now: Now, replicas: &ReplicaHandle, output: Output) {
         let world = &mut World { now, replicas, shared };
         match output {
             Output::Answer(ticket, outcome) => world.shared.answers.push_back((ticket, outcome)),

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use shoal_base::{Batches, LeaderEpoch, Offset, PartitionId};
-use shoal_replication::Isolation;
+use shoal_partitions::Isolation;
 
 /// To lose one only costs the time to pass its batches again.
 const MOST: usize = 1 << 15;

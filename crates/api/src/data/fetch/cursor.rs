@@ -7,15 +7,16 @@ use shoal_base::{Batches, BrokerId, Moment, Offset, PartitionId, Skip};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::fetch_request::FetchPartition;
 use shoal_metadata::{Image, Operation, Topic};
-use shoal_replication::{Arrival, Claim, Isolation, Offsets, Pick, Read, Reader, Replicas};
+use shoal_partitions::{
+    Arrival, Claim, Extent, FetchPosition, Isolation, Offsets, Pick, Read, Reader, ReplicaHandle, Serving,
+    code_of,
+};
 
 use super::bookmarks::Asked;
 use super::budget::Budget;
 use super::racks::Whereabouts;
 use super::{Context, Place, Watch};
 use crate::connections::Responder;
-use crate::data::leadership::{leading_in, pass_barrier};
-use crate::failure::code_of;
 use crate::security::Rights;
 use crate::topics::{self, TopicKey};
 
@@ -202,16 +203,16 @@ impl Cursor {
     /// If it has records to read and has yet to pass the read barrier, how long that may take.
     pub fn awaits_barrier(&mut self, cx: &mut Context<'_>, terms: &Terms) -> Option<Moment> {
         let id = self.id.or_else(|| self.locate(cx.replicas, cx.watch).ok())?;
-        let log = match cx.replicas.leading(id) {
-            Err(_) if matches!(terms.whereabouts, Whereabouts::Here) => {
-                cx.replicas.read_as_follower(cx.now, id, self.offset)?
-            }
-            leading => leading.ok()?.log,
-        };
-        if Offsets::of(log).end_for(terms.isolation) <= self.offset {
+        if cx.replicas.offsets_for(cx.now, self.position(id, terms))?.end_for(terms.isolation) <= self.offset
+        {
             return None;
         }
         self.pass(cx, id, terms.arrival, Claim::Presence).ok()?
+    }
+
+    fn position(&self, id: PartitionId, terms: &Terms) -> FetchPosition {
+        let may_follow = matches!(terms.whereabouts, Whereabouts::Here);
+        FetchPosition { id, offset: self.offset, epoch: self.epoch, may_follow }
     }
 
     fn pass(
@@ -221,7 +222,7 @@ impl Cursor {
         arrival: Arrival,
         claim: Claim,
     ) -> Result<Option<Moment>, ErrorCode> {
-        let passage = pass_barrier(cx.now, cx.replicas, id, arrival, claim);
+        let passage = cx.replicas.pass_barrier(cx.now, id, arrival, claim);
         cx.watch.at_barrier.extend((passage != Ok(None)).then_some((id, self.place)));
         passage
     }
@@ -229,7 +230,7 @@ impl Cursor {
     pub fn ask_if_following(&mut self, cx: &mut Context<'_>, terms: &Terms) {
         if matches!(terms.whereabouts, Whereabouts::Here)
             && let Some(id) = self.id.or_else(|| self.locate(cx.replicas, cx.watch).ok())
-            && cx.replicas.read_as_follower(cx.now, id, self.offset).is_some()
+            && cx.replicas.serves_as_follower(cx.now, id, self.offset)
         {
             _ = self.pass(cx, id, terms.arrival, Claim::Presence);
         }
@@ -266,7 +267,7 @@ impl Cursor {
         })
     }
 
-    fn is_led_in_vain(&self, replicas: &Replicas) -> bool {
+    fn is_led_in_vain(&self, replicas: &ReplicaHandle) -> bool {
         self.id.and_then(|id| replicas.image().partition(id)).is_some_and(|it| replicas.is_led_in_vain(it))
     }
 
@@ -305,20 +306,17 @@ impl Cursor {
         terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
         let id = self.locate(cx.replicas, cx.watch)?;
-        let offsets = match leading_in(cx.replicas, id, self.epoch).err() {
-            None => self.examine_as_leader(cx, id, part, terms)?,
-            Some(ErrorCode::NotLeaderOrFollower) if matches!(terms.whereabouts, Whereabouts::Here) => {
-                self.examine_as_follower(cx, id, part, terms)?
-            }
-            Some(error) => return Err(error),
-        };
+        let extent @ Extent { offsets, .. } = cx.replicas.examine(cx.now, self.position(id, terms))?;
+        self.judge(cx, id, extent, part, terms)?;
         if let Whereabouts::Rack(rack) = &terms.whereabouts
             && offsets.local_start <= self.offset
             && part.batches.is_empty()
             && part.expecting.is_none()
             && part.preferred_replica.is_none()
         {
-            part.preferred_replica = cx.racks.choose(cx.now.at, cx.replicas, to, rack, (id, self.offset));
+            let has_news = self.offset < offsets.high_watermark;
+            part.preferred_replica =
+                cx.racks.choose(cx.now.at, cx.replicas, to, rack, (id, self.offset), has_news);
         }
         if part.preferred_replica.is_some() {
             // This answer does not wait at the barrier.
@@ -342,7 +340,7 @@ impl Cursor {
         terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
         let (offset, &mut Terms { isolation, is_mirror, .. }) = (self.offset, &mut *terms);
-        let asked = |replicas: &Replicas| {
+        let asked = |replicas: &ReplicaHandle| {
             replicas.leader_of(id).filter(|_| !is_mirror).map(|(_, epoch)| Asked { offset, isolation, epoch })
         };
         if part.batches.is_empty() && cx.bookmarks.has_any(id) {
@@ -360,19 +358,18 @@ impl Cursor {
     }
 
     /// Judges the consumer's offset, and sets the bounds that it is told.
-    fn examine_as_leader(
+    fn judge(
         &mut self,
         cx: &mut Context<'_>,
         id: PartitionId,
+        extent @ Extent { offsets, log_end: end, serving }: Extent,
         part: &mut Part,
-        &Terms { arrival, isolation, .. }: &Terms,
-    ) -> Result<Offsets, ErrorCode> {
-        let (now, replicas) = (cx.now, &mut *cx.replicas);
-        let leading = replicas.leading(id).map_err(code_of)?;
-        let (offsets, end) = (Offsets::of(leading.log), leading.log.end());
+        terms @ &Terms { arrival, isolation, .. }: &Terms,
+    ) -> Result<(), ErrorCode> {
+        let Serving::AsLeader { is_settled, settled_start, must_compact_first } = serving else {
+            return self.judge_as_follower(cx, id, extent, part, terms);
+        };
         let Offsets { start, last_stable, high_watermark, .. } = offsets;
-        let must_compact_first = leading.log.must_compact_first(self.offset);
-        let settled_start = replicas.settled_start(now, id);
         if self.offset < start {
             return Err(settled_start.map_or(ErrorCode::NotLeaderOrFollower, |_| ErrorCode::OffsetOutOfRange));
         }
@@ -380,7 +377,7 @@ impl Cursor {
             return Err(ErrorCode::NotLeaderOrFollower);
         }
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
-        let mut misleading = !leading.is_settled();
+        let mut misleading = !is_settled;
         // Nor must a deposed leader's. An answer with records waits at the barrier for their sake.
         if !misleading && self.offset >= offsets.end_for(isolation) && !self.may_tell_end(cx, id, arrival)? {
             (misleading, part.expecting) = (true, Some(Expecting::End));
@@ -393,7 +390,7 @@ impl Cursor {
             self.pass(cx, id, arrival, Claim::Absence)?.ok_or(ErrorCode::OffsetOutOfRange)?;
             part.expecting = Some(Expecting::Confirmation);
         }
-        Ok(offsets)
+        Ok(())
     }
 
     /// While the controller says that we lead, an error would only bring the consumer back here.
@@ -410,16 +407,14 @@ impl Cursor {
     }
 
     /// Only a leader knows that a start is settled, or that an offset is out of range.
-    fn examine_as_follower(
+    fn judge_as_follower(
         &mut self,
         cx: &mut Context<'_>,
         id: PartitionId,
+        Extent { offsets, log_end: end, .. }: Extent,
         part: &mut Part,
         &Terms { arrival, isolation, .. }: &Terms,
-    ) -> Result<Offsets, ErrorCode> {
-        let log =
-            cx.replicas.read_as_follower(cx.now, id, self.offset).ok_or(ErrorCode::NotLeaderOrFollower)?;
-        let (offsets, end) = (Offsets::of(log), log.end());
+    ) -> Result<(), ErrorCode> {
         let Offsets { start, last_stable, high_watermark, .. } = offsets;
         part.bounds = Bounds { start: if start == 0 { 0 } else { -1 }, last_stable, high_watermark };
         if self.offset >= offsets.end_for(isolation) {
@@ -430,11 +425,11 @@ impl Cursor {
                 part.bounds = part.bounds.without_end();
             }
         }
-        Ok(offsets)
+        Ok(())
     }
 
     /// Topics may be deleted, and their names used again, while a session lasts.
-    fn locate(&mut self, replicas: &Replicas, watch: &mut Watch) -> Result<PartitionId, ErrorCode> {
+    fn locate(&mut self, replicas: &ReplicaHandle, watch: &mut Watch) -> Result<PartitionId, ErrorCode> {
         if let Some(id) = self.id.filter(|id| replicas.image().topic(id.topic).is_some()) {
             return Ok(id);
         }
@@ -451,7 +446,7 @@ impl Cursor {
         &mut self,
         id: PartitionId,
         end: Offset,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
         part: &mut Part,
         terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
@@ -477,7 +472,7 @@ impl Cursor {
             }
             let expected = part.next_bytes.unwrap_or(budget.expected_bytes(room));
             let may_load = was_asked_for || terms.may_load && budget.is_worth_loading(0, expected);
-            if !may_load && !replicas.log(id).is_some_and(|log| log.is_in_memory(from)) {
+            if !may_load && !replicas.is_in_memory(id, from) {
                 return Ok(Progress::Deferred);
             }
             let span = match replicas.read(self.read_of(id, from, room, terms)) {
@@ -505,7 +500,7 @@ impl Cursor {
     /// Has the disk begin with its records, if they are likely to fit behind so many bytes. Returns how many it adds to those.
     pub fn read_ahead(
         &mut self,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
         rights: &Rights,
         terms: &Terms,
         coming: usize,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_base::Moment;
 use shoal_kafka_codec::messages::FetchRequest;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use super::CLOSING_EPOCH;
 use crate::ConnectionId;
@@ -35,7 +35,10 @@ pub(super) fn may_have_sent(request: &FetchRequest, version: i16) -> bool {
 
 /// Whether one of its topics goes on here in part, behind a cut. KafkaJS takes no metadata in which a partition lacks a
 /// leader, so the other side has nothing for it.
-pub(super) fn has_nowhere_to_go<'a>(topics: impl Iterator<Item = &'a TopicKey>, replicas: &Replicas) -> bool {
+pub(super) fn has_nowhere_to_go<'a>(
+    topics: impl Iterator<Item = &'a TopicKey>,
+    replicas: &ReplicaHandle,
+) -> bool {
     let mut goes_on = false;
     for topic in BTreeSet::from_iter(topics).iter().filter_map(|it| it.find(replicas.image()).ok()) {
         topic.partitions.peek_at_each(|_, it| goes_on = goes_on || replicas.is_wholly_on_our_side(it));

@@ -27,7 +27,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use shoal_kafka_codec::messages::{FetchRequest, FetchResponse};
 use shoal_metadata::{Delta, Image, MIRROR_TAG, QuotaKey};
-use shoal_replication::{Reader, Replicas};
+use shoal_partitions::ReplicaHandle;
 
 use self::bookmarks::Bookmarks;
 use self::budget::{Budget, LargeResponses};
@@ -77,7 +77,7 @@ struct Watch {
 /// What all cursors work with.
 struct Context<'a> {
     now: Now,
-    replicas: &'a mut Replicas,
+    replicas: &'a mut ReplicaHandle,
     watch: &'a mut Watch,
     racks: &'a mut Racks,
     bookmarks: &'a mut Bookmarks,
@@ -91,8 +91,6 @@ pub(crate) struct Fetches {
     /// The sum of [`Session::gathered_bytes`].
     gathered_bytes: usize,
     large_responses: LargeResponses,
-    /// Connections that have closed since the last poll.
-    gone: Vec<ConnectionId>,
     last_session: i32,
     watch: Watch,
     woken: VecDeque<ConnectionId>,
@@ -190,7 +188,6 @@ impl Fetches {
             session_bytes: Shares::default(),
             gathered_bytes: 0,
             large_responses: LargeResponses::default(),
-            gone: Vec::new(),
             last_session: i32::MAX - (seed % SESSIONS_BEFORE_A_WRAP.get()) as i32,
             watch: Watch::default(),
             woken: VecDeque::new(),
@@ -231,7 +228,6 @@ impl Fetches {
         self.forget(connection);
         self.large_responses.forget(connection);
         self.endless_since.remove(&connection);
-        self.gone.push(connection);
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -242,8 +238,7 @@ impl Fetches {
         }
     }
 
-    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
-        self.gone.drain(..).for_each(|connection| replicas.forget_reader(Reader::Client(connection.0)));
+    pub fn poll(&mut self, now: Now, replicas: &mut ReplicaHandle, connections: &mut Connections) {
         self.woken.extend(std::iter::from_fn(|| self.alarms.take_due(now.at)));
         let are_nudges_due = self.nudges.poll(now.at);
         self.rejoins.take_if(|rejoins| rejoins.are_over(now.at));
@@ -309,7 +304,7 @@ impl Fetches {
         &mut self,
         now: Now,
         connection: ConnectionId,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
         connections: &mut Connections,
     ) -> usize {
         let consumers = self.sessions.len();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Recent, mark};
 use shoal_metadata::Broker;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use crate::ConnectionId;
 use crate::connections::Responder;
@@ -46,7 +46,7 @@ fn is_in(broker: &Broker, rack: &str) -> bool {
 }
 
 impl Racks {
-    pub fn locate(&mut self, now: Moment, replicas: &Replicas, rack: &str) -> Whereabouts {
+    pub fn locate(&mut self, now: Moment, replicas: &ReplicaHandle, rack: &str) -> Whereabouts {
         let (image, rack) = (replicas.image(), rack.trim());
         if rack.is_empty() {
             Whereabouts::Unknown
@@ -76,22 +76,22 @@ impl Racks {
         is_repeated
     }
 
-    /// For a partition that we lead.
+    /// For a partition that we lead. `has_news` if it has committed records from the consumer's offset on.
     pub fn choose(
         &mut self,
         now: Moment,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
         to: &Responder,
         rack: &str,
         (id, offset): (PartitionId, Offset),
+        has_news: bool,
     ) -> Option<BrokerId> {
         let key = (to.connection, id);
         match self.courses.get(&key) {
             Some(&Course::Stays { until }) if now < until => return None,
             Some(&Course::Sent { at, offset: left_at }) if left_at == offset => {
                 mark!("api: a consumer comes back from a follower with nothing");
-                let has_missed_any = replicas.log(id).is_some_and(|log| offset < log.committed());
-                let stay = if has_missed_any { TIMES_ITS_ABSENCE * (now - at) } else { Duration::ZERO };
+                let stay = if has_news { TIMES_ITS_ABSENCE * (now - at) } else { Duration::ZERO };
                 self.courses
                     .insert(key, Course::Stays { until: now + stay.clamp(SHORTEST_STAY, LONGEST_STAY) });
                 return None;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_base::Frame;
 use shoal_kafka_codec::Writer;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 use slab::Slab;
 
 use super::cursor::{Cursor, Part};
@@ -18,7 +18,7 @@ pub(super) fn encode(
     session: i32,
     parts: &[Part],
     cursors: &Slab<Cursor>,
-    replicas: &Replicas,
+    replicas: &ReplicaHandle,
 ) -> Frame {
     let batches = parts.iter().flat_map(|part| &part.batches);
     let copied: usize = batches.map(|batch| batch.len()).filter(|&size| size < Writer::SHARE_FROM).sum();

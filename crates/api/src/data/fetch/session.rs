@@ -7,7 +7,7 @@ use std::time::Duration;
 use shoal_base::{Account, Frame, Moment, mark};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::FetchRequest;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 use slab::Slab;
 use uuid::Uuid;
 
@@ -358,7 +358,7 @@ impl Session {
         None
     }
 
-    fn read_ahead(&mut self, now: Moment, replicas: &mut Replicas) {
+    fn read_ahead(&mut self, now: Moment, replicas: &mut ReplicaHandle) {
         let Some(poll) = self.poll.as_ref().filter(|poll| poll.may_load(now)) else { return };
         let (mut coming, mut reads) = (0, 0);
         for &key in self.marked.iter().take(SOUGHT_AMONG) {
@@ -404,7 +404,7 @@ impl Session {
         }
     }
 
-    fn respond(&mut self, poll: &Poll, throttle_time: Duration, replicas: &Replicas) -> Frame {
+    fn respond(&mut self, poll: &Poll, throttle_time: Duration, replicas: &ReplicaHandle) -> Frame {
         let mut parts = mem::take(&mut self.parts);
         // Those that are left without their records go first next time, in the order that they had.
         parts.iter().filter(|part| part.is_loading()).for_each(|part| _ = self.mark(part.cursor));

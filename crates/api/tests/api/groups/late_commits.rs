@@ -25,7 +25,7 @@ fn takes(cluster: &mut Cluster, client: Client, request: &OffsetCommitRequest) -
     cluster.wait(100);
     let answer = cluster.receive::<OffsetCommitRequest>(client, 9);
     if answer.is_none() {
-        cluster.brokers[client.broker].api.handle_given_up(client.id);
+        cluster.give_up(client);
         cluster.wait(1000);
     }
     let code = answer.map(|it| it.topics[0].partitions[0].error_code);

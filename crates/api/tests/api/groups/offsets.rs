@@ -296,11 +296,11 @@ fn answers_to_large_questions(broker: usize) -> Vec<(usize, usize)> {
     for _ in 0..3 {
         let (client, request) = (cluster.connect(broker), Request::parse(frame_of(&request, 1)).unwrap());
         let Broker { api, replicas, .. } = &mut cluster.brokers[broker];
-        api.handle_request(cluster.now, client.id, request, replicas);
+        api.handle_request(cluster.now, client.id, request, replicas.handle());
     }
     let (client, small) = (cluster.connect(broker), Request::parse(frame_of(&fetch_all(), 7)).unwrap());
     let Broker { api, replicas, .. } = &mut cluster.brokers[broker];
-    api.handle_request(cluster.now, client.id, small, replicas);
+    api.handle_request(cluster.now, client.id, small, replicas.handle());
     if broker == 0 {
         // Losing the partition refuses all the questions in one moment.
         let mut delta = shoal_metadata::Delta::default();
@@ -310,7 +310,7 @@ fn answers_to_large_questions(broker: usize) -> Vec<(usize, usize)> {
     let Broker { api, replicas, .. } = &mut cluster.brokers[broker];
     let poll = |_| {
         let mut outputs = Vec::new();
-        api.poll(cluster.now, replicas, &mut outputs);
+        api.poll(cluster.now, replicas.handle(), &mut outputs);
         (
             outputs.iter().filter(|output| matches!(output, Output::Reply(..))).count(),
             api.large_answers().len(),

@@ -159,7 +159,7 @@ fn a_list_waits_until_its_broker_has_heard_of_every_earlier_move() {
     for frame in [crate::cluster::frame_of(&groups, 4), crate::cluster::frame_of(&ids, 0)] {
         let (request, now) = (shoal_api::Request::parse(frame).unwrap(), cluster.now.at);
         let crate::cluster::Broker { api, replicas, .. } = &mut cluster.brokers[0];
-        assert!(!api.delay(now, java.id, &request, replicas).is_zero());
+        assert!(!api.delay(now, java.id, &request, replicas.handle()).is_zero());
         cluster.wait(100);
     }
 }

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use shoal_base::{LeaderEpoch, Moment, NewBatch, Now, PartitionId};
-use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_base::{LeaderEpoch, Moment, Now, PartitionId};
+use shoal_kafka_codec::ErrorCode;
+use shoal_replication::{Refusal, Replicas};
 
-use crate::Api;
-use crate::failure::Failure;
+use crate::writes::Writes;
+use crate::{Rejection, Write};
 
 const REST_IS_MISSING: &str = "Later batches are stored too. Send this one again, with all of those.";
 
@@ -21,7 +22,7 @@ struct Held {
     leader_epoch: LeaderEpoch,
     is_final: bool,
     are_true: bool,
-    batches: Vec<(Waiter, NewBatch)>,
+    batches: Vec<Write>,
 }
 
 impl DoubtedRetries {
@@ -30,7 +31,7 @@ impl DoubtedRetries {
         key: (PartitionId, i64),
         (until, is_final): (Moment, bool),
         leader_epoch: LeaderEpoch,
-        write: (Waiter, NewBatch),
+        write: Write,
     ) {
         let held = self.0.entry(key).or_insert(Held {
             until,
@@ -52,20 +53,19 @@ impl DoubtedRetries {
     }
 }
 
-impl Api {
+impl Writes {
     pub(super) fn review_doubted(&mut self, now: Now, replicas: &mut Replicas) {
         let due = Vec::from_iter(self.participant.doubted.0.extract_if(.., |_, it| it.until <= now.at));
         for ((id, producer), held) in due {
-            for (waiter, batch) in held.batches {
+            for write in held.batches {
                 let leading = replicas.leading(id).ok().filter(|it| it.epoch == held.leader_epoch);
                 match leading.map(|it| held.are_true && it.log.transactions().open().contains_key(&producer))
                 {
-                    Some(true) => self.append_parked(now, waiter, batch, replicas),
-                    Some(false) if !held.is_final => {
-                        self.refuse_parked(now, waiter, Failure::overloaded(REST_IS_MISSING), replicas)
-                    }
-                    Some(false) => self.refuse_parked(now, waiter, Refusal::ReusedSequence.into(), replicas),
-                    None => self.refuse_parked(now, waiter, Refusal::NotLeader.into(), replicas),
+                    Some(true) => self.append_parked(now, write, replicas),
+                    Some(false) if !held.is_final => self
+                        .refuse_parked(&write, Rejection::new(ErrorCode::RequestTimedOut, REST_IS_MISSING)),
+                    Some(false) => self.refuse_parked(&write, Refusal::ReusedSequence.into()),
+                    None => self.refuse_parked(&write, Refusal::NotLeader.into()),
                 }
             }
         }

@@ -4,6 +4,7 @@
 //! - `writers`: no batch is taken over a connection that its producer has left.
 //! - `doubted` and `owed`: nor is one confirmed that would vouch for an aborted or a refused one.
 //! - `markers`: each is appended once, however often it comes.
+//! - `queries`: a new coordinator is told what is open here.
 //! - `overdue`: a transaction that stays open is asked about, so none holds up readers for good.
 //! - `traces`: a coordinator that has lost decisions is told what the log has of them.
 
@@ -12,11 +13,14 @@ mod markers;
 mod overdue;
 mod owed;
 mod permits;
+mod queries;
 mod room;
 mod traces;
 mod writers;
 
-use shoal_base::{About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, TransactionMessage, earliest};
+use shoal_base::{
+    About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, Ruling, TransactionMessage, earliest,
+};
 use shoal_metadata::{Image, Topic};
 use shoal_replication::Replicas;
 
@@ -25,8 +29,10 @@ use self::markers::Markers;
 use self::overdue::Overdue;
 pub(crate) use self::owed::Owed;
 use self::permits::Permits;
-pub(super) use self::writers::{Retry, Writers};
-use crate::Api;
+pub(crate) use self::queries::tell_last_marker;
+pub(crate) use self::writers::Retry;
+use self::writers::Writers;
+use crate::writes::Writes;
 
 pub(crate) struct Participant {
     pub permits: Permits,
@@ -72,29 +78,21 @@ impl Participant {
     }
 }
 
-impl Api {
-    /// For an `Answer` or a `Mark`.
-    pub(crate) fn handle_transaction_for_partition(
+impl Writes {
+    pub fn handle_answer(
         &mut self,
         now: Now,
-        from: BrokerId,
-        message: TransactionMessage,
+        serial: u64,
+        partition: PartitionId,
+        ruling: Ruling,
         replicas: &mut Replicas,
     ) {
-        match message {
-            TransactionMessage::Answer { serial, partition, ruling } => {
-                self.participant.overdue.handle_answer(now, serial, &ruling, replicas);
-                self.handle_ruling(now, serial, ruling, replicas);
-                self.participant.watch(now, partition, replicas);
-            }
-            TransactionMessage::Mark { partition, markers } => {
-                self.participant.markers.handle_mark(now, from, partition, &markers, replicas)
-            }
-            _ => {}
-        }
+        self.participant.overdue.handle_answer(now, serial, &ruling, replicas);
+        self.handle_ruling(now, serial, ruling, replicas);
+        self.participant.watch(now, partition, replicas);
     }
 
-    pub(crate) fn poll_participant(&mut self, now: Now, replicas: &mut Replicas) {
+    pub fn poll(&mut self, now: Now, replicas: &mut Replicas) {
         self.review_parked(now, replicas);
         self.review_doubted(now, replicas);
         self.participant.overdue.poll(now, replicas);
@@ -102,7 +100,7 @@ impl Api {
     }
 }
 
-pub(crate) fn coordinator_of(producer: ProducerEpoch, image: &Image) -> Option<BrokerId> {
+pub fn coordinator_of(producer: ProducerEpoch, image: &Image) -> Option<BrokerId> {
     let topic = image.topic_named(Topic::OF_TRANSACTIONS)?;
     image.partition(PartitionId { topic: topic.id, index: producer.home() })?.leader
 }

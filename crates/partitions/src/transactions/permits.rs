@@ -6,16 +6,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{
-    About, BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, PartitionId, ProducerEpoch, Ruling,
+    About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling,
     TransactionMessage, mark,
 };
 use shoal_kafka_codec::ErrorCode;
-use shoal_replication::{Refusal, Replicas, Waiter};
+use shoal_replication::{Refusal, Replicas};
 
 use super::room::Room;
 use super::{ask, coordinator_of, markers};
-use crate::Api;
-use crate::failure::Failure;
+use crate::writes::Writes;
+use crate::{Rejection, Write};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// Clients then retry.
@@ -42,7 +42,7 @@ struct Parked {
     serial: u64,
     asked: Option<BrokerId>,
     /// In the order in which they came.
-    batches: Vec<(Waiter, NewBatch)>,
+    batches: Vec<Write>,
     /// So many had come before the question. A refusal says nothing of later ones, which may be of the next transaction.
     asked_for: usize,
 }
@@ -57,30 +57,30 @@ impl Permits {
         self.alarms.front().map(|&(at, _)| at)
     }
 
-    /// Gives the batch back if its transaction is open here already. Otherwise it ends in [`Api::append_parked`] or
-    /// [`Api::refuse_parked`].
+    /// Gives the batch back if its transaction is open here already. Otherwise it ends in [`Writes::append_parked`] or
+    /// [`Writes::refuse_parked`].
     pub fn admit(
         &mut self,
         now: Now,
         key @ (id, producer): Key,
-        about: impl FnOnce() -> About,
-        (waiter, batch): (Waiter, NewBatch),
+        write: Write,
         replicas: &mut Replicas,
-    ) -> Result<Option<NewBatch>, Failure> {
+    ) -> Result<Option<Write>, Rejection> {
         markers::abort_if_copied(now, id, producer.id, replicas)?;
         let leading = replicas.leading(id)?;
         if leading.log.transactions().fences(producer) {
             return Err(Refusal::StaleProducerEpoch.into());
         }
         if leading.log.transactions().is_open(producer) {
-            return Ok(Some(batch));
+            return Ok(Some(write));
         }
         if let Some(parked) = self.parked.get_mut(&key) {
-            parked.batches.push((waiter, batch));
+            parked.batches.push(write);
             return Ok(None);
         }
         self.room.check(now.at, leading.log, replicas)?;
-        let (about, leader_epoch, batches) = (about(), leading.epoch, vec![(waiter, batch)]);
+        let about = write.transaction.as_ref().expect("its batch is transactional").question();
+        let (leader_epoch, batches) = (leading.epoch, vec![write]);
         let parked =
             Parked { about, leader_epoch, since: now.at, serial: 0, asked: None, batches, asked_for: 0 };
         self.park(now, key, parked, true, replicas);
@@ -117,7 +117,7 @@ impl Permits {
     }
 }
 
-impl Api {
+impl Writes {
     pub(super) fn review_parked(&mut self, now: Now, replicas: &mut Replicas) {
         while let Some((_, serial)) = self.participant.permits.alarms.pop_front_if(|(at, _)| *at <= now.at) {
             let permits = &mut self.participant.permits;
@@ -133,28 +133,23 @@ impl Api {
                 permits.alarms.push_back((now.at + ASK_AGAIN, serial));
             } else {
                 mark!("api: a transaction's first batch gets no permit in time");
-                self.refuse_all(
-                    now,
-                    serial,
-                    Failure::new(ErrorCode::NotEnoughReplicas, NO_COORDINATOR),
-                    replicas,
-                );
+                self.refuse_all(serial, Rejection::new(ErrorCode::NotEnoughReplicas, NO_COORDINATOR));
             }
         }
     }
 
     /// We no longer lead the partition.
-    pub(crate) fn turn_away_parked(&mut self, now: Now, id: PartitionId, replicas: &Replicas) {
+    pub(crate) fn turn_away_parked(&mut self, id: PartitionId) {
         let later =
             self.participant.permits.parked.range((id, ProducerEpoch { id: i64::MIN, epoch: i16::MIN })..);
         for serial in Vec::from_iter(later.take_while(|(key, _)| key.0 == id).map(|(_, it)| it.serial)) {
-            self.refuse_all(now, serial, Refusal::NotLeader.into(), replicas);
+            self.refuse_all(serial, Refusal::NotLeader.into());
         }
     }
 
-    fn refuse_all(&mut self, now: Now, serial: u64, failure: Failure, replicas: &Replicas) {
-        for (waiter, _) in self.participant.permits.take(serial).into_iter().flat_map(|(_, it)| it.batches) {
-            self.refuse_parked(now, waiter, failure.clone(), replicas);
+    fn refuse_all(&mut self, serial: u64, rejection: Rejection) {
+        for write in self.participant.permits.take(serial).into_iter().flat_map(|(_, it)| it.batches) {
+            self.refuse_parked(&write, rejection);
         }
     }
 
@@ -163,11 +158,11 @@ impl Api {
             return;
         }
         let Some((key, mut parked)) = self.participant.permits.take(serial) else { return };
-        let (failure, refused) = match ruling {
+        let (rejection, refused) = match ruling {
             Ruling::Permit { number, earlier } => {
                 match prepare(now, key, parked.leader_epoch, number, &earlier, replicas) {
                     Ok(true) => {
-                        let append = |(waiter, batch)| self.append_parked(now, waiter, batch, replicas);
+                        let append = |write| self.append_parked(now, write, replicas);
                         return parked.batches.into_iter().for_each(append);
                     }
                     Ok(false) => return self.participant.permits.park(now, key, parked, false, replicas),
@@ -176,11 +171,11 @@ impl Api {
             }
             Ruling::Fenced => (Refusal::StaleProducerEpoch.into(), parked.asked_for),
             Ruling::UnknownProducer => (ErrorCode::InvalidProducerIdMapping.into(), parked.asked_for),
-            Ruling::Full => (Failure::new(ErrorCode::PolicyViolation, FULL), parked.asked_for),
-            _ => (Failure::new(ErrorCode::TransactionAbortable, NOT_OPEN), parked.asked_for),
+            Ruling::Full => (Rejection::new(ErrorCode::PolicyViolation, FULL), parked.asked_for),
+            _ => (Rejection::new(ErrorCode::TransactionAbortable, NOT_OPEN), parked.asked_for),
         };
-        for (waiter, _) in parked.batches.drain(..refused) {
-            self.refuse_parked(now, waiter, failure.clone(), replicas);
+        for write in parked.batches.drain(..refused) {
+            self.refuse_parked(&write, rejection);
         }
         if !parked.batches.is_empty() {
             self.participant.permits.park(now, key, parked, true, replicas);

@@ -7,7 +7,7 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_replication::Replicas;
 use shoal_storage::Log;
 
-use crate::failure::Failure;
+use crate::Rejection;
 
 /// Each takes 40 bytes.
 const MOST_OF_A_LOG: usize = 500_000;
@@ -25,7 +25,7 @@ pub(super) struct Room {
 
 impl Room {
     /// For a transaction that is to begin in this log. Those that are open may always go on.
-    pub fn check(&mut self, now: Moment, log: &Log, replicas: &Replicas) -> Result<(), Failure> {
+    pub fn check(&mut self, now: Moment, log: &Log, replicas: &Replicas) -> Result<(), Rejection> {
         if self.count_at <= now {
             let sizes =
                 replicas.logs().map(|(_, log)| log.transactions().aborted_count()).filter(|&it| it > 0);
@@ -35,7 +35,7 @@ impl Room {
         }
         match log.transactions().aborted_count() < self.most {
             true => Ok(()),
-            false => Err(Failure::new(ErrorCode::PolicyViolation, TOO_MANY)),
+            false => Err(Rejection::new(ErrorCode::PolicyViolation, TOO_MANY)),
         }
     }
 }

@@ -11,7 +11,7 @@ use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId, Sequence};
 use shoal_replication::{Leading, Replicas, Shown};
 use shoal_storage::Log;
 
-use crate::connections::ConnectionId;
+use crate::ConnectionId;
 
 const FEWEST_SWEPT: usize = 1024;
 /// Longer than librdkafka waits before a retry.
@@ -145,7 +145,7 @@ impl Writers {
         now: Moment,
         id: PartitionId,
         batch: Sequence,
-        is_librdkafka: bool,
+        retries_in_rounds: bool,
         log: &Log,
     ) -> Retry {
         let Some(Writer { doubt: slot @ Some(_), .. }) = self.newest.get_mut(&(id, batch.producer)) else {
@@ -156,7 +156,7 @@ impl Writers {
             None => Retry::Free,
             Some((Doubt { until: None, .. }, original)) if began < original.base_offset => Retry::Free,
             Some((doubt, original)) if original.end_offset < doubt.end => {
-                let most = if is_librdkafka { ROUNDS_OF_LIBRDKAFKA } else { 1 };
+                let most = if retries_in_rounds { ROUNDS_OF_LIBRDKAFKA } else { 1 };
                 doubt.until.take_if(|until| *until <= now && doubt.rounds < most);
                 doubt.rounds += u8::from(doubt.until.is_none());
                 let until = *doubt.until.get_or_insert(now + REST_FOLLOWS_WITHIN);

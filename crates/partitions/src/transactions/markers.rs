@@ -31,7 +31,7 @@ struct Unconfirmed {
 }
 
 impl Markers {
-    pub(super) fn handle_mark(
+    pub fn handle_mark(
         &mut self,
         now: Now,
         from: BrokerId,

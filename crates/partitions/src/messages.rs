@@ -1,0 +1,252 @@
+//! What the connections' side sends to the partitions, and what comes back. Nothing here borrows from either side.
+
+use shoal_base::{
+    BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, Offset, PartitionId, Query, Ruling, Sequence,
+    Traces,
+};
+use shoal_kafka_codec::ErrorCode;
+use shoal_replication::{Notice, Owner, Reader, Shown, Waiter};
+use smol_str::SmolStr;
+
+use crate::{Answer, Lookup, Rejection, ReplicaHandle, transactions};
+
+const _: () = {
+    const fn may_cross_threads<T: Send + 'static>() {}
+    may_cross_threads::<(Message, Reply, Notice)>();
+};
+
+/// Chosen by the driver, and never used twice. A later connection has a higher one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+pub enum Message {
+    /// It ends in one [`Reply::Rejected`] or one [`Notice::Written`], within a few seconds.
+    Write(Write),
+    /// Likewise.
+    Copies(Copies),
+    /// A write was refused as out of order. [`Reply::Gap`] follows.
+    ExplainGap {
+        waiter: Waiter,
+        id: PartitionId,
+        batch: Sequence,
+        owed: Option<(ConnectionId, OwedKey)>,
+    },
+    /// The client is told to send this batch of the explicit flow again.
+    Owes {
+        connection: ConnectionId,
+        key: OwedKey,
+        batch: Sequence,
+    },
+    /// The request with this transactional batch is answered with an error that no client retries.
+    Failed {
+        connection: ConnectionId,
+        id: PartitionId,
+        batch: Sequence,
+    },
+    /// A connection has one at a time. [`Reply::LookedUp`] follows, unless it is cancelled.
+    Lookup(Lookup),
+    CancelLookup(ConnectionId),
+    /// The last message about this connection.
+    Closed(ConnectionId),
+    /// A transaction coordinator answers a leader's question.
+    Ruling {
+        serial: u64,
+        partition: PartitionId,
+        ruling: Ruling,
+    },
+    /// A transaction coordinator wants these appended.
+    Markers {
+        from: BrokerId,
+        partition: PartitionId,
+        markers: Vec<Marker>,
+    },
+    /// A new transaction coordinator asks whether a transaction is open. With `may_yet_open`, it is told only that it is.
+    IsOpen {
+        from: BrokerId,
+        query: Query,
+        may_yet_open: bool,
+    },
+    /// A transaction coordinator asks for a producer's last marker.
+    LastMarker {
+        from: BrokerId,
+        query: Query,
+    },
+    /// A transaction coordinator that has lost records asks what logs have of a producer, after a marker's number.
+    Traces {
+        from: BrokerId,
+        producer: i64,
+        after: u64,
+        /// Each with the least leader epoch that may answer.
+        asked: Vec<(PartitionId, LeaderEpoch)>,
+        /// What the group coordinator has said of its own partitions, for the same answer.
+        found: Vec<(PartitionId, Traces)>,
+    },
+}
+
+pub enum Reply {
+    /// The batch is appended, or parked. Only a write that asks for a receipt gets this.
+    Taken(Waiter),
+    /// A batch with [`Evidence::is_replacement`] is appended.
+    Replaced(Waiter),
+    /// Nothing was stored. `was_taken` if the batch had been parked.
+    Rejected {
+        waiter: Waiter,
+        rejection: Rejection,
+        was_taken: bool,
+    },
+    Gap(Waiter, Gap),
+    /// The connection owes more batches than can be remembered, and must be closed.
+    OwesTooMuch(ConnectionId),
+    /// One answer to each question, in their order.
+    LookedUp(ConnectionId, Vec<Result<Answer, ErrorCode>>),
+}
+
+/// One produced batch, which has passed all checks that need no log.
+pub struct Write {
+    pub waiter: Waiter,
+    pub id: PartitionId,
+    pub batch: NewBatch,
+    pub evidence: Evidence,
+    /// Present exactly if the batch is transactional.
+    pub transaction: Option<Transaction>,
+    pub wants_receipt: bool,
+}
+
+/// What a batch's connection knows about it from the answers that its client has had.
+#[derive(Clone, Copy)]
+pub struct Evidence {
+    /// If the log does not know the producer, this batch may be its first there, whatever its sequence.
+    pub may_be_first: bool,
+    /// See [`Shown::Replacement`].
+    pub is_replacement: bool,
+    /// What counts if nothing else is shown.
+    pub guess: Shown,
+}
+
+pub struct Transaction {
+    pub transactional_id: SmolStr,
+    /// `None` in the implicit flow, in which a write adds its partition to its transaction.
+    pub explicit: Option<ExplicitFlow>,
+}
+
+/// In the explicit flow only its connection tells which transaction a batch is of.
+#[derive(Clone, Copy)]
+pub struct ExplicitFlow {
+    pub connection: ConnectionId,
+    pub opened: Moment,
+    /// The client may abort with a write in doubt and keep its epoch, so some of its retries must wait.
+    pub may_reuse_sequences: bool,
+    /// The client may send only some of its retries at a time.
+    pub retries_in_rounds: bool,
+    /// Present if the batch must not overtake one that its client was told to send again.
+    pub owed: Option<OwedKey>,
+}
+
+/// A hash of a producer and of its client's name for a partition, since a broker may refuse one that it does not know yet.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct OwedKey(pub u64);
+
+/// At least one batch of a mirror's. They keep their offsets, and the log must end at `log_end`.
+pub struct Copies {
+    pub waiter: Waiter,
+    pub id: PartitionId,
+    pub log_end: Offset,
+    pub batches: Vec<NewBatch>,
+    pub wants_receipt: bool,
+}
+
+/// What a partition knows about a gap in a producer's sequence.
+#[derive(Clone, Copy)]
+pub struct Gap {
+    /// We lead, and the log has no batch of the producer.
+    pub is_producer_unknown: bool,
+    /// The batch would begin a transaction, and its producer's last one here was aborted.
+    pub follows_abort: bool,
+    /// Its client may owe an earlier batch.
+    pub owes_earlier: bool,
+}
+
+impl ReplicaHandle {
+    /// The caller must then read the [replies](Self::next_reply) before its turn ends.
+    #[inline]
+    pub fn send(&mut self, now: Now, message: Message) {
+        let Self { replicas, writes, lookups } = self;
+        match message {
+            Message::Write(write) => writes.handle_write(now, write, replicas),
+            Message::Copies(copies) => writes.handle_copies(now, copies, replicas),
+            Message::ExplainGap { waiter, id, batch, owed } => {
+                writes.explain_gap(waiter, id, batch, owed, replicas)
+            }
+            Message::Owes { connection, key, batch } => writes.note_owed(connection, key, batch),
+            Message::Failed { connection, id, batch } => {
+                if let Some(log) = replicas.log(id) {
+                    writes.participant.writers.note_failure(id, batch, connection, log);
+                }
+            }
+            Message::Lookup(lookup) => lookups.begin(now, lookup, replicas),
+            Message::CancelLookup(connection) => lookups.forget(connection),
+            Message::Closed(connection) => {
+                lookups.forget(connection);
+                writes.forget(connection);
+                replicas.forget_reader(Reader::Client(connection.0));
+            }
+            Message::Ruling { serial, partition, ruling } => {
+                writes.handle_answer(now, serial, partition, ruling, replicas)
+            }
+            Message::Markers { from, partition, markers } => {
+                writes.participant.markers.handle_mark(now, from, partition, &markers, replicas)
+            }
+            Message::IsOpen { from, query, may_yet_open } => {
+                writes.participant.tell_if_open(now, from, query, may_yet_open, replicas)
+            }
+            Message::Traces { from, producer, after, asked, found } => {
+                writes.participant.tell_traces(now, from, (producer, after), asked, found, replicas)
+            }
+            Message::LastMarker { from, query } => transactions::tell_last_marker(now, from, query, replicas),
+        }
+    }
+
+    #[inline]
+    pub fn next_reply(&mut self) -> Option<Reply> {
+        self.writes.replies.pop_front().or_else(|| self.lookups.replies.pop_front())
+    }
+
+    /// The partitions' side has acted on the notice first, which may have brought replies.
+    #[inline]
+    pub fn next_notice(&mut self, now: Now) -> Option<Notice> {
+        let Self { replicas, writes, lookups } = self;
+        let notice = replicas.next_notice()?;
+        match notice {
+            Notice::Written(waiter, outcome) if waiter.owner == Owner::Markers => {
+                writes.participant.markers.handle_written(now, waiter, outcome.is_ok(), replicas)
+            }
+            Notice::Written(..) | Notice::Confirmed(..) => {}
+            Notice::Readable(id) | Notice::AtBarrier(id) => lookups.wake(id),
+            Notice::Elected(id) => {
+                writes.participant.watch(now, id, replicas);
+                writes.participant.writers.handle_elected(id, replicas);
+                lookups.wake(id);
+            }
+            Notice::Deposed(id) => {
+                writes.turn_away_parked(id);
+                lookups.wake(id);
+            }
+        }
+        Some(notice)
+    }
+
+    /// Those that [`Self::next_notice`] is about to give.
+    pub fn coming_notices(&self) -> impl Iterator<Item = Notice> {
+        self.replicas.coming_notices().copied()
+    }
+
+    /// Gives parked writes their part of a poll, which may bring replies.
+    pub fn poll_writes(&mut self, now: Now) {
+        self.writes.poll(now, &mut self.replicas);
+    }
+
+    /// The same for look-ups.
+    pub fn poll_lookups(&mut self, now: Now) {
+        self.lookups.poll(now, &mut self.replicas);
+    }
+}

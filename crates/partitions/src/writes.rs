@@ -1,0 +1,238 @@
+//! Takes a produced batch to its log. Only a transactional one can be held up on the way.
+
+use rustc_hash::FxHashMap;
+use shoal_base::{About, BatchHeader, Now, PartitionId, ProducerEpoch, Sequence};
+use shoal_replication::{Replicas, Shown, Waiter};
+use shoal_storage::{Log, SequenceCheck};
+
+use crate::transactions::{Owed, Participant, Retry};
+use crate::{
+    ConnectionId, Copies, ExplicitFlow, Gap, OwedKey, Rejection, ReplicaHandle, Replies, Reply, Transaction,
+    Write,
+};
+
+pub(crate) struct Writes {
+    pub participant: Participant,
+    /// It is kept here, and not with the connection, since a refusal must hold up the next batch before the client hears of it.
+    owed: FxHashMap<ConnectionId, Owed>,
+    pub replies: Replies,
+}
+
+impl Write {
+    fn explicit(&self) -> Option<ExplicitFlow> {
+        self.transaction.as_ref()?.explicit
+    }
+
+    /// What to note if the batch is rejected.
+    fn debt(&self) -> Option<(ConnectionId, OwedKey, Sequence)> {
+        let ExplicitFlow { connection, owed, .. } = self.explicit()?;
+        Some((connection, owed?, self.batch.header().sequence()?))
+    }
+}
+
+impl Writes {
+    pub fn new(seed: u64) -> Self {
+        Self { participant: Participant::new(seed), owed: FxHashMap::default(), replies: Replies::new() }
+    }
+
+    pub fn handle_write(&mut self, now: Now, write: Write, replicas: &mut Replicas) {
+        let (waiter, wants_receipt, debt) = (write.waiter, write.wants_receipt, write.debt());
+        let taken = match write.batch.header().transactional_producer() {
+            None => self.append(now, write, replicas),
+            Some(producer) => self
+                .admit(now, producer, write, replicas)
+                .and_then(|admitted| admitted.map_or(Ok(()), |write| self.append(now, write, replicas))),
+        };
+        match taken {
+            Ok(()) => self.acknowledge_receipt(waiter, wants_receipt),
+            Err(rejection) => self.reject(waiter, debt, rejection, false),
+        }
+    }
+
+    pub fn handle_copies(&mut self, now: Now, copies: Copies, replicas: &mut Replicas) {
+        let Copies { waiter, id, log_end, batches, wants_receipt } = copies;
+        match replicas.append_copies(now, id, log_end, batches, waiter) {
+            Ok(()) => self.acknowledge_receipt(waiter, wants_receipt),
+            Err(refusal) => self.reject(waiter, None, refusal.into(), false),
+        }
+    }
+
+    /// For a transactional batch. Gives it back unless it is parked.
+    fn admit(
+        &mut self,
+        now: Now,
+        producer: ProducerEpoch,
+        write: Write,
+        replicas: &mut Replicas,
+    ) -> Result<Option<Write>, Rejection> {
+        let (participant, id) = (&mut self.participant, write.id);
+        if let Some((flow, batch)) = write.explicit().zip(write.batch.header().sequence()) {
+            if flow.owed.is_some() {
+                self.owed.entry(flow.connection).or_default();
+            }
+            if !participant.writers.admit(id, batch, (flow.connection, flow.opened), replicas) {
+                return Err(Rejection::LEFT_CONNECTION);
+            }
+            if let Some(leading) = replicas.leading(id).ok().filter(|_| flow.may_reuse_sequences) {
+                match participant.writers.judge_retry(now.at, id, batch, flow.retries_in_rounds, leading.log)
+                {
+                    Retry::Free => {}
+                    Retry::EndsDoubt => participant.doubted.vouch((id, producer.id)),
+                    Retry::Doubted { until, is_final } => {
+                        participant.doubted.hold((id, producer.id), (until, is_final), leading.epoch, write);
+                        return Ok(None);
+                    }
+                }
+            }
+        }
+        participant.permits.admit(now, (id, producer), write, replicas)
+    }
+
+    fn append(&mut self, now: Now, write: Write, replicas: &mut Replicas) -> Result<(), Rejection> {
+        let debt = write.debt();
+        let Write { waiter, id, batch, evidence, transaction, .. } = write;
+        let Some(sequence) = batch.header().sequence() else {
+            return Ok(replicas.append(now, id, batch, waiter)?);
+        };
+        if let Some((connection, key, _)) = debt
+            && let Some(owed) = self.owed.get_mut(&connection)
+        {
+            if !owed.has_earlier(key, sequence) {
+                owed.forget(key);
+            } else if replicas
+                .log(id)
+                .is_none_or(|log| log.check_sequence(sequence) != SequenceCheck::OutOfOrder)
+            {
+                return Err(Rejection::YOUNG_GAP);
+            }
+        }
+        if evidence.may_be_first && is_producer_unknown(replicas, id, sequence) {
+            return Ok(replicas.append_shown(now, id, batch, Shown::First, waiter)?);
+        }
+        let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
+        let shown = match transaction.and_then(|it| Some((it.explicit, replicas.log(id).filter(begins)?))) {
+            Some((None, _)) => Shown::NewEpoch,
+            Some((Some(flow), log)) => self.participant.writers.shown(id, sequence, flow.connection, log),
+            None => Shown::None,
+        };
+        let shown = match shown {
+            Shown::None if evidence.is_replacement => Shown::Replacement,
+            Shown::None => evidence.guess,
+            shown => shown,
+        };
+        // One that is turned away at once has replaced nothing yet.
+        replicas.append_shown(now, id, batch, shown, waiter)?;
+        if evidence.is_replacement {
+            self.replies.push_back(Reply::Replaced(waiter));
+        }
+        Ok(())
+    }
+
+    /// The batch's transaction may begin in its partition.
+    pub fn append_parked(&mut self, now: Now, write: Write, replicas: &mut Replicas) {
+        let (waiter, debt) = (write.waiter, write.debt());
+        if let Err(rejection) = self.append(now, write, replicas) {
+            self.reject(waiter, debt, rejection, true);
+        }
+    }
+
+    pub fn refuse_parked(&mut self, write: &Write, rejection: Rejection) {
+        self.reject(write.waiter, write.debt(), rejection, true);
+    }
+
+    fn acknowledge_receipt(&mut self, waiter: Waiter, is_wanted: bool) {
+        if is_wanted {
+            self.replies.push_back(Reply::Taken(waiter));
+        }
+    }
+
+    /// The debt is noted at once, since the batches behind this one may be appended before the reply is read.
+    fn reject(
+        &mut self,
+        waiter: Waiter,
+        debt: Option<(ConnectionId, OwedKey, Sequence)>,
+        rejection: Rejection,
+        was_taken: bool,
+    ) {
+        if let Some((connection, key, batch)) = debt.filter(|_| rejection.code.is_retriable())
+            && let Some(owed) = self.owed.get_mut(&connection)
+        {
+            owed.note(key, batch);
+        }
+        self.replies.push_back(Reply::Rejected { waiter, rejection, was_taken });
+    }
+
+    pub fn note_owed(&mut self, connection: ConnectionId, key: OwedKey, batch: Sequence) {
+        let owed = self.owed.entry(connection).or_default();
+        owed.note(key, batch);
+        if owed.is_too_much() {
+            self.replies.push_back(Reply::OwesTooMuch(connection));
+        }
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.owed.remove(&connection);
+    }
+
+    pub fn explain_gap(
+        &mut self,
+        waiter: Waiter,
+        id: PartitionId,
+        batch: Sequence,
+        owed: Option<(ConnectionId, OwedKey)>,
+        replicas: &Replicas,
+    ) {
+        let has_earlier =
+            |(connection, key)| self.owed.get(&connection).is_some_and(|it| it.has_earlier(key, batch));
+        let gap = Gap {
+            is_producer_unknown: is_producer_unknown(replicas, id, batch),
+            follows_abort: replicas.log(id).is_some_and(|log| follows_abort(log, batch)),
+            owes_earlier: owed.is_some_and(has_earlier),
+        };
+        self.replies.push_back(Reply::Gap(waiter, gap));
+    }
+}
+
+impl Transaction {
+    /// What a leader asks the coordinator before the transaction's first batch.
+    pub(crate) fn question(&self) -> About {
+        let id = self.transactional_id.as_str().into();
+        if self.explicit.is_some() { About::Verify(id) } else { About::Add(id) }
+    }
+}
+
+fn is_producer_unknown(replicas: &Replicas, id: PartitionId, batch: Sequence) -> bool {
+    replicas.leading(id).is_ok_and(|leading| !leading.log.knows_producer(batch.producer))
+}
+
+fn follows_abort(log: &Log, batch: Sequence) -> bool {
+    let known = log.transactions();
+    !known.open().contains_key(&batch.producer)
+        && known
+            .last_markers()
+            .get(&batch.producer)
+            .is_some_and(|it| it.epoch == batch.epoch && !known.may_have_committed(it))
+}
+
+/// A hint that some writes will soon be sent. In one pass their cache misses overlap.
+pub struct Prefetch<'a> {
+    replicas: &'a Replicas,
+    appends: Vec<(&'a Log, BatchHeader<'a>)>,
+}
+
+impl ReplicaHandle {
+    pub fn prefetch(&self, writes: usize) -> Prefetch<'_> {
+        Prefetch { replicas: &self.replicas, appends: Vec::with_capacity(writes) }
+    }
+}
+
+impl<'a> Prefetch<'a> {
+    #[inline]
+    pub fn add(&mut self, id: PartitionId, batch: BatchHeader<'a>) {
+        self.appends.extend(self.replicas.expect(id).map(|log| (log, batch)));
+    }
+
+    pub fn finish(self) {
+        Log::expect_appends(&self.appends);
+    }
+}
