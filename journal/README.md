@@ -11,6 +11,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [kafka-protocol](kafka-protocol.md): why Shoal speaks Kafka's, and how an idle partition is made to cost nothing.
 - [codec-library](codec-library.md): a generated codec, held to a memory budget.
 - [cluster-version](cluster-version.md): upgrades of one broker at a time, which can go back until a raise.
+- [keyed-seals](keyed-seals.md): a seal that no writer can make, for 1 ns a batch, and how older segments are scanned without a search.
 - [oldest-cluster-version](oldest-cluster-version.md): nothing is served below version 11, and an older cluster raises itself after a full stop.
 
 ## The path of a write

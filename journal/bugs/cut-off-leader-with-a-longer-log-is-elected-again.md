@@ -10,7 +10,7 @@
 
 **Found by:** a script of [unvouched-leader-stays](unvouched-leader-stays.md), when it was moved from cluster version 10.
 
-**How it shows.** The leader has one uncommitted record more than its followers. It gives way and is elected again about four times a second, with two events each time. Nothing is lost.
+**How it shows.** The leader has one uncommitted record more than its followers. It gives way and is elected again about four times a second, with two events each time. A partition that was never written does the same. Nothing is lost.
 
 **The cause.** The election demands a log that covers every member's, since both followers are suspects. Nothing keeps a leader that cannot be done without from giving way.
 

@@ -1,20 +1,15 @@
 # lost-file-shows-a-hidden-batch
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** If a record's value holds a Kafka batch, and the batch around it is damaged in a `.lost` file, `shoal losses read` prints the inner records as if they had been written. Look through its output before you write that again.
-
-**Met:** in rare faults.
-
-**Test:** `lost-file-shows-a-hidden-batch`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of the fixes. 0.3.0 has it too.
 
-**How it shows.** One byte of the outer batch and both checkpoints are damaged. The command prints a record that nobody wrote to the topic, and does not say that it passed damage. P11, N23.
+**How it showed.** A record's value held a batch. One byte of the outer batch and both checkpoints were damaged. `shoal losses read` printed a record that nobody wrote to the topic, and did not say that it passed damage. P11, N23.
 
-**The cause.** Past a bad batch it tries every byte, and believes any batch whose own checksum fits (`storage/src/lost.rs`). Unlike [a broker's scan](seal-can-be-forged.md), it looks at no seal.
+**The cause.** Past a bad batch it tried every byte, and believed any batch whose own checksum fitted (`storage/src/lost.rs`). Unlike [a broker's scan](seal-can-be-forged.md), it looked at no seal.
 
-**Why it stays.** No fix was built. The short one, to demand the seal, would hide real records in what may be their last copy: those whose seal or base offset alone is damaged, and those of a renamed file, since a seal is made of the number in the name.
-It is also made of the position, which an `.end.lost` file does not tell.
+**The fix.** Behind damage it prints only batches whose [keyed seal](../keyed-seals.md#lost-files) fits. It counts the others, ends with 1, and prints them with `--unverified`.
 
-**A fix to try:** Put the first position in the name. Print a batch that follows damage, and has no seal that fits, only on request, and say how many there are.
+**The tests.** The case, `lost-file-of-the-last-release-shows-a-hidden-batch`, and `behind_damage_in_a_lost_file_only_a_keyed_seal_verifies_a_batch`.
+
+**The cost.** Real records behind damage in an older segment, a broken frame or a checkpoint need the flag.

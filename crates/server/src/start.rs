@@ -171,7 +171,9 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
     let data_thread = move || {
         thread::sleep(hold_writes);
         // The control thread goes on meanwhile, so a voter that waits here still votes.
-        let storage = shoal_node::storage::Limits::default().with_secret_file_numbers(clock::random() as u32);
+        let storage = shoal_node::storage::Limits::default()
+            .with_secret_file_numbers(clock::random() as u32)
+            .with_seal_secret([clock::random(), clock::random()]);
         let recover = || DataPlane::recover(&node, &*logs, storage).map_err(Error::Logs);
         let result = folder::once_there_is_room(recover).and_then(|plane| {
             DataLoop::new(plane, data_reactor, control.clone(), logs, ports, certificates, limits)

@@ -4,6 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use shoal_base::{Batch, ClusterTime, LeaderEpoch, Offset, PartitionId, Skip, Version};
 
 use crate::log::{FirstChecksum, History, Label, PastProducers, Provenance, SharedTransactions, Transferred};
+use crate::segment::SealKeys;
 
 pub(crate) type Entry = (PartitionId, Change);
 
@@ -60,9 +61,32 @@ pub(crate) enum Change {
     UntieredStart(Option<Offset>),
     /// Since version 12: sets [`Log::skips`](crate::Log::skips).
     Skips(Vec<Skip>),
+    /// Since version 12: an `AdoptWith` whose segments have keys.
+    AdoptKeyed(#[serde(with = "with_keys")] Box<Transferred>, SharedTransactions),
+}
+
+mod with_keys {
+    use super::{Deserialize, Deserializer, SealKeys, Serialize, Serializer, Transferred};
+
+    pub fn serialize<S: Serializer>(transferred: &Transferred, to: S) -> Result<S::Ok, S::Error> {
+        (transferred, SealKeys::of(&transferred.segments)).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Box<Transferred>, D::Error> {
+        let (mut transferred, keys) = <(Box<Transferred>, SealKeys)>::deserialize(from)?;
+        keys.restore(&mut transferred.segments);
+        Ok(transferred)
+    }
 }
 
 impl Change {
+    pub fn adopted(&self) -> Option<&Transferred> {
+        match self {
+            Self::Adopt(it) | Self::AdoptWith(it, _) | Self::AdoptKeyed(it, _) => Some(it),
+            _ => None,
+        }
+    }
+
     /// The store's uptime was at least this when the change was made.
     pub fn uptime_ms(&self) -> u64 {
         match self {
@@ -77,6 +101,7 @@ impl Change {
         match self {
             Self::Append { batch, .. } if batch.0.header().is_transactional() => Version::V10,
             Self::RestartWith { .. } | Self::AdoptWith(..) | Self::Transactions(..) => Version::V10,
+            Self::AdoptKeyed(..) => Version::V12,
             _ => Version::V9,
         }
     }
@@ -91,7 +116,9 @@ impl Change {
             Self::Skips(skips) => size_of_val(&**skips) as u64,
             Self::Expect(history) => history.bytes(),
             Self::Transactions(transactions, _) => transactions.get().bytes(),
-            Self::AdoptWith(transferred, transactions) => transferred.bytes() + transactions.get().bytes(),
+            Self::AdoptWith(transferred, transactions) | Self::AdoptKeyed(transferred, transactions) => {
+                transferred.bytes() + transactions.get().bytes()
+            }
             Self::RestartWith { past, transactions, .. } => past.bytes() + transactions.get().bytes(),
             _ => 0,
         };

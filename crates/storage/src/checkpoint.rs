@@ -11,6 +11,7 @@ use shoal_disk::{Disk, File};
 
 use crate::log::{Fingerprint, Provenance, SavedLog, SharedTransactions};
 use crate::lost;
+use crate::segment::SealKeys;
 use crate::trouble::{OtherVersion, Trouble};
 use crate::wal::Mark;
 
@@ -51,6 +52,9 @@ pub(crate) struct Checkpoint {
     /// Since version 12, of the logs whose partitions have given records up.
     #[serde(deserialize_with = "or_default")]
     pub skips: Vec<(PartitionId, Vec<shoal_base::Skip>)>,
+    /// Since version 12, of the segments that have them.
+    #[serde(deserialize_with = "or_default")]
+    pub seal_keys: SealKeys,
 }
 
 impl Checkpoint {
@@ -70,6 +74,7 @@ impl Checkpoint {
         fingerprints: Vec::new(),
         untiered_starts: Vec::new(),
         skips: Vec::new(),
+        seal_keys: SealKeys::NONE,
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.

@@ -33,6 +33,7 @@ mod probe;
 mod reads;
 mod repair;
 mod replace;
+mod seal;
 mod segment;
 mod set_aside;
 mod store;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::seal::Secret;
+
 const KB: u64 = 1 << 10;
 const MB: u64 = 1 << 20;
 
@@ -56,6 +58,7 @@ pub struct Limits {
     pub(crate) margin: u64,
     /// A folder whose files have small numbers goes on from this one.
     pub(crate) first_file: u64,
+    pub(crate) seal_secret: Secret,
 }
 
 impl Default for Limits {
@@ -86,15 +89,21 @@ impl Default for Limits {
             scrub_step: MB,
             margin: 8 * MB,
             first_file: 0,
+            seal_secret: Secret::default(),
         }
     }
 }
 
 impl Limits {
-    /// A batch's seal depends on the low half of its file's number. A writer who could guess that could hide a sealed
+    /// Before cluster version 12 a batch's seal depends on the low half of its file's number. A writer who could guess that could hide a sealed
     /// batch in a record, where a search past damage would find it.
     pub fn with_secret_file_numbers(self, random: u32) -> Self {
         Self { first_file: 1 << 32 | u64::from(random), ..self }
+    }
+
+    /// A broker must give one that it has drawn at random. The default is for tests.
+    pub fn with_seal_secret(self, random: [u64; 2]) -> Self {
+        Self { seal_secret: Secret(random), ..self }
     }
 
     /// So small that a few dozen records meet segments, indexes, checkpoints and cold reads. For tests.
@@ -125,6 +134,7 @@ impl Limits {
             scrub_step: KB,
             margin: 32 * KB,
             first_file: 0,
+            seal_secret: Secret::default(),
         }
     }
 

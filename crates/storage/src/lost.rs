@@ -9,11 +9,13 @@ use std::ops::Range;
 use shoal_base::{Batch, PartitionId};
 use shoal_disk::{Disk, File, Reserve, is_full};
 
-use crate::segment::blames_the_file;
+use crate::segment::{self, blames_the_file};
 use crate::set_aside::PARTIAL;
 use crate::wal;
 
 pub const ENDING: &str = ".lost";
+/// Of a file that keeps the bytes of a damaged stretch of a segment.
+pub const ENDING_OF_DAMAGED: &str = ".damaged";
 /// Stands for the blocks of the WAL that lay behind a damaged or missing frame.
 pub(crate) const FRAMES: &str = "journal-frames";
 pub(crate) const TORN_FRAME: &str = "journal-torn.lost";
@@ -60,7 +62,6 @@ impl<'a> LostFile<'a> {
     }
 
     pub fn copy(&mut self, from: &dyn File, range: Range<u64>) -> io::Result<()> {
-        let partial = self.disk.open(PARTIAL)?;
         for at in range.clone().step_by(BYTES_A_STEP as usize) {
             let mut bytes = vec![0; BYTES_A_STEP.min(range.end - at) as usize];
             from.read_at(at, &mut bytes).map_err(|error| {
@@ -70,10 +71,16 @@ impl<'a> LostFile<'a> {
                     format!("its source is unreadable from byte {at} on ({error}); {advice}"),
                 )
             })?;
-            let write = || partial.write_at(self.size, &bytes);
-            Reserve::default().make_room_for(self.disk, self.keep, is_full, write)?;
-            self.size += bytes.len() as u64;
+            self.append(&bytes)?;
         }
+        Ok(())
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let partial = self.disk.open(PARTIAL)?;
+        Reserve::default()
+            .make_room_for(self.disk, self.keep, is_full, || partial.write_at(self.size, bytes))?;
+        self.size += bytes.len() as u64;
         Ok(())
     }
 
@@ -90,20 +97,43 @@ impl<'a> LostFile<'a> {
     }
 }
 
-/// The sound batches in the bytes of a file with this name. A batch
-/// comes with its log if it lay in a whole frame of the WAL.
-pub fn records_in(name: &str, bytes: &[u8]) -> Vec<(Option<PartitionId>, Batch)> {
-    let unplaced = |bytes: &[u8]| Vec::from_iter(batches_among(bytes).into_iter().map(|batch| (None, batch)));
-    if name.starts_with("journal") { wal::salvage(bytes, unplaced) } else { unplaced(bytes) }
+/// A batch whose own checksum fits.
+pub struct Found {
+    /// Known if it lay in a whole frame of the WAL.
+    pub log: Option<PartitionId>,
+    pub batch: Batch,
+    /// It was stored as a batch. Any other was found by a search, and may be only the value of a record.
+    pub is_verified: bool,
 }
 
-/// A batch has a checksum of its own, so it can be told from whatever lies around it.
-fn batches_among(mut bytes: &[u8]) -> Vec<Batch> {
-    let mut found = Vec::new();
-    while !bytes.is_empty() {
-        let batch = Batch::copy_from(bytes).ok();
-        bytes = &bytes[batch.as_ref().map_or(1, |batch| batch.len())..];
-        found.extend(batch);
+#[derive(Default)]
+pub struct Salvage {
+    pub batches: Vec<Found>,
+    /// Some bytes are of no verified batch.
+    pub has_damage: bool,
+}
+
+impl Salvage {
+    /// Tries every one of these bytes, of which nothing says where a batch begins.
+    pub(crate) fn search(&mut self, mut bytes: &[u8]) {
+        self.has_damage |= bytes.iter().any(|&byte| byte != 0);
+        while !bytes.is_empty() {
+            let batch = Batch::copy_from(bytes).ok();
+            bytes = &bytes[batch.as_ref().map_or(1, |batch| batch.len())..];
+            self.batches.extend(batch.map(|batch| Found { log: None, batch, is_verified: false }));
+        }
     }
-    found
+}
+
+/// The sound batches in the bytes of a file with this name, which ends in [`ENDING`] or [`ENDING_OF_DAMAGED`].
+pub fn records_in(name: &str, bytes: &[u8]) -> Salvage {
+    if name.starts_with("journal") {
+        wal::salvage(bytes)
+    } else if name.starts_with("checkpoint") || name.ends_with(ENDING_OF_DAMAGED) {
+        let mut salvage = Salvage::default();
+        salvage.search(bytes);
+        salvage
+    } else {
+        segment::salvage(bytes)
+    }
 }

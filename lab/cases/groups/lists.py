@@ -11,13 +11,13 @@ from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, Produc
 from confluent_kafka.admin import AdminClient
 from shoal_rig.codec import crc32c, pack, string
 from shoal_rig.shell import each, until
-from support.batches import SEAL, SEALED, with_seal
 from support.commands import cli_at
 from support.disks import segments_with
 from support.groups import commit_as_outsider, commit_group, commit_partitions, coordinator
 from support.paths import TARGET
 from support.placement import SEEDS
 from support.rig import FAULT, ask, case, connect, host, hundred_records
+from support.seals import KEY, PREAMBLE, SEAL, SEALED, with_seal
 from support.stock_clients import build_go, servers
 
 
@@ -29,7 +29,7 @@ def unreadable_coordinator_is_not_told(cluster):
         assert not any(commit_partitions(link, "marked", [0], "n" * 4000) for _ in range(2000))
     time.sleep(17), cluster.stop(1)  # after a checkpoint
     (file,) = segments_with(cluster, 1, b"marked")
-    stored, position = bytearray(file.read_bytes()), 0
+    stored, position = bytearray(file.read_bytes()), PREAMBLE
     name = stored.index(b"marked")
     while (end := position + SEAL + 12 + struct.unpack_from(">i", stored, position + SEAL + 8)[0]) < name:
         position = end
@@ -37,7 +37,7 @@ def unreadable_coordinator_is_not_told(cluster):
         stored[name - 2 : name + 6] = b"\x7f" + b"\xff" * 7
     records = stored[position + SEAL : end]
     records[SEALED - 4 : SEALED] = pack("I", crc32c(records[SEALED:]))
-    stored[position:end] = with_seal(records, int(file.stem.rsplit("-", 1)[1]), position)
+    stored[position:end] = with_seal(records, stored[KEY], position)
     file.write_bytes(stored), cluster.start(1)
     if until(10, lambda: "cannot read" in (cluster.folder / "1.log").read_text()):
         time.sleep(10)

@@ -5,17 +5,11 @@ import time
 
 from shoal_rig.codec import batch, crc32c, pack, sized, unsigned
 
-SEAL, SEALED = 4, 21  # A segment has a seal before each batch, which covers its first bytes.
 FILLER = batch(b"k", b"v" * 50_000)
 DAY_S = 86_400
 SMALL = batch(b"k", b"v")
 DAY, WEEK_MS = 86_400, 604_800_000
 ONE = batch(b"k", b"v")
-
-
-def with_seal(records, file_number, position):
-    reversed_number = int(f"{file_number % 2**32:032b}"[::-1], 2)
-    return struct.pack("<I", crc32c(records[:SEALED]) ^ position ^ reversed_number) + records
 
 
 def batch_of_records(records, count=1, codec=0):

@@ -429,7 +429,8 @@ mod tests {
     fn a_slice_ends_with_the_batch_that_has_inflated_enough() {
         // Where each slice ends, while noting and then while copying.
         for (records, value_bytes, ends) in [(1, 3 << 20, &[3, 6, 1, 4, 7][..]), (60_000, 1, &[3, 6, 5, 7])] {
-            let file = |number| FileId { partition: PartitionId { topic: TopicId(1), index: 0 }, number };
+            let file =
+                |number| FileId { partition: PartitionId { topic: TopicId(1), index: 0 }, number, key: None };
             let (disk, time) = (MemoryDisk::new(), Timekeeper::default().time(Now::default()));
             let mut input = Segment::new(file(1), 0, time);
             let mut piece = input.begin_piece();

@@ -46,7 +46,7 @@ pub use self::transactions::{
 };
 pub(crate) use self::transferred::{Learnt, Transferred};
 use crate::change::{Change, Stored};
-use crate::segment::{FileId, Piece, Segment, Shared};
+use crate::segment::{FileId, Piece, SealKeys, Segment, Shared};
 use crate::wal::SharedFile;
 
 #[derive(Default)]
@@ -352,9 +352,9 @@ impl Log {
     pub(crate) fn admits(&self, change: &Change) -> bool {
         match change {
             Change::Append { batch, .. } => self.is_before(&batch.0),
-            Change::Adopt(transferred) | Change::AdoptWith(transferred, _) => {
-                self.is_continued_by(transferred)
-            }
+            Change::Adopt(transferred)
+            | Change::AdoptWith(transferred, _)
+            | Change::AdoptKeyed(transferred, _) => self.is_continued_by(transferred),
             Change::Truncate { to } => (0..=self.end()).contains(to),
             Change::RaiseStart(start) => (self.start()..=self.end()).contains(start),
             Change::Restart { start, .. } | Change::RestartWith { start, .. } => *start >= 0,
@@ -432,7 +432,7 @@ impl Log {
                 self.state.provenance = **provenance;
                 Vec::new()
             }
-            Change::AdoptWith(transferred, transactions) => {
+            Change::AdoptWith(transferred, transactions) | Change::AdoptKeyed(transferred, transactions) => {
                 self.add_segments(transferred);
                 self.set_transactions(transactions.clone());
                 Vec::new()
@@ -579,6 +579,10 @@ impl Log {
         let mut tail = Tail::starting_at(state.segments.last().map_or(state.start, |last| last.end));
         unflushed.iter().for_each(|batch| tail.push(&batch.0));
         Self { logged_commit: state.committed, state, tail, ..Self::default() }
+    }
+
+    pub(crate) fn restore_keys(&mut self, keys: &SealKeys) {
+        keys.restore(&mut self.state.segments);
     }
 }
 

@@ -1,5 +1,7 @@
 //! A segment's sparse index, searched where it lies so that it takes no memory.
-//! It is only a hint: a point that is missing or damaged is passed over.
+//! A point that is missing or damaged is passed over. That costs time, and behind damage in a segment without a key, batches.
+
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use shoal_base::{Offset, crc32c};
@@ -50,19 +52,36 @@ fn read(index: &dyn File, file: FileId, slot: u64) -> Option<Point> {
 
 /// The last point that `fits`, which must hold for all points up to some place and for none after it.
 pub(super) fn search(disk: &dyn Disk, segment: &Segment, fits: impl Fn(Point) -> bool) -> Point {
-    let mut best = Point { offset: segment.base, position: 0, max_timestamp: i64::MIN };
-    if segment.index_points == 0 {
-        return best;
-    }
-    let Ok(index) = disk.open_existing(&segment.file.index_name()) else { return best };
-    let (mut low, mut high) = (0, segment.index_points.min(index.size().unwrap_or(0) / POINT as u64));
+    let start = Point { offset: segment.base, position: 0, max_timestamp: i64::MIN };
+    open(disk, segment)
+        .and_then(|(index, slots)| bisect(&*index, segment.file, slots, fits).0)
+        .unwrap_or(start)
+}
+
+/// The first point at this position or behind it.
+pub(super) fn first_from(disk: &dyn Disk, segment: &Segment, position: u64) -> Option<Point> {
+    let (index, slots) = open(disk, segment)?;
+    let (_, first) = bisect(&*index, segment.file, slots, |point| point.position < position);
+    (first..slots).filter_map(|slot| read(&*index, segment.file, slot)).find(|it| it.position >= position)
+}
+
+/// With the number of its slots.
+fn open(disk: &dyn Disk, segment: &Segment) -> Option<(Arc<dyn File>, u64)> {
+    let index = (segment.index_points > 0).then(|| disk.open_existing(&segment.file.index_name()))?.ok()?;
+    let slots = segment.index_points.min(index.size().unwrap_or(0) / POINT as u64);
+    Some((index, slots))
+}
+
+/// The last point that `fits`, and a slot from which on none does.
+fn bisect(index: &dyn File, file: FileId, slots: u64, fits: impl Fn(Point) -> bool) -> (Option<Point>, u64) {
+    let (mut best, mut low, mut high) = (None, 0, slots);
     while low < high {
         let middle = low.midpoint(high);
-        match (low..=middle).rev().find_map(|slot| Some((slot, read(&*index, segment.file, slot)?))) {
+        match (low..=middle).rev().find_map(|slot| Some((slot, read(index, file, slot)?))) {
             Some((slot, point)) if !fits(point) => high = slot,
-            Some((_, point)) => (best, low) = (point, middle + 1),
+            Some((_, point)) => (best, low) = (Some(point), middle + 1),
             None => low = middle + 1,
         }
     }
-    best
+    (best, high)
 }

@@ -1,15 +1,21 @@
 //! A stretch of one log in a file that only grows, with a sparse index in a second file.
 //!
-//! Kafka's checksum leaves out a batch's offset, length and epoch, so each batch is stored behind a
-//! four-byte seal that covers those, and ties it to its file and position. For a batch that
-//! lies in a shared file there is only a *pointer*: the seal inverted, the batch's header, and its spot.
+//! Kafka's checksum leaves out a batch's offset, length and epoch, so each batch is stored behind a seal that covers those,
+//! and ties it to its file and position. For a batch that lies in a shared file there is only a *pointer*: the seal inverted,
+//! the batch's header, and its spot.
+//!
+//! From cluster version 12 a new segment begins with a [`Preamble`], and has [keyed seals](crate::seal). Older ones have a
+//! four-byte checksum for a seal, which a writer can forge.
 
+mod entry;
 mod holes;
 mod index;
 mod pointed;
 mod remains;
+mod salvage;
 mod scan;
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::{BufMut, Bytes};
@@ -19,35 +25,63 @@ use shoal_base::{
 };
 use shoal_disk::{Disk, File};
 
+use self::entry::{POINTED, Sealing};
 pub(crate) use self::holes::make_holes;
 pub(crate) use self::index::Point;
 pub(crate) use self::remains::keep_bytes;
+pub(crate) use self::salvage::salvage;
 pub(crate) use self::scan::{Flaw, READ_AHEAD, Scan, ScanError, Source, blames_the_file};
 use crate::log::Packed;
+use crate::seal::{Key, Preamble};
 use crate::trouble::Trouble;
 use crate::wal::{SharedFile, Spot};
 
-const SEAL: usize = 4;
-/// A header and a spot. They have a checksum of their own, so that a scan can pass them unfollowed.
-const POINTED: usize = BatchHeader::SIZE + 8;
-const POINTER: usize = SEAL + POINTED + 4;
-/// A batch's header up to and including its own checksum.
-const SEALED: usize = 21;
 /// Less than this is left in the page cache, where later pieces join it.
 const WORTH_WRITING_BACK: Threshold<usize> = threshold!("storage: bytes worth writing back", 16 << 10, 256);
 
-fn seal(file: FileId, position: u64, batch: &[u8]) -> u32 {
-    crc32c(&batch[..SEALED]) ^ position as u32 ^ (file.number as u32).reverse_bits()
-}
-
 /// Numbers are not used again while a file could still bear them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct FileId {
     pub partition: PartitionId,
     pub number: u64,
+    /// Of its seals. It is stored apart, in [`SealKeys`].
+    pub key: Option<Key>,
+}
+
+shoal_base::stored_form! {
+    struct FileId {
+        partition: PartitionId,
+        number: u64,
+    }
+    without key
+}
+
+/// The keys of some segments, by the numbers of their files.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SealKeys(BTreeMap<u64, Key>);
+
+impl SealKeys {
+    pub const NONE: Self = Self(BTreeMap::new());
+
+    pub fn of<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> Self {
+        Self(segments.into_iter().filter_map(|it| Some((it.file.number, it.file.key?))).collect())
+    }
+
+    pub fn restore(&self, segments: &mut [Segment]) {
+        segments.iter_mut().for_each(|it| it.file.key = self.0.get(&it.file.number).copied());
+    }
 }
 
 impl FileId {
+    fn sealing(self) -> Sealing {
+        self.key.map_or(Sealing::Checksum { file_number: self.number }, Sealing::Keyed)
+    }
+
+    /// Where its first batch begins.
+    fn first_position(self) -> u64 {
+        self.key.map_or(0, |_| Preamble::SIZE as u64)
+    }
+
     pub fn log_name(self) -> String {
         format!("{}-{}.log", self.partition, self.number)
     }
@@ -65,7 +99,8 @@ impl FileId {
     pub fn number_in(name: &str) -> Option<u64> {
         let [topic, index, number, _] = Vec::from_iter(name.split(['-', '.']))[..] else { return None };
         let partition = PartitionId { topic: TopicId(topic.parse().ok()?), index: index.parse().ok()? };
-        let file = Self { partition, number: number.parse().ok().filter(|&number| number < 1 << 62)? };
+        let file =
+            Self { partition, number: number.parse().ok().filter(|&number| number < 1 << 62)?, key: None };
         [file.log_name(), file.index_name(), file.keys_name()]
             .contains(&name.to_owned())
             .then_some(file.number)
@@ -112,6 +147,8 @@ pub(crate) struct Segment {
     /// Only the last segment can be open, and a truncation or a restart closes it.
     pub open: bool,
     last_point_at: u64,
+    /// Its next batch gets a point in the index, where a scan that may not search goes on.
+    ends_with_hole: bool,
 }
 
 shoal_base::stored_form! {
@@ -128,7 +165,7 @@ shoal_base::stored_form! {
         arrived: ClusterTime,
         index_points: u64,
     }
-    without open, last_point_at
+    without open, last_point_at, ends_with_hole
 }
 
 impl Segment {
@@ -147,6 +184,7 @@ impl Segment {
             index_points: 0,
             open: true,
             last_point_at: 0,
+            ends_with_hole: false,
         }
     }
 
@@ -173,7 +211,8 @@ impl Segment {
     /// Leaves bytes unwritten in place of the offsets until `end`, so that any scan finds them damaged. They are taken to
     /// be as late as anything in the segment that they come from.
     pub fn leave_hole(&mut self, end: Offset, source: &Self) {
-        (self.end, self.size) = (end, self.size + (SEAL + BatchHeader::SIZE) as u64);
+        self.size = self.size.max(self.file.first_position()) + self.file.sealing().header_len() as u64;
+        (self.end, self.ends_with_hole) = (end, true);
         self.max_timestamp = self.max_timestamp.max(source.max_timestamp);
         self.has_undated |= source.has_undated;
         self.arrived = source.arrived;
@@ -197,7 +236,11 @@ impl Segment {
 
     pub fn push_packed(&mut self, batch: &Packed<'_>, piece: &mut Piece, index_interval: u64) {
         let (header, spot) = (batch.header(), batch.spot);
-        if self.size - self.last_point_at >= index_interval {
+        if self.size == 0 {
+            (self.size, self.last_point_at) = (self.file.first_position(), self.file.first_position());
+            piece.len += self.size as usize;
+        }
+        if std::mem::take(&mut self.ends_with_hole) || self.size - self.last_point_at >= index_interval {
             let point = Point { offset: self.end, position: self.size, max_timestamp: self.max_timestamp };
             piece.points.push(point);
             self.index_points += 1;
@@ -213,7 +256,7 @@ impl Segment {
             let bytes = bytes + header.size() as u64;
             self.shared = Some(Shared { first: first.min(file), last: last.max(file), bytes });
         }
-        let stored_len = if spot.is_some() { POINTER } else { SEAL + header.size() };
+        let stored_len = self.file.sealing().entry_len(header.size(), spot.is_some());
         self.size += stored_len as u64;
         piece.len += stored_len;
         let is_its_pack = |pack: &Bytes| std::ptr::eq(&pack[..], &batch.pack[..]);
@@ -293,16 +336,18 @@ impl Piece {
     pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>, when: WriteBack) -> Result<(), Trouble> {
         bytes.clear();
         bytes.reserve(self.len);
+        if let Some(key) = self.file.key.filter(|_| self.position == 0 && self.len > 0) {
+            bytes.extend(Preamble { key, position: self.file.first_position() }.to_bytes());
+        }
+        let sealing = self.file.sealing();
         for (batch, spot) in self.batches() {
-            let seal = seal(self.file, self.position + bytes.len() as u64, batch);
+            sealing.put(self.position + bytes.len() as u64, batch, spot.is_some(), bytes);
             if let Some(Spot { file, position }) = spot {
-                bytes.put_u32_le(!seal);
                 bytes.put_slice(&batch[..BatchHeader::SIZE]);
                 bytes.put_u32_le(file.0);
                 bytes.put_u32_le(position.get());
                 bytes.put_u32_le(crc32c(&bytes[bytes.len() - POINTED..]));
             } else {
-                bytes.put_u32_le(seal);
                 bytes.put_slice(batch);
             }
         }

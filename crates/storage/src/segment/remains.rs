@@ -1,12 +1,17 @@
 //! Keeps the bytes that fail their checksums when their segment is about to go, since most of them are likely to be right.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
+use shoal_base::Batch;
 use shoal_disk::Disk;
 
+use super::entry::is_sound_pointer;
+use super::scan::spot_of;
 use super::{Flaw, Scan, ScanError, Segment};
 use crate::trouble::Trouble;
+use crate::wal::Spot;
 
 const BYTES_A_STEP: u64 = 1 << 20;
 
@@ -32,8 +37,34 @@ pub(crate) fn keep_bytes(disk: &dyn Disk, segment: Segment, flaw: &Flaw, name: &
         Err(ScanError::Passing(error)) => return Err(Trouble::Passing(error)),
         Err(ScanError::Damaged(_)) => {}
     }
+    let read =
+        |spot: Spot, len| disk.open_existing(&spot.file.name()).and_then(|file| spot.read(&*file, len));
+    let mut passed = pointers_within(disk, segment, flaw.positions.clone());
     for (spot, len) in spots {
-        keep(disk.open_existing(&spot.file.name()).and_then(|file| spot.read(&*file, len)))?;
+        passed.remove(&spot);
+        keep(read(spot, len))?;
+    }
+    for (spot, len) in passed {
+        // A forged pointer must not fill the disk with what is no batch.
+        let is_batch = |bytes: &Vec<u8>| Batch::copy_from(bytes).is_ok();
+        keep(read(spot, len).map(|bytes| Some(bytes).filter(is_batch).unwrap_or_default()))?;
     }
     kept.sync().map_err(Trouble::Fatal)
+}
+
+/// The sound pointers that a scan has passed on its way to a point of the index, with the sizes of their batches.
+fn pointers_within(disk: &dyn Disk, segment: Segment, positions: Range<u64>) -> BTreeMap<Spot, usize> {
+    let (sealing, mut found) = (segment.file.sealing(), BTreeMap::new());
+    let Ok(file) = disk.open_existing(&segment.file.log_name()) else { return found };
+    for start in positions.clone().step_by(BYTES_A_STEP as usize) {
+        let overlap = sealing.entry_len(0, true) as u64;
+        let mut bytes = vec![0; (BYTES_A_STEP + overlap).min(positions.end - start) as usize];
+        let len = file.read_at(start, &mut bytes).map_or(0, |()| bytes.len());
+        found.extend((0..len).filter_map(|at| {
+            let entry = sealing.read(&bytes[at..], start + at as u64).filter(|it| it.is_pointer)?;
+            let pointer = Some(&bytes[at + sealing.seal_len()..]).filter(|it| is_sound_pointer(it))?;
+            Some((spot_of(pointer)?, entry.size))
+        }));
+    }
+    found
 }

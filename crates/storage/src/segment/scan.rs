@@ -6,12 +6,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
-use shoal_base::{Batch, BatchHeader, Offset, Threshold, crc32c, threshold};
+use shoal_base::{Batch, BatchHeader, Offset, Threshold, mark, threshold};
 use shoal_disk::{BLOCK, Disk, File};
 
+use super::Segment;
+use super::entry::{Entry, Sealing, is_sound_pointer};
 use super::index::{self, Point};
 use super::pointed::Pointed;
-use super::{POINTED, POINTER, SEAL, Segment, seal};
 use crate::wal::{SharedFile, Spot};
 
 pub(crate) const READ_AHEAD: Threshold<usize> =
@@ -25,6 +26,12 @@ const MOST_ANNOUNCED: usize = 1 << 20;
 
 /// After so many bytes without a header, a search goes on at points of the index, which may pass sound batches.
 const LONGEST_SEARCH: u64 = 16 << 20;
+
+/// The least that a device loses at once.
+const SECTOR: u64 = 512;
+/// The bytes of the last field of a batch's header, and of all that follows its magic byte.
+const COUNT_OF_RECORDS: u64 = 4;
+const AFTER_MAGIC: usize = 44;
 
 /// Where a scan's bytes may come from. The page cache can hide a device's damage until the next reboot.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -107,40 +114,13 @@ impl Fault {
     }
 }
 
-/// What a sealed header says of its batch.
-#[derive(Clone, Copy)]
-struct Entry {
-    base: Offset,
-    end: Offset,
-    max_timestamp: i64,
-    size: usize,
-    is_pointer: bool,
-}
-
-impl Entry {
-    /// The one that `bytes` start with, which lie at this position.
-    fn read(mut bytes: &[u8], segment: &Segment, position: u64) -> Option<Self> {
-        let stored = bytes.try_get_u32_le().ok()?;
-        let header = BatchHeader::read(bytes).ok()?;
-        let expected = seal(segment.file, position, bytes);
-        let (base, end, size) = (header.base_offset(), header.end_offset(), header.size());
-        let entry =
-            Self { base, end, max_timestamp: header.max_timestamp(), size, is_pointer: stored != expected };
-        (stored == expected || stored == !expected).then_some(entry)
-    }
-
-    /// In the segment's own file.
-    fn len(self) -> usize {
-        if self.is_pointer { POINTER } else { SEAL + self.size }
-    }
-}
-
 pub(crate) struct Scan<'a> {
     disk: &'a dyn Disk,
     from: Offset,
     until: Offset,
     min_timestamp: i64,
     segment: Segment,
+    sealing: Sealing,
     file: Arc<dyn File>,
     /// Less than the segment's size if its end is lost, or still on its way.
     file_size: u64,
@@ -198,10 +178,11 @@ impl<'a> Scan<'a> {
             until: Offset::MAX,
             min_timestamp,
             segment,
+            sealing: segment.file.sealing(),
             file,
             file_size,
             offset,
-            position,
+            position: position.max(segment.file.first_position()).min(file_size),
             ahead: Bytes::new(),
             is_wary: false,
             since_pointer: 0,
@@ -270,7 +251,7 @@ impl<'a> Scan<'a> {
     /// Tells where each batch that is in a shared file lies, and its size, without reading it. It stops at damage.
     pub fn visit_pointers(mut self, mut visit: impl FnMut(Spot, usize)) {
         let mut pass = |scan: &mut Self, size| {
-            visit(spot_of(&scan.ahead).ok_or(Fault::Bad)?, size);
+            visit(spot_of(&scan.ahead[scan.sealing.seal_len()..]).ok_or(Fault::Bad)?, size);
             Ok(None)
         };
         while let Ok(Some(_)) = self.next_with(&mut pass) {}
@@ -301,11 +282,11 @@ impl<'a> Scan<'a> {
             }
             let batch =
                 self.body(entry, |scan, size| if is_wanted { follow(scan, size) } else { Ok(None) })?;
-            self.advance(entry.len() as u64);
+            self.advance(entry.len as u64);
             self.offset = entry.end;
             self.has_found_any |= is_wanted;
             self.room = self.room.saturating_sub(if is_wanted { entry.size } else { 0 });
-            self.since_pointer = if entry.is_pointer { 0 } else { self.since_pointer + entry.len() };
+            self.since_pointer = if entry.is_pointer { 0 } else { self.since_pointer + entry.len };
             if batch.is_some() {
                 return Ok(batch);
             }
@@ -314,13 +295,13 @@ impl<'a> Scan<'a> {
     }
 
     /// Moves on to the next batch that can be verified, or to the segment's end. A sealed header says where the next
-    /// begins. Without one, every byte is tried: the seal ties a header to its position, so no copy of one passes.
+    /// begins. Without one, every byte is tried if the seals are keyed, since no record can hold one that fits.
     fn pass_damage(&mut self, fault: Fault) -> Result<Flaw, ScanError> {
         let (from, from_position, mut error) = (self.offset, self.position, None);
         fault.note_in(&mut error)?;
         let (mut until, mut leap) = (self.segment.end, BLOCK as u64);
         let mut searched = 0;
-        while self.position + (SEAL + BatchHeader::SIZE) as u64 <= self.file_size {
+        while self.position + self.sealing.header_len() as u64 <= self.file_size {
             let step = match self.entry() {
                 Ok(entry) if entry.base >= self.segment.end => break,
                 Ok(entry) => match self.body(entry, |scan, size| scan.follow_pointer(size).map(Some)) {
@@ -330,26 +311,61 @@ impl<'a> Scan<'a> {
                     }
                     outcome => {
                         outcome.err().map_or(Ok(()), |fault| fault.note_in(&mut error))?;
-                        entry.len() as u64
+                        entry.len as u64
                     }
                 },
-                Err(Fault::Bad) if self.ahead.len() >= SEAL + BatchHeader::SIZE => {
-                    let step = self.step_to_next_candidate(searched);
+                Err(Fault::Bad) if self.ahead.len() >= self.sealing.header_len() => {
+                    let step = match self.sealing {
+                        Sealing::Keyed(_) => self.step_to_next_candidate(searched),
+                        Sealing::Checksum { .. } => self.step_to_next_entry(),
+                    };
                     searched += step;
                     step
                 }
                 Err(fault) => {
                     fault.note_in(&mut error)?;
                     // A disk may take seconds to refuse each read, so a long stretch is crossed in ever longer leaps.
-                    let step = (self.position + 1).next_multiple_of(leap) - self.position;
+                    let target = (self.position + 1).next_multiple_of(leap);
                     leap = leap.saturating_mul(2).min(1 << 30);
-                    step
+                    match self.sealing {
+                        Sealing::Keyed(_) => target - self.position,
+                        Sealing::Checksum { .. } => self.step_to_point(target),
+                    }
                 }
             };
             self.advance(step);
         }
         self.offset = until;
         Ok(Flaw { offsets: from..until, positions: from_position..self.position, error })
+    }
+
+    /// In a segment without a key, from a bad header to the next place where an entry is known to begin.
+    fn step_to_next_entry(&self) -> u64 {
+        let is_unwritten = self.ahead[..self.sealing.header_len()].iter().all(|&byte| byte == 0);
+        let known = match is_unwritten {
+            true => self.len_of_hole(),
+            false => self.sealing.len_despite_damage(&self.ahead, self.position),
+        };
+        known.map_or_else(|| self.step_to_point(self.position + 1), |len| len as u64)
+    }
+
+    /// For the holes of release 0.4.0, which have no point behind them. A hole is as long as a header, and an entry follows it.
+    /// Sectors of zeros that end before a header's count of records
+    /// leave that count, and those that end behind the next header's magic byte leave no entry there.
+    fn len_of_hole(&self) -> Option<usize> {
+        let len = self.sealing.header_len();
+        let (end, mut next) = (self.position + len as u64, vec![0; len]);
+        let may_be_sectors =
+            (end - COUNT_OF_RECORDS).next_multiple_of(SECTOR) <= end + (len - AFTER_MAGIC) as u64;
+        self.file.read_at(end, &mut next).ok().filter(|()| !may_be_sectors)?;
+        self.sealing.read(&next, end).map(|_| len)
+    }
+
+    /// To the first point of the index from this position on, or else to the file's end.
+    fn step_to_point(&self, least: u64) -> u64 {
+        mark!("storage: a scan of a segment without a key goes on at a point of its index");
+        let point = index::first_from(self.disk, &self.segment, least);
+        point.map_or(self.file_size, |it| it.position) - self.position
     }
 
     /// From a place without a header to the next that may have one.
@@ -362,7 +378,7 @@ impl<'a> Scan<'a> {
                 return step;
             }
         }
-        let mut headers = self.ahead[SEAL + 1..].windows(BatchHeader::SIZE);
+        let mut headers = self.ahead[self.sealing.seal_len() + 1..].windows(BatchHeader::SIZE);
         let count = headers.len();
         1 + headers.position(|header| BatchHeader::read(header).is_ok()).unwrap_or(count) as u64
     }
@@ -374,10 +390,8 @@ impl<'a> Scan<'a> {
 
     /// Reads the header that comes next.
     fn entry(&mut self) -> Result<Entry, Fault> {
-        self.fill(SEAL + BatchHeader::SIZE)?;
-        Entry::read(&self.ahead, &self.segment, self.position)
-            .filter(|it| it.base >= self.offset)
-            .ok_or(Fault::Bad)
+        self.fill(self.sealing.header_len())?;
+        self.sealing.read(&self.ahead, self.position).filter(|it| it.base >= self.offset).ok_or(Fault::Bad)
     }
 
     /// Verifies what follows that header.
@@ -389,20 +403,21 @@ impl<'a> Scan<'a> {
         if entry.end > self.segment.end {
             return Err(Fault::Bad);
         }
-        self.fill(entry.len())?;
+        self.fill(entry.len)?;
         if !entry.is_pointer {
-            return Batch::split_from(&mut self.ahead.slice(SEAL..)).map(Some).map_err(|_| Fault::Bad);
+            return Batch::split_from(&mut self.ahead.slice(self.sealing.seal_len()..))
+                .map(Some)
+                .map_err(|_| Fault::Bad);
         }
-        let (header, checksum) = self.ahead[SEAL..POINTER].split_at(POINTED);
-        if checksum != crc32c(header).to_le_bytes() {
+        if !is_sound_pointer(&self.ahead[self.sealing.seal_len()..]) {
             return Err(Fault::Bad);
         }
         follow(self, entry.size)
     }
 
     fn follow_pointer(&mut self, size: usize) -> Result<Batch, Fault> {
-        let (header, spot) =
-            (&self.ahead[SEAL..][..BatchHeader::SIZE], spot_of(&self.ahead).ok_or(Fault::Bad)?);
+        let pointer = &self.ahead[self.sealing.seal_len()..];
+        let (header, spot) = (&pointer[..BatchHeader::SIZE], spot_of(pointer).ok_or(Fault::Bad)?);
         let room = if self.is_wary { 0 } else { self.room.min(MOST_ANNOUNCED) };
         let later = || pointed_by(&self.ahead, &self.segment, self.position, self.until, room).skip(1);
         let mut bytes = match self.pointed.read(self.disk, (spot, size), later()).map_err(Fault::from) {
@@ -423,7 +438,7 @@ impl<'a> Scan<'a> {
                 SEEKING_READ
             }
             Some(_) => self.room.min(2 * self.since_pointer),
-            None => self.room.saturating_add(self.room / 64 + SEAL + BatchHeader::SIZE),
+            None => self.room.saturating_add(self.room / 64 + self.sealing.header_len()),
         };
         likely.max(LEAST_READ).min(READ_AHEAD.get())
     }
@@ -438,7 +453,7 @@ impl<'a> Scan<'a> {
         }
         if !self.is_wary {
             // Reading the next header too saves a small read before each large batch.
-            match self.read_up_to((wanted + SEAL + BatchHeader::SIZE).max(self.worth_reading()).min(left)) {
+            match self.read_up_to((wanted + self.sealing.header_len()).max(self.worth_reading()).min(left)) {
                 // A bad block further on says nothing of this batch.
                 Err(Fault::Bad | Fault::Refused(_)) => self.is_wary = true,
                 outcome => return outcome,
@@ -458,8 +473,9 @@ impl<'a> Scan<'a> {
     }
 }
 
-fn spot_of(pointer: &[u8]) -> Option<Spot> {
-    let mut rest = &pointer[SEAL + BatchHeader::SIZE..];
+/// The bytes begin behind the seal.
+pub(super) fn spot_of(pointer: &[u8]) -> Option<Spot> {
+    let mut rest = &pointer[BatchHeader::SIZE..];
     Some(Spot { file: SharedFile(rest.get_u32_le()), position: NonZeroU32::new(rest.get_u32_le())? })
 }
 
@@ -471,11 +487,13 @@ fn pointed_by(
     until: Offset,
     room: usize,
 ) -> impl Iterator<Item = (Spot, usize)> + Clone {
-    let pointers = bytes.chunks_exact(POINTER).zip((position..).step_by(POINTER));
+    let sealing = segment.file.sealing();
+    let len = sealing.entry_len(0, true);
+    let pointers = bytes.chunks_exact(len).zip((position..).step_by(len));
     pointers.scan(room, move |room, (bytes, position)| {
-        let entry = Entry::read(bytes, segment, position)
-            .filter(|it| it.is_pointer && it.end <= segment.end.min(until))?;
+        let entry =
+            sealing.read(bytes, position).filter(|it| it.is_pointer && it.end <= segment.end.min(until))?;
         *room = room.checked_sub(entry.size)?;
-        Some((spot_of(bytes)?, entry.size))
+        Some((spot_of(&bytes[sealing.seal_len()..])?, entry.size))
     })
 }

@@ -11,6 +11,7 @@ use crate::background::Garbage;
 use crate::checkpoint::Checkpoint;
 use crate::limits::Limits;
 use crate::log::Provenance;
+use crate::segment::SealKeys;
 use crate::segment::Segment;
 use crate::wal::Lsn;
 
@@ -197,6 +198,7 @@ impl Store {
                 .filter(|(_, log)| !log.skips().is_empty())
                 .map(|(&id, log)| (id, log.skips().to_vec()))
                 .collect(),
+            seal_keys: SealKeys::of(self.segments()),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo, erases);
         if erases {

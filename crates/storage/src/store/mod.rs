@@ -325,7 +325,9 @@ impl Store {
             Work::Wal(write) => {
                 self.room.note_free_bytes(write.free_bytes);
                 self.room.reserved_bytes = write.reserve_bytes.unwrap_or(self.room.reserved_bytes);
-                self.wal.handle_done(now.at, *write).map(|frame| self.note_written(&frame))
+                let written = self.wal.handle_done(now.at, *write);
+                self.upkeep.note_format(self.wal.marked().0.into());
+                written.map(|frame| self.note_written(&frame))
             }
             Work::Background(round) => self.finish_round(now.at, *round),
             Work::Compaction(pass) => self.finish_slice(now, pass),
@@ -463,7 +465,10 @@ impl Store {
         self.producers.used += log.producer_bytes();
         // A new copy's first batch may begin before its start.
         if !had_records
-            && matches!(change, Change::Append { .. } | Change::Adopt(_) | Change::AdoptWith(..))
+            && matches!(
+                change,
+                Change::Append { .. } | Change::Adopt(_) | Change::AdoptWith(..) | Change::AdoptKeyed(..)
+            )
             && log.hides_records()
         {
             self.note_deletion();
@@ -488,7 +493,7 @@ impl Store {
             | Change::Uptime(_) => {
                 return Vec::new();
             }
-            Change::RaiseStart(_) | Change::Adopt(_) | Change::AdoptWith(..) => {
+            Change::RaiseStart(_) | Change::Adopt(_) | Change::AdoptWith(..) | Change::AdoptKeyed(..) => {
                 self.sweep.touched = true;
                 self.forget_outdated_damage(id);
             }

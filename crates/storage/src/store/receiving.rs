@@ -181,11 +181,14 @@ impl Store {
             mark!("storage: a log adopts a transferred segment");
             self.receiving.adopted_bytes += segments.iter().map(Segment::bytes).sum::<u64>();
             let transactions = learnt.transactions.clone();
+            let has_keys = segments.iter().any(|it| it.file.key.is_some());
             let transferred = Box::new(Transferred { segments, learnt });
-            match transactions.is_none() {
-                true => self.record(id, Change::Adopt(transferred)),
-                false => self.record(id, Change::AdoptWith(transferred, transactions)),
-            }
+            let adoption = match transactions.is_none() {
+                _ if has_keys => Change::AdoptKeyed(transferred, transactions),
+                true => Change::Adopt(transferred),
+                false => Change::AdoptWith(transferred, transactions),
+            };
+            self.record(id, adoption);
         }
         Some(until)
     }

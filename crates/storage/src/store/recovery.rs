@@ -47,6 +47,7 @@ use crate::log::Log;
 use crate::lost::{self, LostFile};
 use crate::memo::Memo;
 use crate::reads::Reads;
+use crate::seal::Preamble;
 use crate::segment::{FileId, Scan, ScanError, Segment, blames_the_file};
 use crate::set_aside::PARTIAL;
 use crate::trouble::Trouble;
@@ -107,6 +108,7 @@ impl Store {
             fingerprints,
             untiered_starts,
             skips,
+            seal_keys,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -120,7 +122,7 @@ impl Store {
             tails: Tails::default(),
             checkpoints: Checkpoints::default(),
             erasures: Erasures::new(unerased_since_ms),
-            upkeep: Upkeep::new(limits.first_file),
+            upkeep: Upkeep::new(&limits),
             room,
             sweep: Sweep::default(),
             sharing: Sharing {
@@ -145,6 +147,8 @@ impl Store {
         };
         store.timekeeper.resume_from(uptime_ms);
         (store.checkpoints.begun, store.upkeep.next_file) = (number, next_file);
+        store.upkeep.note_format(shoal_disk::format_among(&disk.list()?).unwrap_or(0));
+        store.logs.values_mut().for_each(|log| log.restore_keys(&seal_keys));
         store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
         store.recount_producers();
         store.producers.most_saved = store.producers.used.total();
@@ -184,16 +188,12 @@ impl Store {
         while let Some(written) = frame {
             for (id, change) in &written.entries {
                 if !store.log(*id).unwrap_or(&Log::default()).admits(change) {
-                    return Err(
-                        match has_checkpoint || !matches!(change, Change::Adopt(_) | Change::AdoptWith(..)) {
-                            true => {
-                                io::Error::other(format!("the journal contradicts itself about log {id}"))
-                            }
-                            false => io::Error::other(NeedsCheckpoint),
-                        },
-                    );
+                    return Err(match has_checkpoint || change.adopted().is_none() {
+                        true => io::Error::other(format!("the journal contradicts itself about log {id}")),
+                        false => io::Error::other(NeedsCheckpoint),
+                    });
                 }
-                if let Change::Adopt(transferred) | Change::AdoptWith(transferred, _) = change {
+                if let Some(transferred) = change.adopted() {
                     adopted.extend_from_slice(&transferred.segments);
                     let numbers = transferred.segments.iter().map(|segment| segment.file.number);
                     store.upkeep.next_file = numbers.fold(store.upkeep.next_file, u64::max);
@@ -357,7 +357,9 @@ fn keep_unnamed(disk: &dyn Disk, strays: &[String], grown: &[Segment]) -> io::Re
     for segment in grown {
         let name = segment.file.log_name();
         let (file, mut end) = (disk.open_existing(&name)?, LostFile::new(disk, true));
-        let copied = end.copy(&*file, segment.size..file.size()?);
+        let rest = segment.size..file.size()?;
+        let preamble = segment.file.key.map(|key| Preamble { key, position: rest.start }.to_bytes());
+        let copied = end.append(&preamble.unwrap_or_default()).and_then(|()| end.copy(&*file, rest));
         end.finish(copied, &lost::free_name(disk, &format!("{name}.end"))?)?;
         // A start that has to be tried again, as for lack of room, must not keep it again.
         file.resize(segment.size)?;

@@ -5,10 +5,12 @@ use std::collections::VecDeque;
 use std::iter;
 use std::time::Duration;
 
-use shoal_base::{Moment, Now, PartitionId, Threshold, earliest, threshold};
+use shoal_base::{Moment, Now, PartitionId, Threshold, Version, earliest, threshold};
 
 use super::Store;
 use crate::background::{Garbage, Round};
+use crate::limits::Limits;
+use crate::seal::Secret;
 use crate::segment::FileId;
 use crate::trouble::Trouble;
 use crate::wal::Lsn;
@@ -23,11 +25,18 @@ pub(super) struct Upkeep {
     pub next_file: u64,
     /// See [`crate::Limits::with_secret_file_numbers`].
     first_file: u64,
+    seal_secret: Secret,
+    /// The folder bears the mark of a version that has keyed seals, so no release that lacks them opens it.
+    has_keyed_seals: bool,
 }
 
 impl Upkeep {
-    pub fn new(first_file: u64) -> Self {
-        Self { garbage: VecDeque::new(), next_file: 0, first_file }
+    pub fn new(&Limits { first_file, seal_secret, .. }: &Limits) -> Self {
+        Self { garbage: VecDeque::new(), next_file: 0, first_file, seal_secret, has_keyed_seals: false }
+    }
+
+    pub fn note_format(&mut self, marked: u32) {
+        self.has_keyed_seals |= marked >= Version::V12.0.into();
     }
 
     pub fn has_garbage(&self) -> bool {
@@ -40,7 +49,8 @@ impl Upkeep {
             self.next_file = self.next_file.max(self.first_file);
         }
         self.next_file += 1;
-        FileId { partition, number: self.next_file }
+        let key = self.has_keyed_seals.then(|| self.seal_secret.key_for(self.next_file));
+        FileId { partition, number: self.next_file, key }
     }
 }
 

@@ -235,6 +235,10 @@ impl Wal {
         self.version
     }
 
+    pub fn marked(&self) -> Version {
+        self.marked
+    }
+
     pub fn raise_version(&mut self, version: Version) {
         self.version = self.version.max(version);
     }

@@ -50,8 +50,10 @@ impl Payload {
         }
         self.entries += 1;
         prefetch_room(&self.bytes);
-        self.has_records |=
-            matches!(change, Change::Append { .. } | Change::Adopt(_) | Change::AdoptWith(..));
+        self.has_records |= matches!(
+            change,
+            Change::Append { .. } | Change::Adopt(_) | Change::AdoptWith(..) | Change::AdoptKeyed(..)
+        );
         self.has_commit |= matches!(change, Change::Commit(_));
         match change {
             Change::Append { arrived, committed, batch: Stored(batch) }

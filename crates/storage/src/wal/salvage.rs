@@ -1,15 +1,13 @@
 //! Finds the batches in blocks of the WAL that can no longer be replayed.
 
-use shoal_base::{Batch, PartitionId};
 use shoal_disk::BLOCK;
 
 use super::frame::{self, Header};
 use crate::change::{Change, Entry};
+use crate::lost::{Found, Salvage};
 
-type Found = Vec<(Option<PartitionId>, Batch)>;
-
-/// Those of whole frames come in the order of their writing. The others follow, as `search` finds them in what is left.
-pub(crate) fn salvage(mut blocks: &[u8], search: impl Fn(&[u8]) -> Found) -> Found {
+/// Those of whole frames come in the order of their writing. The others follow, as a search finds them in what is left.
+pub(crate) fn salvage(mut blocks: &[u8]) -> Salvage {
     let (mut frames, mut broken) = (Vec::new(), Vec::new());
     while blocks.len() >= BLOCK {
         let header = Header::read(blocks);
@@ -28,8 +26,12 @@ pub(crate) fn salvage(mut blocks: &[u8], search: impl Fn(&[u8]) -> Found) -> Fou
     }
     frames.sort_by_key(|&(number, _)| number);
     let placed = frames.into_iter().flat_map(|(_, entries)| entries).filter_map(|entry| match entry {
-        (id, Change::Append { batch, .. }) => Some((Some(id), batch.0)),
+        (id, Change::Append { batch, .. }) => {
+            Some(Found { log: Some(id), batch: batch.0, is_verified: true })
+        }
         _ => None,
     });
-    placed.chain(search(&broken)).collect()
+    let mut salvage = Salvage { batches: placed.collect(), has_damage: false };
+    salvage.search(&broken);
+    salvage
 }

@@ -34,7 +34,7 @@ impl SharedFile {
 }
 
 /// Where a batch begins.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Spot {
     pub file: SharedFile,
     pub position: NonZeroU32,

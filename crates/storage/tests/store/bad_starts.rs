@@ -49,7 +49,7 @@ fn outcome_of_a_start(disk: MemoryDisk) -> Outcome {
     let kept = lost_files(&rig.disk).flat_map(|(name, size)| {
         let mut bytes = vec![0; size as usize];
         rig.disk.open_existing(&name).unwrap().read_at(0, &mut bytes).unwrap();
-        lost::records_in(&name, &bytes).into_iter().map(|(_, batch)| batch.to_vec())
+        lost::records_in(&name, &bytes).batches.into_iter().map(|it| it.batch.to_vec())
     });
     let (kept, is_disowned) = (kept.collect(), Identity::read(&rig.disk).unwrap().disk.is_none());
     Outcome { logs: observe(&mut rig), is_disowned, kept }

@@ -240,7 +240,8 @@ fn a_replica_built_from_a_compacted_log_knows_its_producers() {
     // three records are then too few to be worth another.
     for (closing_time, first_kept) in [(5, 17), (0, 15)] {
         let sequence = |first| Sequence { producer: 7, epoch: 0, first, last: first };
-        let mut leader = Rig::new(compacted());
+        // The counts are those of this version's segments.
+        let mut leader = Rig::at(shoal_base::Version::V11, compacted());
         (0..9).for_each(|first| drop(put(&mut leader, &[(1, Some(0))], Codec::None, Some(sequence(first)))));
         (0..9).for_each(|value| drop(put(&mut leader, &[(1, Some(value))], Codec::None, None)));
         leader.wait(closing_time);
@@ -315,7 +316,7 @@ fn no_patch_is_taken_that_lacks_a_tombstone_whose_value_is_still_held() {
     sound.commit_all();
     sound.wait(5);
     let mut damaged = sound.after_power_cut(0);
-    damaged.disk.flip_bit(&damaged.segment_files()[0].0, 8 * 100);
+    damaged.disk.flip_bit(&damaged.segment_files()[0].0, 8 * 138);
     damaged.read_all(P);
     sound.lead(P, compacted());
     sound.wait(60);

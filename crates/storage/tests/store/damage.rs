@@ -9,7 +9,7 @@ use shoal_disk::Disk;
 use shoal_storage::{Limits, Lsn, Notice, Store};
 
 use crate::faults::{for_seeds, scripted};
-use crate::rig::{P, Rig, keep_all, partition};
+use crate::rig::{P, PREAMBLE, Rig, keep_all, partition, stored};
 use crate::twin::observe;
 
 fn filled() -> (Rig, Vec<shoal_base::Batch>) {
@@ -67,10 +67,10 @@ fn any_file_can_be_flipped_cut_or_lost() {
 fn every_flipped_byte_of_a_segment_is_found_by_reading() {
     let (rig, batches) = filled();
     let (name, size) = rig.segment_files().remove(0);
-    for at in 0..size {
+    for at in PREAMBLE..size {
         let mut rig = rig.after_power_cut(0);
         rig.disk.flip_bit(&name, at * 8 + at % 8);
-        let good = at as usize / (4 + batches[0].len());
+        let good = ((at - PREAMBLE) / stored(&batches[0])) as usize;
         assert_eq!(rig.read_all(P), batches[..good]);
         assert!(std::iter::from_fn(|| rig.next_notice()).any(|notice| notice == Notice::Damaged(P)));
         rig.store.discard_damage(P);
@@ -90,7 +90,7 @@ fn damage_that_nobody_reads_is_found_by_the_scrub() {
     (0..30).for_each(|_| rig.wait(1));
     assert!(std::iter::from_fn(|| rig.next_notice()).any(|notice| notice == Notice::Damaged(P)));
     rig.store.discard_damage(P);
-    assert_eq!(rig.read_all(P), batches[..3 * size as usize / (4 + batches[0].len()) - 1]);
+    assert_eq!(rig.read_all(P), batches[..(3 * (size - PREAMBLE) / stored(&batches[0])) as usize - 1]);
 }
 
 /// Whether ten runs of so many seconds find damage in the last sealed segment, which nobody reads.
@@ -220,7 +220,7 @@ fn and_goes_on_while_other_readers_push_its_loads_out() {
 #[test]
 fn a_short_segment_is_found_at_start_before_any_read() {
     let (rig, batches) = filled();
-    rig.disk.truncate(&rig.segment_files()[0].0, 3 * (4 + batches[0].len() as u64) + 70);
+    rig.disk.truncate(&rig.segment_files()[0].0, PREAMBLE + 3 * stored(&batches[0]) + 70);
     let mut rig = rig.after_power_cut(0);
     assert_eq!(rig.next_notice(), Some(Notice::Damaged(P)));
     rig.store.discard_damage(P);

@@ -96,7 +96,7 @@ fn in_setting_aside() {
             let file = rig.disk.open_existing(&name).unwrap();
             let mut bytes = vec![0; file.size().unwrap() as usize];
             file.read_at(0, &mut bytes).unwrap();
-            let kept = lost::records_in(&name, &bytes).into_iter().map(|(_, batch)| batch);
+            let kept = lost::records_in(&name, &bytes).batches.into_iter().map(|it| it.batch);
             assert!(kept.eq(batches[7..].iter().cloned()), "{how}");
         },
     );

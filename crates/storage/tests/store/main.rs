@@ -16,6 +16,7 @@ mod repairing;
 mod replacing;
 mod rig;
 mod room;
+mod seals;
 mod set_aside;
 mod sharing;
 mod starts;

@@ -3,7 +3,7 @@
 use shoal_base::{Batch, Offset, Retention};
 use shoal_disk::Disk;
 
-use crate::rig::{LANES, P, Rig, keep_all};
+use crate::rig::{LANES, P, PREAMBLE, Rig, keep_all, stored};
 
 const EIO: i32 = 5;
 const EMFILE: i32 = 24;
@@ -17,7 +17,7 @@ pub fn twins() -> (Rig, Rig, Vec<Batch>) {
     (restarted(&rig), restarted(&rig), batches)
 }
 
-fn restarted(rig: &Rig) -> Rig {
+pub fn restarted(rig: &Rig) -> Rig {
     let mut rig = rig.after_power_cut(0);
     rig.store.open(P, keep_all());
     rig
@@ -40,6 +40,10 @@ pub fn pass_a_patch(from: &mut Rig, to: &mut Rig) {
     }
 }
 
+fn offset_at(position: u64, batches: &[Batch]) -> Offset {
+    ((position - PREAMBLE) / stored(&batches[0])) as Offset
+}
+
 #[test]
 fn any_flipped_byte_costs_only_its_own_batch() {
     let (rig, _, batches) = twins();
@@ -47,7 +51,9 @@ fn any_flipped_byte_costs_only_its_own_batch() {
     for at in 0..size {
         let mut rig = restarted(&rig);
         rig.disk.flip_bit(&name, at * 8 + at % 8);
-        assert_eq!(unreadable(&mut rig, &batches), [at as Offset / (4 + batches[0].len() as Offset)]);
+        // The checkpoint has the key too, so the preamble costs nothing.
+        let hit = at.checked_sub(PREAMBLE).map(|_| offset_at(at, &batches));
+        assert_eq!(unreadable(&mut rig, &batches), Vec::from_iter(hit));
     }
 }
 
@@ -63,16 +69,20 @@ fn large() -> (Rig, Vec<Batch>) {
 fn a_bad_block_costs_only_the_batches_that_touch_it() {
     let (mut rig, batches) = large();
     rig.disk.fail_reads(&rig.segment_files()[0].0, 4096..8192, EIO);
-    let stored = 4 + batches[0].len() as Offset;
-    assert_eq!(unreadable(&mut rig, &batches), Vec::from_iter(4096 / stored..=8191 / stored));
+    assert_eq!(
+        unreadable(&mut rig, &batches),
+        Vec::from_iter(offset_at(4096, &batches)..=offset_at(8191, &batches))
+    );
 }
 
 #[test]
 fn a_stretch_of_zeros_costs_only_the_batches_that_touch_it() {
     let (mut rig, batches) = large();
     rig.disk.open_existing(&rig.segment_files()[0].0).unwrap().write_at(1000, &[0; 5000]).unwrap();
-    let stored = 4 + batches[0].len() as Offset;
-    assert_eq!(unreadable(&mut rig, &batches), Vec::from_iter(1000 / stored..=5999 / stored));
+    assert_eq!(
+        unreadable(&mut rig, &batches),
+        Vec::from_iter(offset_at(1000, &batches)..=offset_at(5999, &batches))
+    );
 }
 
 #[test]
@@ -200,7 +210,7 @@ fn two_damaged_logs_repair_each_other_and_no_power_cut_costs_a_sound_batch() {
 fn what_nobody_has_stays_damage_in_a_repaired_segment_and_its_bytes_are_kept() {
     for lost in [0, 5, 11] {
         let (mut one, mut other, batches) = twins();
-        let (name, stored) = (one.segment_files().remove(0).0, 4 + batches[0].len() as Offset);
+        let (name, stored) = (one.segment_files().remove(0).0, stored(&batches[0]) as Offset);
         [lost, 3, 8]
             .into_iter()
             .for_each(|offset| one.disk.flip_bit(&name, 8 * (offset * stored + 99) as u64));

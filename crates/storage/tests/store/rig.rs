@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_base::{
-    Batch, Date, LeaderEpoch, NewBatch, Now, Offset, PartitionId, Retention, Sequence, TopicId,
+    Batch, Date, LeaderEpoch, NewBatch, Now, Offset, PartitionId, Retention, Sequence, TopicId, Version,
 };
 use shoal_disk::MemoryDisk;
 use shoal_storage::{Done, Expiry, Job, Lane, Limits, Log, Lookup, Notice, Store};
@@ -16,8 +16,18 @@ pub const fn partition(index: u32) -> PartitionId {
     PartitionId { topic: TopicId(1), index }
 }
 
+/// The bytes before a segment's first entry, and before each batch.
+pub const PREAMBLE: u64 = 34;
+pub const SEAL: u64 = 8;
+
+/// The bytes that a batch takes in a segment.
+pub fn stored(batch: &Batch) -> u64 {
+    SEAL + batch.len() as u64
+}
+
+/// A segment takes twelve batches of [`Rig::append`].
 pub fn keep_all() -> Retention {
-    Retention { delete: false, segment_bytes: 2000, ..Retention::default() }
+    Retention { delete: false, segment_bytes: 2100, ..Retention::default() }
 }
 
 pub struct Rig {
@@ -52,7 +62,12 @@ impl Rig {
 
     /// With the log `P` open.
     pub fn new(retention: Retention) -> Self {
+        Self::at(Version::V12, retention)
+    }
+
+    pub fn at(version: Version, retention: Retention) -> Self {
         let mut rig = Self::on(MemoryDisk::new());
+        rig.store.set_version(version);
         rig.lead(P, retention);
         rig
     }

@@ -5,7 +5,7 @@ use shoal_base::{Batch, BrokerId, Offset};
 use shoal_disk::{Disk, MemoryDisk};
 use shoal_storage::{Certainty, Identity, Notice};
 
-use crate::rig::{LANES, P, Rig, keep_all};
+use crate::rig::{LANES, P, PREAMBLE, Rig, keep_all};
 
 fn ask(rig: &mut Rig, from: Offset) -> bool {
     rig.store.set_aside(P, from, Certainty::Committed)
@@ -67,7 +67,7 @@ fn damage_costs_only_its_own_batch_whose_bytes_are_kept() {
     let written = rig.fill(60);
     rig.wait(5);
     let (first, _) = rig.segment_files().remove(0);
-    rig.disk.flip_bit(&first, 8);
+    rig.disk.flip_bit(&first, 8 * (PREAMBLE + 1));
     assert!(!ask(&mut rig, 0));
     rig.wait(1);
     assert_eq!(batches_set_aside(&rig).unwrap(), written[1..]);

@@ -31,9 +31,9 @@ fn offsets_kept(disk: &MemoryDisk) -> BTreeSet<i64> {
     let batches = files.flat_map(|(name, size)| {
         let mut bytes = vec![0; size as usize];
         disk.open_existing(&name).unwrap().read_at(0, &mut bytes).unwrap();
-        lost::records_in(&name, &bytes)
+        lost::records_in(&name, &bytes).batches
     });
-    batches.map(|(_, batch)| batch.header().base_offset()).collect()
+    batches.map(|it| it.batch.header().base_offset()).collect()
 }
 
 /// Spoils the batch in the first frame but so many.
@@ -116,9 +116,9 @@ fn what_segments_hold_beyond_the_checkpoint_is_kept_when_the_wal_is_gone() {
         let in_segments = rig.segment_files().into_iter().flat_map(|(name, size)| {
             let mut bytes = vec![0; size as usize];
             disk.open_existing(&name).unwrap().read_at(0, &mut bytes).unwrap();
-            lost::records_in(&name, &bytes)
+            lost::records_in(&name, &bytes).batches
         });
-        let in_segments = Vec::from_iter(in_segments.map(|(_, batch)| batch.header().base_offset()));
+        let in_segments = Vec::from_iter(in_segments.map(|it| it.batch.header().base_offset()));
         ["journal-0", "journal-1"].into_iter().for_each(|name| disk.remove(name).unwrap());
         let mut after = Rig::on(disk);
         after.wait(5);
@@ -423,7 +423,7 @@ fn a_start_leaves_files_alone_whose_names_only_resemble_a_segments() {
 
 #[test]
 fn a_follower_that_has_missed_a_raise_marks_its_folder_with_the_first_transaction() {
-    let mut rig = Rig::new(keep_all());
+    let mut rig = Rig::at(shoal_base::Version::V9, keep_all());
     let is_marked = |rig: &Rig| rig.disk.list().unwrap().iter().any(|name| name.ends_with("format.10"));
     rig.fill(1);
     assert!(!is_marked(&rig));

@@ -7,7 +7,7 @@ use shoal_base::{Batch, BrokerId, Offset, Sequence};
 use shoal_disk::Disk;
 use shoal_storage::{Identity, Lane, ReceivedRange};
 
-use crate::rig::{P, Rig, keep_all};
+use crate::rig::{P, PREAMBLE, Rig, keep_all, stored};
 
 const BATCHES: usize = 90;
 /// The follower has these from its WAL.
@@ -59,7 +59,11 @@ fn assert_is_prefix(rig: &mut Rig, batches: &[Batch]) -> usize {
     assert!((end.saturating_sub(15)..end).all(|offset| rig.log().originals(sequence(offset)).count() == 1));
     rig.wait(5);
     let in_files: u64 = rig.segment_files().iter().map(|(_, size)| size).sum();
-    assert!(in_files <= (end.max(HELD) * (4 + batches[0].len())) as u64, "{:?}", rig.segment_files());
+    assert!(
+        in_files <= end.max(HELD) as u64 * stored(&batches[0]) + PREAMBLE * rig.segment_files().len() as u64,
+        "{:?}",
+        rig.segment_files()
+    );
     end
 }
 

@@ -30,7 +30,9 @@ fn segment_with(sim: &Sim, broker: BrokerId, byte: u64) -> String {
     files.find(|(name, size)| name.ends_with(".log") && *size > byte).unwrap().0
 }
 
+/// The first batch begins at `byte` 4, as it did before segments had a preamble and longer seals.
 pub fn flip(sim: &Sim, broker: BrokerId, byte: u64) {
+    let byte = byte + 38;
     sim.flip_bit(broker, Drive::Logs, &segment_with(sim, broker, byte), 8 * byte);
 }
 

@@ -229,10 +229,10 @@ fn an_idle_leader_that_is_cut_off_while_a_follower_restarts_is_replaced() {
 #[test]
 fn a_leader_that_never_reached_its_restarted_followers_makes_way_for_them() {
     apart(async |sim| {
-        // The election itself trusts logs that equal the winner's, unless they are empty.
-        let partition = sim.create_partition("t", &[A, B, C]).await;
-        let producer = sim.producer(&partition).await;
-        sim.settle().await;
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        // The election itself trusts logs that equal the winner's, so these differ in what they know to be committed.
+        committed_unbeknown(sim, &partition, &mut producer, &[B, C]).await;
+        sim.sleep(ms(100)).await;
         write_after_a_blackout_that_cuts_a_off(sim, &partition, producer).await;
     });
 }

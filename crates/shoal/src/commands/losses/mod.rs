@@ -20,7 +20,7 @@ pub enum Action {
     List,
     /// End the open alarms, so that the cluster can be called healthy again; no file is removed
     Acknowledge,
-    /// Print the records of `set-aside.*` and `*.lost` files from a broker's logs folder; this needs no cluster
+    /// Print the records of `set-aside.*`, `*.lost` and `*.damaged` files from a broker's logs folder; this needs no cluster
     Read {
         #[arg(required = true)]
         files: Vec<PathBuf>,
@@ -33,13 +33,18 @@ pub enum Action {
         /// Also print the records of transactions that were aborted, or whose end is not in these files
         #[arg(long)]
         uncommitted: bool,
+        // Gains the records behind damage that no seal vouches for. It is off because a record's value can look like such
+        // records. Give it when nothing else has them, and check what it prints. See journal/keyed-seals.md.
+        /// Also print the batches behind damage that may be only the value of another record
+        #[arg(long)]
+        unverified: bool,
     },
 }
 
 pub fn run(Family { action, format, connect }: Args) -> Result<()> {
-    if let Some(Action::Read { files, key_separator, log, uncommitted }) = action {
+    if let Some(Action::Read { files, key_separator, log, uncommitted, unverified }) = action {
         let format = RecordFormat { key_separator, format };
-        return read::run(&files, log.as_deref(), uncommitted, format);
+        return read::run(&files, log.as_deref(), read::Also { uncommitted, unverified }, format);
     }
     connect.run(async |client| {
         let status = super::status::best_informed(&client).await?;

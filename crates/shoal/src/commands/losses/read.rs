@@ -15,7 +15,14 @@ use shoal_storage::lost;
 use super::outcomes::{Origin, Outcomes};
 use crate::print::RecordFormat;
 
-pub fn run(files: &[PathBuf], log: Option<&str>, uncommitted: bool, format: RecordFormat) -> Result<()> {
+/// What to print beside the verified records that were committed.
+pub struct Also {
+    pub uncommitted: bool,
+    pub unverified: bool,
+}
+
+pub fn run(files: &[PathBuf], log: Option<&str>, also: Also, format: RecordFormat) -> Result<()> {
+    let Also { uncommitted, unverified } = also;
     let (mut outcomes, mut logs) = (Outcomes::default(), BTreeSet::new());
     for path in files {
         ensure!(
@@ -25,7 +32,7 @@ pub fn run(files: &[PathBuf], log: Option<&str>, uncommitted: bool, format: Reco
         );
     }
     // The second pass meets the same error, once it has printed what lies before it.
-    _ = visit_all(files, |origin, batch| {
+    _ = visit_all(files, unverified, |origin, batch| {
         logs.insert(origin.log);
         outcomes.note(origin, batch);
         Ok(())
@@ -36,7 +43,7 @@ pub fn run(files: &[PathBuf], log: Option<&str>, uncommitted: bool, format: Reco
     }
     let (mut outcomes, mut out) = (outcomes.of_each_batch(), BufWriter::new(io::stdout()));
     let (mut aborted, mut undecided) = (0, 0);
-    visit_all(files, |origin, batch| {
+    let passed = visit_all(files, unverified, |origin, batch| {
         let header = batch.header();
         if header.is_control() {
             return Ok(());
@@ -67,24 +74,60 @@ pub fn run(files: &[PathBuf], log: Option<&str>, uncommitted: bool, format: Reco
             );
         }
     }
+    passed.damaged.iter().for_each(|path| eprintln!("Passed over damage in {}.", path.display()));
+    ensure!(
+        passed.unverified == 0,
+        "left out {} behind damage, which may be only part of another record's value; --unverified prints all",
+        count(passed.unverified, "record")
+    );
     Ok(())
+}
+
+/// What a visit has passed over.
+#[derive(Default)]
+struct Passed<'a> {
+    damaged: Vec<&'a Path>,
+    /// In records.
+    unverified: usize,
 }
 
 fn name_of(log: Option<PartitionId>) -> String {
     log.map_or("unknown".to_owned(), |id| id.to_string())
 }
 
-fn visit_all<'a>(files: &'a [PathBuf], mut look: impl FnMut(Origin<'a>, &Batch) -> Result<()>) -> Result<()> {
-    files.iter().try_for_each(|it| visit(it, &mut look).with_context(|| format!("in {}", it.display())))
+fn visit_all<'a>(
+    files: &'a [PathBuf],
+    takes_unverified: bool,
+    mut look: impl FnMut(Origin<'a>, &Batch) -> Result<()>,
+) -> Result<Passed<'a>> {
+    let mut passed = Passed::default();
+    for path in files {
+        visit(path, takes_unverified, &mut passed, &mut look)
+            .with_context(|| format!("in {}", path.display()))?;
+    }
+    Ok(passed)
 }
 
 /// Of a file that was set aside it holds one batch in memory at a time, since that may be as large as a partition.
-fn visit<'a>(path: &'a Path, look: &mut impl FnMut(Origin<'a>, &Batch) -> Result<()>) -> Result<()> {
+fn visit<'a>(
+    path: &'a Path,
+    takes_unverified: bool,
+    passed: &mut Passed<'a>,
+    look: &mut impl FnMut(Origin<'a>, &Batch) -> Result<()>,
+) -> Result<()> {
     let name = path.file_name().and_then(|name| name.to_str()).unwrap_or_default();
     let mut origin = Origin { log: None, partition: partition_in(name), is_next_in_log: false };
-    if name.ends_with(lost::ENDING) {
-        let found = lost::records_in(name, &std::fs::read(path)?);
-        return found.iter().try_for_each(|(log, batch)| look(Origin { log: *log, ..origin }, batch));
+    if name.ends_with(lost::ENDING) || name.ends_with(lost::ENDING_OF_DAMAGED) {
+        let salvage = lost::records_in(name, &std::fs::read(path)?);
+        passed.damaged.extend(salvage.has_damage.then_some(path));
+        for lost::Found { log, batch, is_verified } in salvage.batches {
+            if is_verified || takes_unverified {
+                look(Origin { log, ..origin }, &batch)?;
+            } else if !batch.header().is_control() {
+                passed.unverified += batch.header().record_count() as usize;
+            }
+        }
+        return Ok(());
     }
     let mut file = BufReader::new(File::open(path)?);
     while !file.fill_buf()?.is_empty() {
