@@ -1,20 +1,31 @@
 //! Clients' connections. Requests finish in any order, and their replies leave in the order asked.
+//!
+//! A `Connection` owns what is known because of it, and that ends with it. A part that also indexes connections by something
+//! else, as fetch sessions do by partition, hears of the end in `Api::forget_ended`.
+
+mod closing;
+mod delayed;
+mod profile;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Frame, Moment, ProducerOwner, earliest, prefetch_value};
+use shoal_base::{BrokerId, Frame, Moment, ProducerOwner, prefetch_value};
 use shoal_groups::Tick;
-use shoal_kafka_codec::messages::ApiKey;
+use shoal_kafka_codec::messages::{ApiKey, ApiVersionsRequest};
 use shoal_kafka_codec::{Encodable, Header, Writer};
 use shoal_metadata::{Issued, QuotaKey};
 pub use shoal_partitions::ConnectionId;
 
-use crate::admin::unconfirmed;
-use crate::alarms::Alarms;
-use crate::data::{Gaps, GivenUp};
+use self::closing::Closed;
+pub(crate) use self::closing::Reason;
+use self::delayed::Timers;
+pub(crate) use self::delayed::{Awaited, Delayed, Timer};
+pub(crate) use self::profile::ClientProfile;
+use crate::admin::{ReadIndexWait, unconfirmed};
+use crate::data::{Gaps, GivenUp, SplitSender};
 use crate::failure::Failure;
 use crate::fence::{Fence, Point, Probe};
 use crate::lists::Listed;
@@ -57,7 +68,7 @@ pub(crate) struct Responder {
     pub listener: Option<&'static str>,
     /// The request's [`Request::memory`].
     pub memory: usize,
-    /// Present if the image has every decision from before the request was read. See [`crate::admin::Gate`].
+    /// Present if the image has every decision from before the request was read. See [`ReadIndexWait`].
     pub read_index: Option<Issued>,
     /// If it has a read index, [the index](shoal_metadata::FencingToken::present_at) after which its client was still there.
     pub present_at: u64,
@@ -72,34 +83,23 @@ impl Responder {
     }
 }
 
-/// Its software's name, and its client id unless that is set.
-const SARAMA: &str = "sarama";
-
 /// All that is known of a client because of its connection.
 struct Connection {
     origin: Origin,
     /// `None` while it is a stranger.
     rights: Option<Rights>,
-    is_misrouted: bool,
+    profile: ClientProfile,
     /// It has asked for more than any new connection does.
     has_shown_purpose: bool,
-    has_asked_for_versions: bool,
-    has_named_software: bool,
-    can_rebootstrap: bool,
-    /// It began by asking for the versions, and named no software.
-    is_nameless: bool,
-    is_of_sarama: bool,
-    /// By their checksum, when it was first told to send a transaction's offsets again, since the last event that put those in doubt.
-    told_to_repeat: VecDeque<(u32, Point)>,
-    answers_in_doubt: u8,
+    /// It has been dismissed, and ends once its writes have gone in.
+    is_draining: bool,
+    delayed: Option<Box<Delayed>>,
     logged_in_as: Option<String>,
     /// `None` while the cluster has no quotas.
     limits: Option<Box<Limits>>,
     gaps: Gaps,
     given_up: GivenUp,
-    is_of_java: bool,
-    /// For each [`Listed`], a bit for each shard that its next list must cover.
-    owed_shards: [u64; 2],
+    notes: Box<Notes>,
     fence: Box<Fence>,
     /// Of the next answer, as a probe.
     has_sent_first_byte: bool,
@@ -107,6 +107,24 @@ struct Connection {
     answered: u64,
     /// The replies that wait for an earlier one, each in its place behind the oldest unanswered request.
     early: VecDeque<Option<Frame>>,
+}
+
+/// What other requests than ordinary writes leave for their connection's later ones.
+#[derive(Default)]
+pub(crate) struct Notes {
+    pub read_index_wait: ReadIndexWait,
+    pub split_sender: SplitSender,
+    /// Since when every response to a fetch has lacked some partition's end.
+    pub endless_since: Option<Moment>,
+    /// The group coordinator of which it was last told, if it must hear when that is fenced.
+    pub referred_to: Option<BrokerId>,
+    /// How many requests it had made by then.
+    pub stranded_after: u64,
+    /// By their checksum, when it was first told to send a transaction's offsets again, since the last event that put those in doubt.
+    told_to_repeat: VecDeque<(u32, Point)>,
+    answers_in_doubt: u8,
+    /// For each [`Listed`], a bit for each shard that its next list must cover.
+    owed_shards: [u64; 2],
 }
 
 impl Connection {
@@ -123,12 +141,14 @@ impl Connection {
 #[derive(Default)]
 pub(crate) struct Connections {
     open: FxHashMap<ConnectionId, Box<Connection>>,
-    /// When to hang up on each connection that was meant for another broker, soonest first.
-    misrouted: VecDeque<(Moment, ConnectionId)>,
+    timers: Timers,
+    /// What the delayed requests are charged.
+    delayed_bytes: usize,
+    /// See [`Self::next_ended`].
+    ended: Vec<ConnectionId>,
+    pub closed: Closed,
     /// Whether a connection has opened or closed since their addresses were last asked for.
     has_changed: bool,
-    /// When the probes end that have been acknowledged.
-    acknowledged: Alarms,
     outputs: Vec<Output>,
     /// Sent in answer to fetches, and not yet metered.
     pub fetched_bytes: u64,
@@ -144,21 +164,15 @@ impl Connections {
         let connection = Connection {
             origin,
             rights,
-            is_misrouted: false,
+            profile: ClientProfile::default(),
             has_shown_purpose: false,
-            has_asked_for_versions: false,
-            has_named_software: false,
-            can_rebootstrap: false,
-            is_nameless: false,
-            is_of_sarama: false,
-            told_to_repeat: VecDeque::new(),
-            answers_in_doubt: 0,
+            is_draining: false,
+            delayed: None,
             logged_in_as: None,
             limits: None,
             gaps: Gaps::default(),
             given_up: GivenUp::default(),
-            is_of_java: false,
-            owed_shards: [0; 2],
+            notes: Box::default(),
             fence: Box::new(Fence::new(now)),
             has_sent_first_byte: false,
             asked: 0,
@@ -181,11 +195,6 @@ impl Connections {
             .then(|| self.open.values().map(|it| it.origin.address).collect())
     }
 
-    pub fn forget(&mut self, id: ConnectionId) {
-        self.has_changed |= self.open.remove(&id).is_some();
-        self.throttles.release(id);
-    }
-
     /// `None` if we have closed the connection since the request was read, or do so now.
     pub fn admit(
         &mut self,
@@ -199,21 +208,13 @@ impl Connections {
             Some(rights) => rights.clone(),
             None if is_for_strangers(header.key) => Rights::UNBOUND,
             None => {
-                self.hang_up(id, "it has not logged in");
+                self.close(id, Reason::NotLoggedIn);
                 return None;
             }
         };
         connection.look_up_quotas(&self.throttles, &request.client_id);
         connection.has_shown_purpose |= !is_for_strangers(header.key) && header.key != ApiKey::Metadata;
-        connection.has_asked_for_versions |= header.key == ApiKey::ApiVersions;
-        connection.has_named_software |= header.key == ApiKey::ApiVersions && header.version >= 3;
-        connection.can_rebootstrap |= header.key == ApiKey::Metadata && header.version >= 13;
-        if connection.asked == 0 {
-            connection.is_nameless = header.key == ApiKey::ApiVersions
-                && !connection.has_named_software
-                && *request.client_id != *b"shoal";
-            connection.is_of_sarama = *request.client_id == *SARAMA.as_bytes();
-        }
+        connection.profile.note_request(request, connection.asked == 0);
         let turn = connection.asked;
         connection.asked += 1;
         let present_at = read_index.map_or(0, |_| connection.fence.present_at());
@@ -232,17 +233,37 @@ impl Connections {
 
     /// Counts the answers in a row that may have sent its client the wrong way, with the one that is to follow.
     pub fn count_answers_in_doubt(&mut self, id: ConnectionId, is_in_doubt: bool) -> u8 {
-        let Some(connection) = self.open.get_mut(&id) else { return 0 };
-        connection.answers_in_doubt =
-            if is_in_doubt { connection.answers_in_doubt.saturating_add(1) } else { 0 };
-        connection.answers_in_doubt
+        let Some(Notes { answers_in_doubt: count, .. }) = self.notes(id) else { return 0 };
+        *count = if is_in_doubt { count.saturating_add(1) } else { 0 };
+        *count
+    }
+
+    pub fn notes(&mut self, id: ConnectionId) -> Option<&mut Notes> {
+        self.open.get_mut(&id).map(|connection| &mut *connection.notes)
+    }
+
+    pub fn all_notes(&mut self) -> impl Iterator<Item = (ConnectionId, &mut Notes)> {
+        self.open.iter_mut().map(|(&id, connection)| (id, &mut *connection.notes))
+    }
+
+    /// Nothing is known of one that has ended.
+    pub fn profile(&self, id: ConnectionId) -> ClientProfile {
+        self.open.get(&id).map(|connection| connection.profile).unwrap_or_default()
+    }
+
+    pub fn note_greeting(&mut self, id: ConnectionId, greeting: &ApiVersionsRequest) {
+        self.open.get_mut(&id).into_iter().for_each(|connection| connection.profile.note_greeting(greeting));
+    }
+
+    pub fn is_open(&self, id: ConnectionId) -> bool {
+        self.open.contains_key(&id)
     }
 
     pub fn fence(&mut self, id: ConnectionId) -> Option<&mut Fence> {
         self.open.get_mut(&id).map(|connection| &mut *connection.fence)
     }
 
-    /// Finds out whether the client still waits for its only open request. If so, [`Self::next_present`] will tell.
+    /// Finds out whether the client still waits for its only open request. If so, [`Timer::Probe`] will tell.
     pub fn probe(&mut self, id: ConnectionId, probe: Probe) {
         let Some(connection) = self.open.get_mut(&id).filter(|it| it.awaits_answer()) else { return };
         connection.fence.add_probe(probe);
@@ -252,25 +273,19 @@ impl Connections {
 
     pub fn handle_acknowledged(&mut self, id: ConnectionId) {
         if let Some(probe) = self.fence(id).and_then(|fence| fence.probe) {
-            self.acknowledged.set(probe.ends_after, id);
+            self.set_timer(id, Timer::Probe, probe.ends_after);
         }
     }
 
-    /// A connection whose probe has succeeded, and after which point its client was there.
-    pub fn next_present(&mut self, now: Moment) -> Option<(ConnectionId, Point)> {
-        loop {
-            let id = self.acknowledged.take_due(now)?;
-            let waiting = self.open.get_mut(&id).filter(|it| it.awaits_answer());
-            if let Some(present) = waiting.and_then(|connection| connection.fence.note_present()) {
-                return Some((id, present));
-            }
-        }
+    /// The probe has succeeded. Gives the point after which the client was there, if that still waits.
+    pub fn end_probe(&mut self, id: ConnectionId) -> Option<Point> {
+        self.open.get_mut(&id).filter(|it| it.awaits_answer())?.fence.note_present()
     }
 
     /// For a request that is answered before its probe has ended.
     pub fn cancel_probe(&mut self, id: ConnectionId) {
-        if let Some(probe) = self.fence(id).and_then(|fence| fence.probe.take()) {
-            self.acknowledged.cancel(probe.ends_after, id);
+        if self.fence(id).and_then(|fence| fence.probe.take()).is_some() {
+            self.timers.cancel(id, Timer::Probe);
         }
     }
 
@@ -286,46 +301,16 @@ impl Connections {
         self.open.get(&id).is_some_and(|connection| connection.has_shown_purpose)
     }
 
-    pub fn has_asked_for_versions(&self, id: ConnectionId) -> bool {
-        self.open.get(&id).is_some_and(|connection| connection.has_asked_for_versions)
-    }
-
-    pub fn has_named_software(&self, id: ConnectionId) -> bool {
-        self.open.get(&id).is_some_and(|connection| connection.has_named_software)
-    }
-
-    /// KIP-1102, which librdkafka has since 2.10.
-    pub fn can_rebootstrap(&self, id: ConnectionId) -> bool {
-        self.open.get(&id).is_some_and(|connection| connection.can_rebootstrap)
-    }
-
     /// How many it has made, if all are answered.
     pub fn requests_if_idle(&self, id: ConnectionId) -> Option<u64> {
         self.open.get(&id).filter(|it| !it.awaits_answer()).map(|it| it.asked)
     }
 
-    pub fn note_software(&mut self, id: ConnectionId, name: &str) {
-        if let Some(connection) = self.open.get_mut(&id).filter(|_| !name.is_empty()) {
-            (connection.is_nameless, connection.is_of_sarama) = (false, name == SARAMA);
-            connection.is_of_java = name == "apache-kafka-java";
-            connection.gaps.is_of_java = connection.is_of_java;
-        }
-    }
-
-    pub fn is_of_sarama(&self, id: ConnectionId) -> bool {
-        self.open.get(&id).is_some_and(|connection| connection.is_of_sarama)
-    }
-
-    /// Sarama and kafka-go take some lists and descriptions that have an error for empty ones. The second names no software.
-    pub fn may_overlook_errors(&self, id: ConnectionId) -> bool {
-        self.open.get(&id).is_some_and(|connection| connection.is_nameless || connection.is_of_sarama)
-    }
-
-    /// Refuses in a way that such a client reports. Sarama 1.45 would never open a closed connection again, so it gets
-    /// an answer that is too short to decode.
-    pub fn refuse_unmistakably(&mut self, to: Responder, why: &str) {
-        if !self.is_of_sarama(to.connection) {
-            return self.close(to, why);
+    /// For a client that [may overlook errors](ClientProfile::may_overlook_errors). One that may never reconnect gets an
+    /// answer that is too short to decode.
+    pub fn refuse_unmistakably(&mut self, to: Responder) {
+        if !self.profile(to.connection).may_never_reconnect() {
+            return self.close(to.connection, Reason::ErrorOverlooked);
         }
         let mut writer = Writer::responding(to.header, 1);
         writer.bool(false);
@@ -334,7 +319,7 @@ impl Connections {
 
     /// Adds to the shards that the connection's next list must cover, and returns all of those.
     pub fn owe_shards(&mut self, id: ConnectionId, listed: Listed, shards: u64) -> u64 {
-        let Some(owed) = self.open.get_mut(&id).map(|it| &mut it.owed_shards[listed as usize]) else {
+        let Some(owed) = self.open.get_mut(&id).map(|it| &mut it.notes.owed_shards[listed as usize]) else {
             return shards;
         };
         *owed |= shards;
@@ -350,15 +335,15 @@ impl Connections {
         response: &impl Encodable,
     ) {
         if let Some(connection) = self.open.get_mut(&to.connection).filter(|_| code == 0) {
-            connection.owed_shards[listed as usize] = 0;
+            connection.notes.owed_shards[listed as usize] = 0;
         }
         self.respond_with_list(to, code, response);
     }
 
     /// `code` is the response's own.
     pub fn respond_with_list(&mut self, to: Responder, code: i16, response: &impl Encodable) {
-        match code != 0 && self.may_overlook_errors(to.connection) {
-            true => self.refuse_unmistakably(to, "its client would take a refusal for an empty list"),
+        match code != 0 && self.profile(to.connection).may_overlook_errors() {
+            true => self.refuse_unmistakably(to),
             false => self.respond(to, response),
         }
     }
@@ -366,7 +351,7 @@ impl Connections {
     /// When the connection was first told to repeat offsets after `changed`. That is `now` if it has not been yet.
     pub fn told_to_repeat(&mut self, id: ConnectionId, checksum: u32, changed: Tick, now: Point) -> Point {
         const KEPT: usize = 64;
-        let Some(told) = self.open.get_mut(&id).map(|it| &mut it.told_to_repeat) else { return now };
+        let Some(told) = self.open.get_mut(&id).map(|it| &mut it.notes.told_to_repeat) else { return now };
         told.retain(|(_, then)| changed <= then.tick);
         if let Some(&(_, then)) = told.iter().find(|it| it.0 == checksum) {
             return then;
@@ -402,17 +387,6 @@ impl Connections {
         self.open.get_mut(&id).map(|connection| &mut connection.gaps)
     }
 
-    /// Whether a batch must not overtake one that its client was told to send again. KafkaJS judges each batch by its
-    /// own answer, and a needless refusal can cost it records.
-    pub fn keeps_order_of_retries(&self, id: ConnectionId) -> bool {
-        self.open.get(&id).is_some_and(|it| it.has_named_software || !it.has_asked_for_versions)
-    }
-
-    /// That client takes a new epoch whenever it aborts with a write in doubt.
-    pub fn is_of_java(&self, id: ConnectionId) -> bool {
-        self.open.get(&id).is_some_and(|connection| connection.is_of_java)
-    }
-
     pub fn given_up(&mut self, id: ConnectionId) -> Option<&mut GivenUp> {
         self.open.get_mut(&id).map(|connection| &mut connection.given_up)
     }
@@ -442,7 +416,7 @@ impl Connections {
         let Some(place) = to.turn.checked_sub(connection.answered) else { return };
         if std::mem::take(&mut connection.has_sent_first_byte) {
             let Some(rest) = frame.after_first_byte() else {
-                return self.close(to, "its answer is too long to follow the probe");
+                return self.close(to.connection, Reason::Unanswerable);
             };
             frame = rest;
         }
@@ -457,12 +431,13 @@ impl Connections {
             self.outputs.push(Output::Reply(to.connection, frame));
         }
         if connection.rights.is_none() && connection.logged_in_as.is_some() {
-            self.hang_up(to.connection, "its user's password was changed or deleted");
+            self.close(to.connection, Reason::CredentialRevoked);
         }
     }
 
     /// Answers the only open request with nothing. Its own answer is dropped, whenever that comes.
     pub fn give_up(&mut self, id: ConnectionId) {
+        self.take_delayed(id);
         let Some(connection) = self.open.get_mut(&id) else { return };
         if connection.awaits_answer() {
             connection.early.pop_front();
@@ -481,66 +456,25 @@ impl Connections {
                     .extend((to.memory + frame.len() >= LARGE_ANSWER_BYTES).then_some(to.connection));
                 self.reply(to, frame);
             }
-            Err(why) => self.close(to, &why),
-        }
-    }
-
-    /// Answers by hanging up.
-    pub fn close(&mut self, to: Responder, why: &str) {
-        self.hang_up(to.connection, &format!("{why} ({:?})", to.header.key));
-    }
-
-    pub fn reset(&mut self, to: Responder, why: &str) {
-        if self.open.contains_key(&to.connection) {
-            self.outputs.push(Output::ResetOnClose(to.connection));
-        }
-        self.close(to, why);
-    }
-
-    /// For a write that wants no answer, and has failed.
-    pub fn dismiss(&mut self, to: Responder) {
-        self.outputs.extend(self.open.contains_key(&to.connection).then_some(Output::Dismiss(to.connection)));
-        self.reply(to, Frame::default());
-    }
-
-    pub fn respond_and_hang_up(&mut self, to: Responder, response: &impl Encodable) {
-        let id = to.connection;
-        self.respond(to, response);
-        self.hang_up(id, "its login failed");
-    }
-
-    pub fn hang_up(&mut self, id: ConnectionId, why: &str) {
-        if let Some(connection) = self.open.remove(&id) {
-            tracing::debug!(client = %connection.origin.address, "closing a connection: {why}");
-            self.has_changed = true;
-            self.throttles.release(id);
-            self.outputs.push(Output::Close(id));
+            Err(why) => {
+                tracing::debug!("cannot encode a response to {:?}: {why}", to.header.key);
+                self.close(to.connection, Reason::Unanswerable);
+            }
         }
     }
 
     /// With that end the requests that wait, such as a long fetch.
-    pub fn hang_up_on_leased_rights(&mut self) {
+    pub fn close_those_with_leased_rights(&mut self) {
         let leased = self.open.iter().filter(|(_, it)| it.rights.as_ref().is_some_and(Rights::are_leased));
         for id in BTreeSet::from_iter(leased.map(|(&id, _)| id)) {
-            self.hang_up(id, "its rights may have been taken back");
+            self.close(id, Reason::RightsUnconfirmed);
         }
     }
 
     pub fn note_misrouted(&mut self, now: Moment, id: ConnectionId) {
-        if self.open.get_mut(&id).is_some_and(|it| !std::mem::replace(&mut it.is_misrouted, true)) {
-            self.misrouted.push_back((now + MISROUTED_MAY_STAY, id));
+        if self.is_open(id) && !self.timers.is_set(id, Timer::Misrouted) {
+            self.set_timer(id, Timer::Misrouted, now + MISROUTED_MAY_STAY);
         }
-    }
-
-    pub fn poll(&mut self, now: Moment) {
-        while let Some(&(_, id)) = self.misrouted.front().filter(|(at, _)| *at <= now) {
-            self.misrouted.pop_front();
-            self.hang_up(id, "it meant another broker");
-        }
-    }
-
-    pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.misrouted.front().map(|&(at, _)| at), self.acknowledged.next()])
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Output> {

@@ -8,7 +8,7 @@ use shoal_partitions::{Prefetch, ReplicaHandle};
 
 use crate::Api;
 use crate::admin::ReadIndexNeed;
-use crate::connections::Responder;
+use crate::connections::{Reason, Responder};
 use crate::data::Produce;
 use crate::security::Guarded;
 use crate::transactions::Step;
@@ -24,13 +24,13 @@ pub(crate) trait Handler: Guarded + Send {
 
     /// In place of [`Self::handle`], for a step that counts only if its client sends it again.
     fn ask_to_repeat(self: Box<Self>, api: &mut Api, to: Responder) {
-        api.connections.close(to, "its producer may have given the request up");
+        api.connections.close(to.connection, Reason::LateRequest);
     }
 
     /// In place of [`Self::handle`], at a broker that has no metadata yet, or none by which to judge the caller's rights. What is meant for a
     /// partition's leader is refused. Any other broker can answer the rest, and only a closed connection makes clients ask one.
     fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        api.connections.close(call.to, "this broker has no current metadata");
+        api.connections.close(call.to.connection, Reason::StaleMetadata);
     }
 
     /// A hint that it will soon be handled, so that it can bring into the cache what that takes.
@@ -46,8 +46,8 @@ pub(crate) trait Handler: Guarded + Send {
         false
     }
 
-    /// Whether it is a write with the bytes that KafkaJS would send.
-    fn may_be_of_kafkajs(&self) -> bool {
+    /// Whether it is a write that [`ClientProfile::has_unsafe_signature`](crate::connections::ClientProfile::has_unsafe_signature).
+    fn has_unsafe_signature(&self) -> bool {
         false
     }
 

@@ -9,7 +9,7 @@ use shoal_metadata::Image;
 use slab::Slab;
 
 use crate::ConnectionId;
-use crate::connections::{Connections, Responder};
+use crate::connections::{Connections, Reason, Responder};
 use crate::failure::Failure;
 
 /// A few bytes can ask for all that a coordinator holds, or make it write a large record again. While the open
@@ -177,7 +177,7 @@ impl<A> Inquiries<A> {
             .values()
             .any(|answer| answer.as_ref().is_err_and(|failure| failure.code == LEFT_CONNECTION))
         {
-            return connections.close(to, "its producer has gone on over a newer connection");
+            return connections.close(to.connection, Reason::ProducerMoved);
         }
         // Nobody could be charged for an answer to a client that has gone.
         if connections.origin(to.connection).is_some() {

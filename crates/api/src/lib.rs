@@ -37,7 +37,6 @@ mod topic_meter;
 mod topics;
 mod transactions;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -47,14 +46,12 @@ use shoal_metadata::{Access, Admin, Delta, FencingToken, Image, QuorumStatus, Re
 use shoal_partitions::{self as partitions, Message, Notice, Owner, ReplicaHandle, Waiter};
 use shoal_status::{Load, Meter, Modes};
 
-use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed, RepeatedDeletions};
+use crate::admin::{ForwardedRequests, ReadIndexNeed, RepeatedDeletions};
 use crate::cluster::{MetadataCache, MissingTopics};
-use crate::connections::{Connections, Responder};
-use crate::data::{
-    Fetches, KafkajsWarnings, Lookups, Pace, ProduceQuota, Produces, Recompressing, SplitSends,
-};
+use crate::connections::{Awaited, Connections, Delayed, Reason, Responder, Timer};
+use crate::data::{Fetches, KafkajsWarnings, Pace, ProduceQuota, Produces, Recompressing, SplitSends};
 use crate::fence::{Point, Probe};
-use crate::groups::{Arrivals, Groups, PastEnds, Referrals, Unlogged};
+use crate::groups::{Arrivals, Groups, PastEnds, referrals};
 use crate::handler::{Call, Handler};
 use crate::lists::{Lists, PeerLists};
 use crate::security::{Lease, Logins, Rights};
@@ -136,15 +133,11 @@ pub struct Api {
     kafkajs_warnings: KafkajsWarnings,
     pace: Pace,
     fetches: Fetches,
-    lookups: Lookups,
     missing_topics: MissingTopics,
     recompressing: Recompressing,
     metadata: MetadataCache,
     /// Of the image.
     index: u64,
-    gate: Gate,
-    /// The requests that go to their handlers once their clients are shown to be there.
-    probed: BTreeMap<ConnectionId, (Box<dyn Handler>, Responder)>,
     forwarded_requests: ForwardedRequests,
     repeated_deletions: RepeatedDeletions,
     lists: Lists,
@@ -152,8 +145,6 @@ pub struct Api {
     groups: Groups,
     arrivals: Arrivals,
     past_ends: PastEnds,
-    referrals: Referrals,
-    unlogged: Unlogged,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -177,21 +168,16 @@ impl Api {
             kafkajs_warnings: KafkajsWarnings::default(),
             pace: Pace::default(),
             fetches: Fetches::new(seed),
-            lookups: Lookups::default(),
             missing_topics: MissingTopics::default(),
             recompressing: Recompressing::default(),
             metadata: MetadataCache::default(),
             index: 0,
-            gate: Gate::default(),
-            probed: BTreeMap::new(),
             repeated_deletions: RepeatedDeletions::default(),
             lists: Lists::default(),
             peer_lists: PeerLists::new(seed),
             groups: Groups::new(seed),
             arrivals: Arrivals::default(),
             past_ends: PastEnds::new(seed),
-            referrals: Referrals::default(),
-            unlogged: Unlogged::default(),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }
@@ -210,34 +196,35 @@ impl Api {
 
     pub fn handle_gone(&mut self, now: Now, connection: ConnectionId, replicas: &mut ReplicaHandle) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
-        self.connections.forget(connection);
-        self.split_sends.forget(connection);
-        self.arrivals.forget(connection);
-        self.past_ends.forget(connection);
-        self.unlogged.forget(connection);
-        self.transactions.hang_ups.forget(connection);
-        self.referrals.forget(connection);
-        self.probed.remove(&connection);
-        self.groups.coordinator.handle_given_up(connection.0);
-        self.logins.forget(connection);
-        self.fetches.handle_gone(connection);
-        self.lookups.forget(connection);
-        replicas.send(now, Message::Closed(connection));
-        self.gate.forget(connection);
+        self.connections.close(connection, Reason::Gone);
+        self.forget_ended(now, replicas);
     }
 
     /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
     pub fn handle_given_up(&mut self, now: Now, connection: ConnectionId, replicas: &mut ReplicaHandle) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.give_up(connection);
+        self.drop_request(connection);
+        replicas.send(now, Message::CancelLookup(connection));
+    }
+
+    /// From the parts that hold a request elsewhere than in its connection.
+    fn drop_request(&mut self, connection: ConnectionId) {
         self.arrivals.forget(connection);
         self.past_ends.forget(connection);
-        self.unlogged.forget(connection);
-        self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
-        self.lookups.forget(connection);
-        replicas.send(now, Message::CancelLookup(connection));
+    }
+
+    /// For every connection, whoever has closed it.
+    fn forget_ended(&mut self, now: Now, replicas: &mut ReplicaHandle) {
+        while let Some(connection) = self.connections.next_ended() {
+            self.drop_request(connection);
+            self.fetches.handle_gone(connection);
+            self.logins.forget(connection);
+            self.transactions.hang_ups.forget(connection);
+            replicas.send(now, Message::Closed(connection));
+        }
     }
 
     /// Answers [`Output::Probe`].
@@ -254,11 +241,11 @@ impl Api {
         request: Request,
         replicas: &mut ReplicaHandle,
     ) {
-        let read_index = self.gate.leave(connection, replicas);
+        let notes = request.awaits_read_index().then(|| self.connections.notes(connection)).flatten();
+        let read_index = notes.and_then(|it| it.read_index_wait.leave(replicas));
         let Some(to) = self.connections.admit(connection, &request, read_index) else { return };
-        if request.handler.may_be_of_kafkajs()
-            && !self.connections.has_named_software(connection)
-            && !self.connections.is_of_sarama(connection)
+        if request.handler.has_unsafe_signature()
+            && self.connections.profile(connection).may_rewind_sequences()
         {
             self.kafkajs_warnings.warn_of(&request.client_id);
         }
@@ -272,9 +259,7 @@ impl Api {
             self.groups.sender = fence.sender(connection);
         }
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
-            return self
-                .connections
-                .close(to, "its user has no rights, and its request is too large to refuse part by part");
+            return self.connections.close(to.connection, Reason::RequestTooLarge);
         }
         // An operator can always log in and ask what this broker is waiting for. Some clients give up for good on a broken login.
         let needs_metadata = match to.header.key {
@@ -289,16 +274,15 @@ impl Api {
         }
         if (request.requires_read_index() || request.deletes_offsets()) && self.logins.policy.audit.is_full()
         {
-            return self.connections.close(to, "too much of the audit log waits to be written");
+            return self.connections.close(to.connection, Reason::AuditLogFull);
         }
         if request.read_index_need == ReadIndexNeed::Description && read_index.is_none() {
-            let why = "the controller has not confirmed this broker's metadata";
             // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
             if self.quorum.controller.is_some() {
-                return self.connections.close(to, why);
+                return self.connections.close(connection, Reason::StaleMetadata);
             }
-            if self.connections.may_overlook_errors(connection) {
-                return self.connections.refuse_unmistakably(to, why);
+            if self.connections.profile(connection).may_overlook_errors() {
+                return self.connections.refuse_unmistakably(to);
             }
         }
         match probe {
@@ -314,14 +298,44 @@ impl Api {
 
     fn run_after(&mut self, probe: Probe, handler: Box<dyn Handler>, to: Responder) {
         self.connections.probe(to.connection, probe);
-        self.probed.insert(to.connection, (handler, to));
+        self.connections.delay(to, Awaited::Probe(handler), None);
+    }
+
+    fn handle_timer(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        timer: Timer,
+        replicas: &mut ReplicaHandle,
+    ) {
+        match timer {
+            Timer::Probe => {
+                if let Some(present) = self.connections.end_probe(connection) {
+                    self.resume(now, connection, present, replicas);
+                }
+            }
+            Timer::Delayed => {
+                let Delayed { to, awaited } =
+                    self.connections.take_delayed(connection).expect("its timer ends with it");
+                match awaited {
+                    Awaited::Time(frame) => self.connections.reply(to, frame),
+                    Awaited::AuditLine(unlogged) => {
+                        self.review_unlogged(Call { now, replicas, to }, unlogged)
+                    }
+                    Awaited::Probe(_) | Awaited::Lookup(_) => unreachable!("these wait without this timer"),
+                }
+            }
+            Timer::Misrouted => self.connections.close(connection, Reason::Misrouted),
+            Timer::Stranded => referrals::close_if_silent(connection, &mut self.connections),
+        }
     }
 
     /// The connection's request, which has waited for a probe, goes on.
     fn resume(&mut self, now: Now, connection: ConnectionId, present: Point, replicas: &mut ReplicaHandle) {
         self.forwarded_requests.handle_present(connection, present.index);
         self.groups.coordinator.handle_present(now, replicas, connection.0, present.tick);
-        if let Some((handler, mut to)) = self.probed.remove(&connection)
+        let delayed = self.connections.take_delayed_if(connection, |it| matches!(it, Awaited::Probe(_)));
+        if let Some(Delayed { mut to, awaited: Awaited::Probe(handler) }) = delayed
             && let Some(fence) = self.connections.fence(connection)
         {
             self.groups.sender = fence.sender(connection);
@@ -344,7 +358,7 @@ impl Api {
                 Passage::Free => handler.handle(self, Call { now, replicas, to }),
                 Passage::After(probe) => self.run_after(probe, handler, to),
                 Passage::Repeated => handler.ask_to_repeat(self, to),
-                Passage::Closed => self.connections.close(to, "its producer may have left it"),
+                Passage::Closed => self.connections.close(to.connection, Reason::LateRequest),
             },
         }
         self.take_replies(now, replicas);
@@ -367,13 +381,9 @@ impl Api {
         } else if self.registered && request.awaits_read_index() {
             let arrived = self.point(now);
             self.connections.fence(connection).into_iter().for_each(|fence| fence.note_arrival(arrived));
-            self.gate.delay(
-                now,
-                connection,
-                request.read_index_need,
-                self.quorum.controller.is_some(),
-                replicas,
-            )
+            let (need, has_controller) = (request.read_index_need, self.quorum.controller.is_some());
+            let notes = self.connections.notes(connection);
+            notes.map_or(Duration::ZERO, |it| it.read_index_wait.delay(now, need, has_controller, replicas))
         } else {
             Duration::ZERO
         }
@@ -399,25 +409,24 @@ impl Api {
         self.logins.handle_checked(now, checked);
     }
 
-    /// To be called once `replicas` has the new image.
-    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut ReplicaHandle) {
-        self.logins
-            .handle_image(replicas.image(), &mut self.connections, |it| self.forwarded_requests.has(it));
+    /// To be called once the partitions have the new image.
+    pub fn handle_image(&mut self, now: Now, image: &Image, delta: &Delta) {
+        self.logins.handle_image(image, &mut self.connections, |it| self.forwarded_requests.has(it));
         self.propose_decoy_key();
-        self.connections.throttles.handle_quotas(replicas.image().quotas());
-        (self.registered, self.index) = (true, replicas.image().index);
+        self.connections.throttles.handle_quotas(image.quotas());
+        (self.registered, self.index) = (true, image.index);
         self.metadata.invalidate(delta);
-        self.split_sends.handle_image(now.at, replicas.image(), delta);
-        self.referrals.handle_image(now.at, replicas.image(), delta, &self.connections);
-        self.arrivals.handle_image(replicas.image());
-        self.recompressing.handle_image(replicas.image(), delta);
-        self.fetches.handle_image(now, replicas.image(), delta);
-        self.forwarded_requests.handle_image(replicas.image());
-        self.repeated_deletions.handle_image(now.at, replicas.image(), delta);
-        self.lists.handle_image(now.at, self.me, replicas.image());
-        self.groups.coordinator.handle_image(replicas.image(), delta);
-        self.transactions.coordinator.handle_image(replicas.image());
-        self.transactions.hang_ups.handle_image(replicas.image(), delta);
+        self.split_sends.handle_image(now.at, image, delta);
+        referrals::handle_image(now.at, image, delta, &mut self.connections);
+        self.arrivals.handle_image(image);
+        self.recompressing.handle_image(image, delta);
+        self.fetches.handle_image(now, image, delta);
+        self.forwarded_requests.handle_image(image);
+        self.repeated_deletions.handle_image(now.at, image, delta);
+        self.lists.handle_image(now.at, self.me, image);
+        self.groups.coordinator.handle_image(image, delta);
+        self.transactions.coordinator.handle_image(image);
+        self.transactions.hang_ups.handle_image(image, delta);
     }
 
     pub fn handle_quorum(&mut self, status: QuorumStatus) {
@@ -436,6 +445,7 @@ impl Api {
         Load {
             traffic: self.meter.total(now.unix_ms).clone(),
             connections: self.connections.len(),
+            closed_connections: self.connections.closed.by_reason(),
             rights_lapse_at: self.lease.end(),
             refused_after_eviction: self.produces.refused_after_eviction,
             cannot_read_groups: self.groups.coordinator.has_unreadable_log(),
@@ -462,20 +472,19 @@ impl Api {
             tracing::warn!(
                 "no controller has confirmed users and ACLs for too long, so their clients are turned away until one does"
             );
-            self.connections.hang_up_on_leased_rights();
+            self.connections.close_those_with_leased_rights();
         }
         self.groups.inquiries.begin_poll();
         self.transactions.inquiries.begin_poll();
         self.connections.large_answers.clear();
         self.take_notices(now, replicas);
-        while let Some((connection, present)) = self.connections.next_present(now.at) {
-            self.resume(now, connection, present, replicas);
+        while let Some((connection, timer)) = self.connections.next_due(now.at) {
+            self.handle_timer(now, connection, timer, replicas);
         }
         replicas.poll_writes(now);
         self.take_replies(now, replicas);
         self.poll_arrivals(now, replicas);
         self.poll_past_ends(now, replicas);
-        self.poll_unlogged(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -495,24 +504,8 @@ impl Api {
         self.forwarded_requests.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.repeated_deletions.poll(now.at, self.quorum.controller);
-        self.split_sends.poll(now.at, &mut self.connections);
-        self.referrals.poll(now.at, &mut self.connections);
-        self.connections.poll(now.at);
-        for output in self.connections.drain() {
-            if let Output::Close(connection) = output {
-                self.logins.forget(connection);
-                self.fetches.handle_gone(connection);
-                self.lookups.forget(connection);
-                replicas.send(now, Message::Closed(connection));
-                self.gate.forget(connection);
-                self.split_sends.forget(connection);
-                self.transactions.hang_ups.forget(connection);
-                self.referrals.forget(connection);
-                self.probed.remove(&connection);
-                self.groups.coordinator.handle_given_up(connection.0);
-            }
-            outputs.push(output);
-        }
+        self.forget_ended(now, replicas);
+        outputs.extend(self.connections.drain());
     }
 
     /// Those for which the last poll built a large answer, and whose users should pay for its time.
@@ -524,7 +517,6 @@ impl Api {
         earliest([
             self.connections.deadline(),
             self.fetches.deadline(),
-            self.split_sends.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.lease.deadline(),
@@ -532,8 +524,6 @@ impl Api {
             self.groups.deadline(),
             self.arrivals.deadline(),
             self.past_ends.deadline(),
-            self.referrals.deadline(),
-            self.unlogged.deadline(),
             self.transactions.deadline(),
             self.offset_permits.deadline(),
         ])
@@ -616,10 +606,10 @@ impl Api {
                 }
                 partitions::Reply::Gap(waiter, gap) => self.handle_gap(now, waiter, gap, replicas),
                 partitions::Reply::OwesTooMuch(connection) => {
-                    self.connections.hang_up(connection, "too many of its batches have been refused")
+                    self.connections.close(connection, Reason::TooManyRefusals)
                 }
                 partitions::Reply::LookedUp(connection, answers) => {
-                    self.lookups.handle_answers(connection, answers, &mut self.connections)
+                    self.handle_looked_up(connection, answers)
                 }
             }
         }

@@ -112,6 +112,10 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     page.gauge("shoal_floating_ip_failing", "Whether it has lately failed to add or remove one.", flag(sample.floating.is_failing));
     page.counter("shoal_floating_ip_failures_total", "Failures to add or remove one.", sample.floating.failures);
     page.gauge("shoal_client_connections", "Open connections from clients.", sample.load.connections);
+    page.family("shoal_client_connections_closed_total", "counter", "By `reason`. `gone`: by the client, for a malformed request, or to make room.");
+    for (reason, count) in &sample.load.closed_connections {
+        page.value(format!("shoal_client_connections_closed_total{{reason=\"{reason}\"}}"), count);
+    }
     page.gauge("shoal_unerased_seconds", "The age of the oldest deletion whose records its files may still hold, or 0.", sample.load.unerased_seconds);
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
     page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);

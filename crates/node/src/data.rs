@@ -205,7 +205,7 @@ impl DataPlane {
             DataInput::ObjectStore(done) => replicas.handle_object_store(now, done),
             DataInput::Control(ToData::Image(image, delta)) => {
                 replicas.handle_image(now, *image, &delta);
-                api.handle_image(now, &delta, replicas.handle());
+                api.handle_image(now, replicas.image(), &delta);
                 self.outputs.extend(replicas.last_frames().map(FromData::Ask).map(DataOutput::Control));
                 if !std::mem::replace(&mut self.serving, true) {
                     self.outputs.push(DataOutput::Serve);

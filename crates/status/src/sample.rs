@@ -51,6 +51,8 @@ pub struct Load {
     /// Since the broker started.
     pub traffic: Traffic,
     pub connections: usize,
+    /// Since the broker started, by reason.
+    pub closed_connections: Vec<(&'static str, u64)>,
     /// Unless a controller confirms its users and ACLs before.
     pub rights_lapse_at: Option<Moment>,
     /// Since the oldest deletion whose records some file may still hold.

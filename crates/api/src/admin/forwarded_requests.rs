@@ -15,7 +15,7 @@ use shoal_metadata::{
 
 use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
-use crate::connections::{Connections, Responder};
+use crate::connections::{Connections, Reason, Responder};
 use crate::failure::Failure;
 use crate::fence::Probe;
 use crate::security::{AuditProgress, Rights, audit};
@@ -398,7 +398,7 @@ impl ForwardedRequests {
             connections.cancel_probe(connection);
             (forwarded_request.finish)(image, outcomes, connections);
             if !forwarded_request.fenced.is_empty() {
-                connections.hang_up(connection, "the requests behind a fenced one may be as old");
+                connections.close(connection, Reason::LateRequest);
             }
         }
     }

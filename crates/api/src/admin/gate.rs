@@ -6,12 +6,9 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use shoal_base::Moment;
 use shoal_metadata::Issued;
 use shoal_partitions::{Arrival, ReplicaHandle};
-
-use crate::ConnectionId;
 
 /// Long enough for an election.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -30,18 +27,15 @@ pub(crate) enum ReadIndexNeed {
     Required,
 }
 
+/// Of a connection's next request.
 #[derive(Default)]
-pub(crate) struct Gate {
-    /// Of each connection's next request.
-    waiting: FxHashMap<ConnectionId, (Arrival, Moment)>,
-}
+pub(crate) struct ReadIndexWait(Option<(Arrival, Moment)>);
 
-impl Gate {
+impl ReadIndexWait {
     /// Zero once the request has its read index, or has waited long enough.
     pub fn delay(
         &mut self,
         now: Moment,
-        connection: ConnectionId,
         need: ReadIndexNeed,
         has_controller: bool,
         replicas: &mut ReplicaHandle,
@@ -52,8 +46,7 @@ impl Gate {
             ReadIndexNeed::Preferred if has_controller => SHORT_PATIENCE,
             _ => return Duration::ZERO,
         };
-        let (arrival, since) =
-            *self.waiting.entry(connection).or_insert_with(|| (replicas.note_arrival(), now));
+        let (arrival, since) = *self.0.get_or_insert_with(|| (replicas.note_arrival(), now));
         if replicas.read_index_for(arrival).is_some() || now - since >= patience {
             return Duration::ZERO;
         }
@@ -61,13 +54,9 @@ impl Gate {
         ((now - since) / 4).clamp(SHORTEST_DELAY, LONGEST_DELAY)
     }
 
-    /// For every request, as it goes to its handler. Ends its wait, and gives its read index if that has come.
-    pub fn leave(&mut self, connection: ConnectionId, replicas: &ReplicaHandle) -> Option<Issued> {
-        let (arrival, _) = self.waiting.remove(&connection)?;
+    /// For such a request, as it goes to its handler. Ends its wait, and gives its read index if that has come.
+    pub fn leave(&mut self, replicas: &ReplicaHandle) -> Option<Issued> {
+        let (arrival, _) = self.0.take()?;
         replicas.read_index_for(arrival)
-    }
-
-    pub fn forget(&mut self, connection: ConnectionId) {
-        self.waiting.remove(&connection);
     }
 }

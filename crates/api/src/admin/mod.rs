@@ -23,7 +23,7 @@ use shoal_metadata::{Admin, Refusal};
 use crate::failure::Failure;
 
 pub(crate) use forwarded_requests::ForwardedRequests;
-pub(crate) use gate::{Gate, ReadIndexNeed};
+pub(crate) use gate::{ReadIndexNeed, ReadIndexWait};
 pub(crate) use repeated_deletions::RepeatedDeletions;
 
 fn rehearsed_if(validate_only: bool, admin: Admin) -> Admin {
@@ -36,7 +36,7 @@ pub(crate) fn repeated<T: Ord + Clone>(named: impl Iterator<Item = T>) -> BTreeS
     named.filter(|name| !seen.insert(name.clone())).collect()
 }
 
-/// For a request that passed the [`Gate`] without its read index.
+/// For a request that has ended its [`ReadIndexWait`] without its read index.
 pub(crate) fn unconfirmed() -> Failure {
     Refusal::untried("No controller answered this broker").into()
 }

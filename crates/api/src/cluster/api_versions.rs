@@ -16,7 +16,7 @@ const TRANSACTION_VERSION: (&str, i16) = ("transaction.version", 2);
 
 impl Handler for ApiVersionsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        api.connections.note_software(call.to.connection, &self.client_software_name);
+        api.connections.note_greeting(call.to.connection, &self);
         // Java asks for metadata over a connection that it has before it opens another, so a broker that
         // is cut off must keep new connections from becoming usable too.
         let Some(call) = api.unless_cut_off(call) else { return };
@@ -34,7 +34,9 @@ impl Handler for ApiVersionsRequest {
                 None
             }
         };
-        if let Some(origin) = api.connections.origin(call.to.connection) {
+        if api.connections.profile(call.to.connection).searches_only_on_disconnect()
+            && let Some(origin) = api.connections.origin(call.to.connection)
+        {
             api.transactions.hang_ups.handle_greeting(
                 call.now.at,
                 call.to.connection,

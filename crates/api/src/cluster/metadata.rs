@@ -16,6 +16,8 @@ use uuid::Uuid;
 
 use super::{MissingTopics, serves};
 use crate::Api;
+use crate::connections::Reason;
+use crate::data::SplitSends;
 use crate::handler::{Call, Handler};
 use crate::topics::{self, TopicKey};
 
@@ -28,23 +30,22 @@ impl Handler for MetadataRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Some(Call { now, replicas, to }) = api.unless_cut_off(call) else { return };
         if replicas.may_be_replaced() {
-            return api.connections.close(to, "this broker's peers are silent, so another may know better");
+            return api.connections.close(to.connection, Reason::StaleMetadata);
         }
         let (image, header) = (replicas.image(), to.header);
         // librdkafka forgets every broker that is not listed, and may then never find the cluster again.
         if !image.broker(api.me).is_some_and(|me| serves(me, to.listener))
             && !image.brokers().any(|it| serves(it, to.listener))
         {
-            return api.connections.close(to, "no broker is in service");
+            return api.connections.close(to.connection, Reason::StaleMetadata);
         }
         let mut writer = Writer::responding(header, 256);
         if header.version >= 3 {
             writer.i32(0); // throttle time
         }
         let controller = api.controller(image, to.listener);
-        // KafkaJS, which names no software, would be content with no leader for minutes.
-        let hides_leaders =
-            !replicas.beyond_a_cut().is_empty() && api.connections.has_named_software(to.connection);
+        let hides_leaders = !replicas.beyond_a_cut().is_empty()
+            && api.connections.profile(to.connection).asks_again_for_missing_leaders();
         let cache = api.metadata.of(now.at, to.listener, hides_leaders, replicas);
         writer.share(&cache.brokers(header, image));
         if header.version >= 1 {
@@ -61,7 +62,7 @@ impl Handler for MetadataRequest {
         };
         let asked = asked(&self, header.version);
         let found = asked.iter().flatten().filter_map(|key| key.find(image).ok());
-        let stops_a_retry = api.split_sends.stops(now.at, &to, found, replicas);
+        let stops_a_retry = api.split_sends.stops(now.at, &to, found, replicas, &mut api.connections);
         match asked {
             Some(keys) if stops_a_retry => {
                 writer.length(keys.len());
@@ -115,7 +116,7 @@ impl Handler for MetadataRequest {
         }
         writer.no_tags();
         match stops_a_retry {
-            true => api.split_sends.refuse(now.at, to, writer.finish()),
+            true => SplitSends::refuse(now.at, to, writer.finish(), &mut api.connections),
             false => api.connections.reply(to, writer.finish()),
         }
     }

@@ -16,6 +16,7 @@ use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{Broker, Image};
 
 use crate::Api;
+use crate::connections::Reason;
 use crate::handler::Call;
 
 pub(crate) use api_versions::TooNew;
@@ -26,7 +27,6 @@ pub(crate) use missing_topics::MissingTopics;
 const MOST_ANSWERS_IN_DOUBT: u8 = 5;
 /// The connection may carry writes that succeed. Librdkafka makes the next one at once, unless its last is younger than 10 s.
 const LEAST_STAY_IN_DOUBT: std::time::Duration = std::time::Duration::from_secs(12);
-pub(crate) const CUT_OFF: &str = "this broker is cut off from the cluster";
 
 impl Api {
     /// Hangs up if this broker hears from no other, or gets no metadata. Its image may be long out of date, and a
@@ -38,9 +38,9 @@ impl Api {
             return Some(call);
         }
         match call.to.header.key {
-            // KafkaJS tries its next seed only if the connection fails. Later on, a reset could cost earlier answers.
-            ApiKey::ApiVersions => self.connections.reset(call.to, CUT_OFF),
-            _ => self.connections.close(call.to, CUT_OFF),
+            // Later on, a reset could cost earlier answers.
+            ApiKey::ApiVersions => self.connections.close(call.to.connection, Reason::CutOffAtStart),
+            _ => self.connections.close(call.to.connection, Reason::CutOff),
         }
         None
     }
@@ -50,9 +50,8 @@ impl Api {
         let in_doubt = self
             .connections
             .count_answers_in_doubt(call.to.connection, !call.replicas.beyond_a_cut().is_empty());
-        let is_librdkafka = self.transactions.hang_ups.fingerprint(call.to.connection).is_some();
         let may_stay = in_doubt <= MOST_ANSWERS_IN_DOUBT
-            || is_librdkafka
+            || self.connections.profile(call.to.connection).reconnects_slowly()
                 && self.connections.has_shown_purpose(call.to.connection)
                 && self
                     .connections

@@ -28,7 +28,7 @@ impl Handler for DescribeProducersRequest {
                 questions.push(((topic.name.clone(), index), Question::new(id, -1, Wanted::Producers)));
             }
         }
-        api.lookups.begin(call, questions, respond);
+        api.look_up(call, questions, respond);
     }
 }
 

@@ -19,6 +19,8 @@ use shoal_base::{Moment, PartitionId, Sequence};
 use shoal_metadata::{Image, Topic};
 use shoal_partitions::{Refusal, Rejection};
 
+use crate::connections::ClientProfile;
+
 /// A producer that retries for this long has no batch to fill the gap with.
 const LASTING: Duration = Duration::from_secs(10);
 /// Longer than clients wait between retries.
@@ -34,7 +36,6 @@ pub(crate) struct Gaps {
     next_sweep: Moment,
     /// The last producer that had a batch refused for good. A client has one at a time.
     has_lost_a_batch: Option<i64>,
-    pub is_of_java: bool,
 }
 
 struct Gap {
@@ -52,6 +53,7 @@ impl Gaps {
         id: PartitionId,
         batch: Sequence,
         is_producer_unknown: bool,
+        client: ClientProfile,
     ) -> Rejection {
         let (key, is_forgiven) = ((id, batch.producer), |gap: &Gap| now - gap.last_refused >= FORGIVEN);
         if self.open.len() == MOST_TIMED && self.next_sweep <= now {
@@ -69,7 +71,7 @@ impl Gaps {
             }
             gap.last_refused = now;
             let is_final = now - gap.first_refused >= LASTING
-                || self.is_of_java && self.has_lost_a_batch == Some(batch.producer);
+                || client.renumbers_after_refusal() && self.has_lost_a_batch == Some(batch.producer);
             if is_final && !(is_producer_unknown && self.may_never_fill(image, id, batch)) {
                 return Refusal::OutOfOrderSequence.into();
             }

@@ -54,7 +54,7 @@ impl Handler for ListOffsetsRequest {
                 questions.push(((topic, index), Question::new(id, epoch, wanted)));
             }
         }
-        api.lookups.begin(Call { now, replicas, to }, questions, respond);
+        api.look_up(Call { now, replicas, to }, questions, respond);
     }
 
     fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {

@@ -1,13 +1,12 @@
 //! The requests that wait for a [look-up](shoal_partitions::Lookup) in the partitions.
 
-use rustc_hash::FxHashMap;
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::TopicName;
 use shoal_partitions::{Answer, Found, Lookup, Message, Question};
 
-use crate::ConnectionId;
-use crate::connections::{Connections, Responder};
+use crate::connections::{Awaited, Connections, Delayed, Responder};
 use crate::handler::Call;
+use crate::{Api, ConnectionId};
 
 /// A partition as the client named it.
 pub(super) type Named = (TopicName, i32);
@@ -18,11 +17,13 @@ pub(super) type OfTopic = (TopicName, Vec<(i32, Result<Answer, ErrorCode>)>);
 /// Words the response.
 type Respond = fn(Responder, Vec<OfTopic>, &mut Connections);
 
-#[derive(Default)]
-pub(crate) struct Lookups(FxHashMap<ConnectionId, (Responder, Vec<Named>, Respond)>);
+pub(crate) struct AskedOffsets {
+    names: Vec<Named>,
+    respond: Respond,
+}
 
-impl Lookups {
-    pub(super) fn begin(
+impl Api {
+    pub(super) fn look_up(
         &mut self,
         Call { now, replicas, to }: Call<'_>,
         asked: Vec<(Named, Question)>,
@@ -30,17 +31,19 @@ impl Lookups {
     ) {
         let (names, questions) = asked.into_iter().unzip();
         let (connection, user) = (to.connection, to.rights.account());
-        self.0.insert(connection, (to, names, respond));
+        self.connections.delay(to, Awaited::Lookup(AskedOffsets { names, respond }), None);
         replicas.send(now, Message::Lookup(Lookup { connection, user, questions }));
     }
 
-    pub fn handle_answers(
+    pub(crate) fn handle_looked_up(
         &mut self,
         connection: ConnectionId,
         answers: Vec<Result<Answer, ErrorCode>>,
-        connections: &mut Connections,
     ) {
-        let Some((to, names, respond)) = self.0.remove(&connection) else { return };
+        let delayed = self.connections.take_delayed_if(connection, |it| matches!(it, Awaited::Lookup(_)));
+        let Some(Delayed { to, awaited: Awaited::Lookup(AskedOffsets { names, respond }) }) = delayed else {
+            return;
+        };
         let mut topics = Vec::<OfTopic>::new();
         for ((topic, index), answer) in names.into_iter().zip(answers) {
             match topics.last_mut() {
@@ -48,11 +51,7 @@ impl Lookups {
                 _ => topics.push((topic, vec![(index, answer)])),
             }
         }
-        respond(to, topics, connections);
-    }
-
-    pub fn forget(&mut self, connection: ConnectionId) {
-        self.0.remove(&connection);
+        respond(to, topics, &mut self.connections);
     }
 }
 

@@ -18,17 +18,17 @@ mod split_sends;
 mod throttling;
 mod timestamps;
 
-pub(crate) use fetch::Fetches;
+pub(crate) use fetch::{CLOSING_EPOCH, Fetches};
 pub(crate) use gaps::Gaps;
 pub(crate) use given_up::GivenUp;
 pub(crate) use kafkajs_warnings::KafkajsWarnings;
-pub(crate) use lookups::Lookups;
+pub(crate) use lookups::AskedOffsets;
 pub(crate) use pace::Pace;
 pub(crate) use produce::{Produce, Produces};
 pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
 use shoal_partitions::Isolation;
-pub(crate) use split_sends::SplitSends;
+pub(crate) use split_sends::{SplitSender, SplitSends};
 pub(crate) use throttling::ProduceQuota;
 
 fn isolation_of(level: i8) -> Isolation {

@@ -22,7 +22,7 @@ impl Handler for OffsetForLeaderEpochRequest {
             let wanted = Wanted::EndOfEpoch(asked.leader_epoch);
             ((topic.clone(), asked.partition), Question::new(id, asked.current_leader_epoch, wanted))
         }));
-        api.lookups.begin(call, questions, respond);
+        api.look_up(call, questions, respond);
     }
 }
 

@@ -24,11 +24,10 @@ use smol_str::SmolStr;
 use super::copies::{Copied, admit_copy};
 use super::leadership::Hints;
 use super::recompression::Target;
-use super::split_sends::may_be_of_kafkajs;
 use super::throttling::ProduceQuota;
 use super::timestamps;
 use crate::Api;
-use crate::connections::{ConnectionId, Connections, Responder};
+use crate::connections::{ClientProfile, ConnectionId, Connections, Reason, Responder};
 use crate::failure::Failure;
 use crate::handler::{Call, Handler};
 use crate::request::Unparsed;
@@ -36,8 +35,6 @@ use crate::topics::{self, TopicKey};
 
 /// In one request. This bounds the memory taken by entries that hold no records.
 const MAX_ENTRIES: usize = 1 << 16;
-/// The version of Produce, as of Sarama 1.45.
-const NEWEST_OF_AN_OLDER_SARAMA: i16 = 7;
 /// No request may decompress to more than this. A client may fill Kafka's 100 MiB for a request before it compresses.
 const MOST_INFLATED: usize = 2 * MAX_INFLATED_BYTES;
 const ALLOWANCE_SPENT: &str =
@@ -45,7 +42,6 @@ const ALLOWANCE_SPENT: &str =
 const ID_OF_ANOTHER: &str = "This producer id was not given to this user. Start a new producer.";
 const GAP_OF_ABORT: &str =
     "An abort has left a gap in the sequence. Abort this transaction, and do it again.";
-const LEFT_CONNECTION: &str = "its producer has gone on over a newer connection";
 /// From this version on a write adds its partition to its transaction, and each transaction has an epoch of its own.
 const IMPLICIT_FLOW: i16 = 12;
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
@@ -57,8 +53,8 @@ pub(crate) struct Produce {
     transactional_id: Option<SmolStr>,
     acks: i16,
     timeout: Duration,
-    /// By its bytes.
-    may_be_of_kafkajs: bool,
+    /// See [`ClientProfile::has_unsafe_signature`].
+    has_unsafe_signature: bool,
     /// Whether it may be part of a [split send](super::split_sends): first by its bytes, and then by its connection too.
     may_be_split: bool,
     /// Of the whole request, which is what a quota counts.
@@ -106,7 +102,7 @@ impl Produce {
             transactional_id: transactional_id.map(|id| String::from_utf8_lossy(id).into()),
             acks,
             timeout: Duration::from_millis(timeout_ms.max(0) as u64),
-            may_be_of_kafkajs: false,
+            has_unsafe_signature: false,
             may_be_split: false,
             bytes: frame.len(),
             quota: None,
@@ -137,8 +133,9 @@ impl Produce {
                 let stage = stage.unwrap_or_else(Stage::Failed);
                 let batch = if let Stage::Checked(it) = &stage { Some(it.batch.header()) } else { None };
                 let sequence = batch.and_then(BatchHeader::sequence);
-                request.may_be_of_kafkajs |=
-                    batch.is_some_and(|it| may_be_of_kafkajs(header.version, request.timeout, it));
+                request.has_unsafe_signature |= batch.is_some_and(|it| {
+                    ClientProfile::has_unsafe_signature(header.version, request.timeout, it)
+                });
                 request.entries.push(Entry {
                     topic: topic.clone(),
                     index,
@@ -153,7 +150,7 @@ impl Produce {
             body.skip_tags()?;
         }
         body.skip_tags()?;
-        request.may_be_split = request.may_be_of_kafkajs && acks != 0 && transactional_id.is_none();
+        request.may_be_split = request.has_unsafe_signature && acks != 0 && transactional_id.is_none();
         Ok(Decoded { memory: request.entries.len() * ENTRY_BYTES, message: request })
     }
 
@@ -162,17 +159,13 @@ impl Produce {
         let found =
             || self.entries.iter().filter_map(|it| Some((it.topic.find(replicas.image()).ok()?, it.index)));
         let written = Vec::from_iter(found().map(|(topic, _)| topic));
-        self.may_be_split =
-            api.split_sends.note_write(connection, &written, replicas.image(), &api.connections);
+        let shown = api.split_sends.note_write(connection, &written, replicas.image(), &mut api.connections);
+        self.may_be_split = shown.is_some();
         let mut ids = found().filter_map(|(topic, index)| topics::partition_of(topic, index).ok());
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
             self.refuse_as_misdirected();
         }
-        if !self.may_be_split || api.connections.is_of_sarama(connection) {
-            return;
-        }
-        let shown = api.split_sends.shown(connection);
-        self.entries.iter_mut().for_each(|entry| entry.guessed = shown);
+        self.entries.iter_mut().for_each(|entry| entry.guessed = shown.unwrap_or(Shown::None));
     }
 
     fn refuse_as_misdirected(&mut self) {
@@ -240,7 +233,6 @@ impl Handler for Produce {
                             &to,
                             connections,
                             self.transactional_id.as_ref(),
-                            api.transactions.hang_ups.is_librdkafka(to.connection),
                         )?),
                         false => None,
                     };
@@ -290,8 +282,8 @@ impl Handler for Produce {
         (self.acks != 0).then_some(self.timeout)
     }
 
-    fn may_be_of_kafkajs(&self) -> bool {
-        self.may_be_of_kafkajs
+    fn has_unsafe_signature(&self) -> bool {
+        self.has_unsafe_signature
     }
 
     fn as_produce(&mut self) -> Option<&mut Produce> {
@@ -398,15 +390,15 @@ impl Entry {
         to: &Responder,
         connections: &mut Connections,
         name: Option<&SmolStr>,
-        retries_in_rounds: bool,
     ) -> Result<Transaction, Failure> {
         let name = name.ok_or(ErrorCode::TransactionalIdAuthorizationFailed)?;
         to.rights.on_transactional_id(image, Operation::Write, name)?;
+        let client = connections.profile(to.connection);
         let explicit = (to.header.version < IMPLICIT_FLOW).then(|| ExplicitFlow {
             connection: to.connection,
             opened: connections.fence(to.connection).map_or(Moment::START, |it| it.opened.at),
-            may_reuse_sequences: !connections.is_of_java(to.connection),
-            retries_in_rounds,
+            may_reuse_sequences: client.may_reuse_sequences(),
+            retries_in_rounds: client.retries_in_rounds(),
             owed: self.owed_key(to, connections),
         });
         Ok(Transaction { transactional_id: name.clone(), explicit })
@@ -414,7 +406,9 @@ impl Entry {
 
     /// Present if its partition must keep the order of its client's retries.
     fn owed_key(&self, to: &Responder, connections: &Connections) -> Option<OwedKey> {
-        let is_kept = to.header.version < IMPLICIT_FLOW && connections.keeps_order_of_retries(to.connection);
+        let is_kept = to.header.version < IMPLICIT_FLOW
+            && connections.is_open(to.connection)
+            && connections.profile(to.connection).may_infer_earlier_successes();
         let named = (&self.topic, self.index, self.sequence.filter(|_| is_kept)?.producer);
         Some(OwedKey(BuildHasherDefault::<DefaultHasher>::new().hash_one(named)))
     }
@@ -541,23 +535,21 @@ impl Api {
         let Waiting { to, request, .. } = &mut self.produces.waiting[key];
         let (entry, connections) = (&mut request.entries[position], &mut self.connections);
         let (id, batch) = entry.id.zip(entry.sequence).expect("it has asked with those");
-        // An abort of librdkafka can drop a batch that it has numbered. Nothing will fill that gap.
+        let client = connections.profile(to.connection);
+        // Nothing will fill such a gap.
         let is_gap_final = gap.follows_abort
             && !gap.owes_earlier
             && entry.owed_key(to, connections).is_some()
-            && self.transactions.hang_ups.is_librdkafka(to.connection);
-        // Sarama takes a new epoch for each record that fails, and sends what it has numbered before under that. If those
-        // gaps linger, more records are numbered meanwhile, and each fails in its turn. It need not ask for versions.
+            && client.abort_leaves_gaps();
+        // If those gaps linger, more records are numbered meanwhile, and each fails in its turn.
         let has_stale_numbers = request.transactional_id.is_none()
             && batch.epoch > 0
-            && to.header.version <= NEWEST_OF_AN_OLDER_SARAMA
-            && (connections.is_of_sarama(to.connection)
-                || !connections.has_asked_for_versions(to.connection));
+            && client.may_send_stale_sequences(to.header.version);
         entry.stage = Stage::Failed(match connections.gaps(to.connection) {
             // On OUT_OF_ORDER_SEQUENCE_NUMBER it queues the batch again, and its abort then awaits that batch's time-out.
             _ if is_gap_final => Failure::new(ErrorCode::UnknownProducerId, GAP_OF_ABORT),
             Some(gaps) if !has_stale_numbers => {
-                gaps.refuse(now.at, replicas.image(), id, batch, gap.is_producer_unknown).into()
+                gaps.refuse(now.at, replicas.image(), id, batch, gap.is_producer_unknown, client).into()
             }
             _ => Refusal::OutOfOrderSequence.into(),
         });
@@ -639,15 +631,16 @@ impl Produce {
         }
         if errors().any(|it| it == ErrorCode::NetworkException) {
             // A client that is still there connects again, and repeats the write.
-            connections.close(to, LEFT_CONNECTION);
+            connections.close(to.connection, Reason::ProducerMoved);
         } else if self.may_be_split && errors().any(|it| it == ErrorCode::NotLeaderOrFollower) {
-            connections.close(to, "KafkaJS would leave records out of its retry");
+            connections.close(to.connection, Reason::SplitSend);
         } else if self.acks != 0 {
             let frame = self.encode(now, &to, replicas);
             connections.reply(to, frame);
         } else if refused > 0 {
             // The only way to make a producer that reads no replies ask for metadata.
-            connections.dismiss(to);
+            connections.close(to.connection, Reason::UnacknowledgedWriteFailed);
+            connections.reply(to, Frame::default());
         } else {
             connections.reply(to, Frame::default());
         }

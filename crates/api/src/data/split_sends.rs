@@ -10,21 +10,18 @@
 //! Only a connection that has written to several partitions in one request is treated so. Transactions are left alone,
 //! since their abort needs metadata too, and KafkaJS never gets over one that fails.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHasher};
-use shoal_base::{BatchHeader, Frame, LeaderEpoch, Moment, ProducerEpoch, TopicId};
+use shoal_base::{Frame, Moment, TopicId};
 use shoal_metadata::{Delta, Image, Topic};
 use shoal_partitions::{ReplicaHandle, Shown};
 
 use crate::ConnectionId;
-use crate::connections::{Connections, Responder};
+use crate::connections::{Awaited, ClientProfile, Connections, Responder};
 
-const VERSION_OF_PRODUCE: i16 = 7;
-const VERSION_OF_METADATA: i16 = 6;
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// By then it has asked for metadata of its own accord.
 const DEFAULT_METADATA_AGE: Duration = Duration::from_mins(5);
 /// Sends that fail meanwhile await the same answer, and so fail with it.
@@ -32,32 +29,26 @@ const REFUSAL_WAITS: Duration = Duration::from_millis(300);
 /// In a row. An old leader that does not hang up leaves the client no other way to new metadata than a retry.
 const MOST_REFUSALS: u8 = 3;
 
-/// Other clients give no epoch where they give no id. An idempotent one may be taken for it, but only if its version of
-/// Metadata agrees too does it meet more than a hang-up.
-pub(super) fn may_be_of_kafkajs(version: i16, timeout: Duration, batch: BatchHeader<'_>) -> bool {
-    version == VERSION_OF_PRODUCE
-        && batch.leader_epoch() == LeaderEpoch(0)
-        && match batch.producer() {
-            ProducerEpoch { id: -1, epoch } => epoch == 0,
-            _ => timeout == DEFAULT_TIMEOUT,
-        }
-}
-
 #[derive(Default)]
 pub(crate) struct SplitSends {
-    senders: FxHashMap<ConnectionId, Sender>,
-    /// When each connection was last given metadata. KafkaJS keeps that across connections, so a new one may know of no move.
-    told: FxHashMap<ConnectionId, Moment>,
     /// Those that KafkaJS has written to, or may have.
     topics: FxHashMap<TopicId, Leaders>,
     /// When a partition of any topic last changed. That is cheaper to note than whether a leader did.
     stirred: FxHashMap<TopicId, Moment>,
     /// When the image was last replaced, as it is at a start. Any leader may have moved just before.
     replaced: Option<Moment>,
-    /// Soonest first, and at most one for each connection.
-    refusals: VecDeque<(Moment, Responder, Frame)>,
 }
 
+/// One connection's part in this.
+#[derive(Default)]
+pub(crate) struct SplitSender {
+    /// Present once it has written to several partitions in one request.
+    sender: Option<Sender>,
+    /// When it was last given metadata. KafkaJS keeps that across connections, so a new one may know of no move.
+    told: Option<Moment>,
+}
+
+#[derive(Default)]
 struct Sender {
     /// Since its last refusal.
     has_written: bool,
@@ -73,38 +64,31 @@ struct Leaders {
 }
 
 impl SplitSends {
-    /// Takes a write of KafkaJS, with the topic of each of its partitions. Returns whether its connection splits sends.
+    /// Takes a write of KafkaJS, with the topic of each of its partitions. If its connection splits sends, returns what that shows of its batches.
     pub(super) fn note_write(
         &mut self,
         connection: ConnectionId,
         topics: &[&Topic],
         image: &Image,
-        connections: &Connections,
-    ) -> bool {
-        if connections.has_named_software(connection) {
-            return false;
+        connections: &mut Connections,
+    ) -> Option<Shown> {
+        let client = connections.profile(connection);
+        if !client.may_split_sends() {
+            return None;
         }
         for topic in topics {
             if !self.topics.contains_key(&topic.id) {
                 self.topics.insert(topic.id, Leaders::of(topic, self.last_move(topic, image)));
             }
         }
-        if topics.len() > 1 {
-            self.senders.entry(connection).or_insert_with(|| Sender {
-                has_written: true,
-                refusals: 0,
-                writes: 0,
-            });
-        }
-        self.senders
-            .get_mut(&connection)
-            .map(|it| (it.has_written, it.writes) = (true, it.writes.saturating_add(1)))
-            .is_some()
-    }
-
-    /// Of the batches in the last write of a connection that splits sends.
-    pub(super) fn shown(&self, connection: ConnectionId) -> Shown {
-        Shown::WindsBack { is_first: self.senders.get(&connection).is_some_and(|it| it.writes == 1) }
+        let sender = &mut connections.notes(connection)?.split_sender.sender;
+        let sender = if topics.len() > 1 { sender.get_or_insert_default() } else { sender.as_mut()? };
+        (sender.has_written, sender.writes) = (true, sender.writes.saturating_add(1));
+        Some(if client.may_rewind_sequences() {
+            Shown::WindsBack { is_first: sender.writes == 1 }
+        } else {
+            Shown::None
+        })
     }
 
     /// When a leader of the topic may last have moved.
@@ -119,26 +103,26 @@ impl SplitSends {
 
     /// Whether this request for metadata may precede a retry, and is to be refused.
     pub fn stops<'a>(
-        &mut self,
+        &self,
         now: Moment,
         to: &Responder,
         mut topics: impl Iterator<Item = &'a Topic>,
         replicas: &ReplicaHandle,
+        connections: &mut Connections,
     ) -> bool {
-        if to.header.version != VERSION_OF_METADATA {
-            return false;
-        }
-        let told = self.told.get(&to.connection).copied();
-        let is_news = |moved| told < Some(moved) && now < moved + DEFAULT_METADATA_AGE;
-        let stops =
-            self.senders.get(&to.connection).is_some_and(|it| it.has_written && it.refusals < MOST_REFUSALS)
-                && topics.any(|it| {
-                    self.last_move(it, replicas.image()).is_some_and(is_news) || may_soon_move(it, replicas)
-                });
+        let notes = connections
+            .notes(to.connection)
+            .filter(|_| ClientProfile::may_precede_split_retry(to.header.version));
+        let Some(SplitSender { sender, told }) = notes.map(|it| &mut it.split_sender) else { return false };
+        let is_news = |moved| *told < Some(moved) && now < moved + DEFAULT_METADATA_AGE;
+        let stops = sender.as_ref().is_some_and(|it| it.has_written && it.refusals < MOST_REFUSALS)
+            && topics.any(|it| {
+                self.last_move(it, replicas.image()).is_some_and(is_news) || may_soon_move(it, replicas)
+            });
         if !stops {
-            self.told.insert(to.connection, now);
+            *told = Some(now);
         }
-        match self.senders.get_mut(&to.connection) {
+        match sender {
             Some(sender) if stops => (sender.has_written, sender.refusals) = (false, sender.refusals + 1),
             Some(sender) => sender.refusals = 0,
             None => {}
@@ -146,8 +130,8 @@ impl SplitSends {
         stops
     }
 
-    pub fn refuse(&mut self, now: Moment, to: Responder, answer: Frame) {
-        self.refusals.push_back((now + REFUSAL_WAITS, to, answer));
+    pub fn refuse(now: Moment, to: Responder, answer: Frame, connections: &mut Connections) {
+        connections.delay(to, Awaited::Time(answer), Some(now + REFUSAL_WAITS));
     }
 
     pub fn handle_image(&mut self, now: Moment, image: &Image, delta: &Delta) {
@@ -170,21 +154,6 @@ impl SplitSends {
                 self.topics.insert(id, Leaders::of(topic, moved));
             }
         }
-    }
-
-    pub fn forget(&mut self, connection: ConnectionId) {
-        self.senders.remove(&connection);
-        self.told.remove(&connection);
-    }
-
-    pub fn poll(&mut self, now: Moment, connections: &mut Connections) {
-        while let Some((_, to, answer)) = self.refusals.pop_front_if(|it| it.0 <= now) {
-            connections.reply(to, answer);
-        }
-    }
-
-    pub fn deadline(&self) -> Option<Moment> {
-        self.refusals.front().map(|it| it.0)
     }
 }
 

@@ -12,7 +12,7 @@ use shoal_kafka_codec::{ErrorCode, StrBytes};
 use shoal_metadata::{Broker, Endpoint, Operation};
 use shoal_partitions::ReplicaHandle;
 
-use crate::cluster::CUT_OFF;
+use crate::connections::Reason;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::transactions::tell_of_search;
@@ -56,16 +56,16 @@ impl Handler for FindCoordinatorRequest {
             response.with_coordinators(self.coordinator_keys.into_iter().map(answer).collect())
         } else {
             let Coordinator { node_id, host, port, error_code, error_message, .. } = answer(self.key.clone());
-            let is_librdkafka = api.transactions.hang_ups.fingerprint(to.connection).is_some();
-            if kind == TRANSACTION && error_code == 0 && is_librdkafka {
+            let client = api.connections.profile(to.connection);
+            if kind == TRANSACTION && error_code == 0 && client.searches_only_on_disconnect() {
                 tell_of_search(now, replicas, &self.key);
             }
             if kind == GROUP
                 && error_code == 0
-                && is_librdkafka
-                && api.connections.can_rebootstrap(to.connection)
+                && client.leaves_unlisted_coordinator()
+                && let Some(notes) = api.connections.notes(to.connection)
             {
-                api.referrals.note(to.connection, shoal_base::BrokerId(node_id.0));
+                notes.referred_to = Some(shoal_base::BrokerId(node_id.0));
             }
             let response = response.with_error_code(error_code).with_error_message(error_message);
             response.with_node_id(node_id).with_host(host).with_port(port)
@@ -77,7 +77,7 @@ impl Handler for FindCoordinatorRequest {
             api.connections.respond(to, &response);
         }
         if sends_away {
-            api.connections.hang_up(connection, CUT_OFF);
+            api.connections.close(connection, Reason::CutOff);
         }
     }
 }

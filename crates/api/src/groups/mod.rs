@@ -13,7 +13,7 @@ mod offset_delete;
 mod offset_fetch;
 mod past_ends;
 mod questions;
-mod referrals;
+pub(crate) mod referrals;
 mod unlogged;
 
 use std::collections::BTreeSet;
@@ -35,7 +35,6 @@ pub(crate) use arrivals::Arrivals;
 pub(crate) use offset_commit::position;
 pub(crate) use past_ends::{Held, PastEnds};
 pub(crate) use questions::{Groups, partition_code};
-pub(crate) use referrals::Referrals;
 pub(crate) use unlogged::Unlogged;
 
 /// A request along with its client's name for itself.

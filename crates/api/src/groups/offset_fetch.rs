@@ -11,6 +11,7 @@ use shoal_metadata::{Image, Operation};
 
 use super::questions::{Answered, partition_code};
 use super::{by_topic, caller};
+use crate::connections::Reason;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
@@ -35,7 +36,7 @@ pub(super) fn answer(request: OffsetFetchRequest, viewer: Option<Viewer>, api: &
     let named = groups.iter().flat_map(|group| group.topics.iter().flatten());
     let unknown = named.map(|asked| count_unknown(call.replicas.image(), &call.to.rights, asked));
     if unknown.sum::<usize>() > MOST_UNKNOWN {
-        return api.connections.close(call.to, "it asks for the offsets of too many unknown partitions");
+        return api.connections.close(call.to.connection, Reason::RequestTooLarge);
     }
     let questions =
         Vec::from_iter(groups.iter().map(|asked| question(call.replicas.image(), asked, viewer.clone())));

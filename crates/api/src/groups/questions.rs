@@ -8,7 +8,7 @@ use shoal_metadata::{Image, Operation};
 use shoal_partitions::ReplicaHandle;
 
 use crate::ConnectionId;
-use crate::connections::Connections;
+use crate::connections::{Connections, Reason};
 use crate::failure::Failure;
 use crate::handler::Call;
 use crate::inquiries::{Inquiries, Parts};
@@ -116,7 +116,7 @@ impl Groups {
             let connection = ConnectionId(connection);
             let Some(fence) = connections.fence(connection) else { continue };
             if fence.may_have_been_stuck(doubt) {
-                connections.hang_up(connection, "its client was out of reach while the offsets changed");
+                connections.close(connection, Reason::LateRequest);
             } else {
                 let probe = fence.probe_for_offsets(doubt);
                 connections.probe(connection, probe);

@@ -107,7 +107,7 @@ impl Lists {
         let lately = share.lost.iter().filter(|&(_, &at)| call.now.at - at < GATHERED_WITHIN);
         let lost: u64 = lately.map(|(index, _)| 1 << index).sum::<u64>() & !share.led;
         let lacks_leader = listed.bits(image, |it| it.leader.is_none()) != 0;
-        if image.version < Version::V12 || !connections.is_of_java(connection) {
+        if image.version < Version::V12 || !connections.profile(connection).keeps_partial_lists() {
             return if lost != 0 || lacks_leader { Err(ErrorCode::NotCoordinator) } else { Ok(own) };
         }
         // However often it is told to ask again, it keeps the answers that the other brokers have given.

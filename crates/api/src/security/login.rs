@@ -26,14 +26,13 @@ use super::proof_verdicts::ProofVerdicts;
 use super::token_sessions::{KeyDigest, TokenSessions};
 use super::{Passwords, Policy, Rights};
 use crate::alarms::Alarms;
-use crate::connections::{Connections, Responder};
+use crate::connections::{Connections, Reason, Responder};
 use crate::handler::{Call, Handler};
 use crate::{Api, ConnectionId, Origin, Output};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const MAX_STRANGERS: usize = 16_384;
 const WARN_EVERY: Duration = Duration::from_secs(10);
-const KNOWS_NO_USERS: &str = "this broker does not know who the users are now";
 /// Stands in for the header that such a token lacks. No request has that version.
 pub(crate) const BARE_TOKEN: Header = Header { key: ApiKey::SaslAuthenticate, version: -1, correlation: 0 };
 
@@ -170,7 +169,7 @@ impl Logins {
             {
                 match awaits_controller(connection) {
                     true => connections.revoke(connection),
-                    false => connections.hang_up(connection, "its user's password was changed or deleted"),
+                    false => connections.close(connection, Reason::CredentialRevoked),
                 }
             }
         }
@@ -207,17 +206,17 @@ impl Logins {
             .or_else(|| self.strangers.next_to_go().filter(|_| self.strangers.count() > MAX_STRANGERS))
         {
             self.forget(late);
-            connections.hang_up(late, "it did not log in in time");
+            connections.close(late, Reason::LoginTimedOut);
         }
         while let Some(expired) = self.sessions.take_expired(now.at) {
             self.forget(expired);
-            connections.hang_up(expired, "its token has expired");
+            connections.close(expired, Reason::TokenExpired);
         }
         for unsigned in
             self.policy.tokens.as_ref().map(|it| self.sessions.take_unsigned(it)).unwrap_or_default()
         {
             self.forget(unsigned);
-            connections.hang_up(unsigned, "its token's key was withdrawn");
+            connections.close(unsigned, Reason::CredentialRevoked);
         }
         self.denials_due = self.denials.poll(now.at);
         outputs.extend(self.checks.start_next(now.at).map(Output::CheckPassword));
@@ -310,7 +309,7 @@ impl Logins {
             Err(why) => {
                 self.note_failure(now, from, why);
                 if is_unsure {
-                    return connections.close(to, KNOWS_NO_USERS);
+                    return connections.close(to.connection, Reason::LoginUndecided);
                 }
                 fail(
                     to,
@@ -338,7 +337,7 @@ impl Handler for SaslHandshakeRequest {
             let response = response.with_error_code(ErrorCode::IllegalSaslState.code());
             // Its next frames would be read as tokens.
             return if is_bare {
-                connections.respond_and_hang_up(to, &response)
+                refuse_handshake(to, &response, connections)
             } else {
                 connections.respond(to, &response)
             };
@@ -352,7 +351,7 @@ impl Handler for SaslHandshakeRequest {
         let response = response.with_mechanisms(offered.iter().map(|&(name, _)| name.into()).collect());
         let Some((_, stage)) = offered.into_iter().find(|(name, _)| self.mechanism == **name) else {
             let response = response.with_error_code(ErrorCode::UnsupportedSaslMechanism.code());
-            return connections.respond_and_hang_up(to, &response);
+            return refuse_handshake(to, &response, connections);
         };
         logins.login_of(now, connection, origin).stage = stage;
         connections.respond(to, &response);
@@ -382,7 +381,9 @@ impl Handler for SaslAuthenticateRequest {
         let cannot_judge = |user: &str| is_unsure(user) && !api.registered && logins.unconfirmed.is_none();
         let outcome = match mem::replace(&mut login.stage, Stage::Unannounced) {
             Stage::Scram(hash) => match Opening::read(&self.auth_bytes) {
-                Ok(opening) if cannot_judge(&opening.user) => return connections.close(to, KNOWS_NO_USERS),
+                Ok(opening) if cannot_judge(&opening.user) => {
+                    return connections.close(to.connection, Reason::LoginUndecided);
+                }
                 Ok(opening) => {
                     login.is_unsure = is_unsure(&opening.user);
                     // The decoy is made in any case, so that the answer takes as long.
@@ -416,7 +417,9 @@ impl Handler for SaslAuthenticateRequest {
                 outcome
             }
             Stage::Plain => match plain::read(&self.auth_bytes) {
-                Ok((user, _)) if cannot_judge(user) => return connections.close(to, KNOWS_NO_USERS),
+                Ok((user, _)) if cannot_judge(user) => {
+                    return connections.close(to.connection, Reason::LoginUndecided);
+                }
                 Ok((user, password)) => {
                     login.is_unsure = is_unsure(user);
                     let credential = passwords.any_credential(image, user);
@@ -442,7 +445,7 @@ impl Handler for SaslAuthenticateRequest {
                     Err(why @ shoal_auth::Error::UnknownKey) => {
                         let from = origin.address;
                         logins.note_failure(now, from, why);
-                        return connections.close(to, "its token's key is unknown");
+                        return connections.close(to.connection, Reason::LoginUndecided);
                     }
                     Err(why) => Err(why),
                     Ok(it) if it.user == Passwords::FIRST_ADMIN => {
@@ -481,18 +484,24 @@ impl Handler for SaslAuthenticateRequest {
     }
 }
 
+fn refuse_handshake(to: Responder, response: &SaslHandshakeResponse, connections: &mut Connections) {
+    let connection = to.connection;
+    connections.respond(to, response);
+    connections.close(connection, Reason::LoginFailed);
+}
+
 fn say(to: Responder, response: SaslAuthenticateResponse, connections: &mut Connections) {
     match (to.header == BARE_TOKEN, response.error_code) {
         (false, _) => connections.respond(to, &response),
         (true, 0) => connections.reply(to, response.auth_bytes.into()),
-        (true, _) => connections.close(to, "its login failed"),
+        (true, _) => connections.close(to.connection, Reason::LoginFailed),
     }
 }
 
 fn fail(to: Responder, error: ErrorCode, message: String, connections: &mut Connections) {
     let connection = to.connection;
     say(to, failing(error, message), connections);
-    connections.hang_up(connection, "its login failed");
+    connections.close(connection, Reason::LoginFailed);
 }
 
 fn saying(words: String) -> SaslAuthenticateResponse {

@@ -17,7 +17,7 @@ use shoal_transactions::{ExpectedOffsets, Fingerprint, Question};
 
 use crate::ConnectionId;
 use crate::alarms::Alarms;
-use crate::connections::Connections;
+use crate::connections::{Connections, Reason};
 
 /// It is over the second that the client leaves between two searches.
 const PATIENCE: Duration = Duration::from_millis(1500);
@@ -90,6 +90,7 @@ impl Producer {
 }
 
 impl HangUps {
+    /// For a client that [searches only on a disconnect](crate::connections::ClientProfile::searches_only_on_disconnect).
     pub fn handle_greeting(
         &mut self,
         now: Moment,
@@ -97,28 +98,21 @@ impl HangUps {
         address: IpAddr,
         greeting: &ApiVersionsRequest,
     ) {
-        // Confluent's wrappers give their own names, and others keep the library's in the name or the version.
         let client =
             format!("{address} {} {}", greeting.client_software_name, greeting.client_software_version);
-        if ["rdkafka", "confluent-kafka"].iter().any(|name| client.contains(name)) {
-            self.forget(connection);
-            let fingerprint = Fingerprint(crc32c(client.as_bytes()));
-            let (transactional_id, remembers) = (None, Remembered::Unknown);
-            self.clients.insert(
-                connection,
-                Client { fingerprint, greeted: now, alarm: now, transactional_id, remembers },
-            );
-            self.set_alarm(connection, now + PATIENCE);
-        }
+        self.forget(connection);
+        let fingerprint = Fingerprint(crc32c(client.as_bytes()));
+        let (transactional_id, remembers) = (None, Remembered::Unknown);
+        self.clients.insert(
+            connection,
+            Client { fingerprint, greeted: now, alarm: now, transactional_id, remembers },
+        );
+        self.set_alarm(connection, now + PATIENCE);
     }
 
     /// `None` for other clients than librdkafka.
     pub fn fingerprint(&self, connection: ConnectionId) -> Option<Fingerprint> {
         self.clients.get(&connection).map(|client| client.fingerprint)
-    }
-
-    pub fn is_librdkafka(&self, connection: ConnectionId) -> bool {
-        self.clients.contains_key(&connection)
     }
 
     pub fn expect_offsets(&mut self, expected: ExpectedOffsets) {
@@ -249,8 +243,7 @@ impl HangUps {
         let Some((id, producer)) = waiting.and_then(|id| self.take(&id)) else {
             return self.set_alarm(connection, again);
         };
-        connections
-            .hang_up(connection, "its producer may be waiting for a group's coordinator that it has dropped");
+        connections.close(connection, Reason::CoordinatorLost);
         let hang_ups = producer.hang_ups + 1;
         self.put(id, Producer { connection: None, excused_in: None, hang_ups, ..producer });
     }

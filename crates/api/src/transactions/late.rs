@@ -7,11 +7,8 @@ use shoal_kafka_codec::messages::txn_offset_commit_request::TxnOffsetCommitReque
 use shoal_metadata::Image;
 
 use crate::Api;
-use crate::connections::{Connections, Responder};
+use crate::connections::Responder;
 use crate::fence::{CHANGE_AWAITS_CLOSE, Probe};
-
-/// KafkaJS has this version of all these requests, and gives a transaction up if its connection closes.
-const VERSION_OF_KAFKAJS: i16 = 1;
 
 /// What a producer's request would do.
 #[derive(Clone, Copy)]
@@ -40,16 +37,10 @@ pub(crate) enum Passage {
     Repeated,
 }
 
-impl Connections {
-    pub(super) fn may_be_kafkajs(&self, to: &Responder) -> bool {
-        to.header.version == VERSION_OF_KAFKAJS && !self.has_named_software(to.connection)
-    }
-}
-
 impl Api {
     pub(crate) fn passage(&mut self, image: &Image, to: &Responder, step: Option<Step<'_>>) -> Passage {
         let Some(step) = step else { return Passage::Free };
-        let repeats = !self.connections.may_be_kafkajs(to);
+        let repeats = self.connections.profile(to.connection).repeats_after_close(to.header.version);
         let Some(fence) = self.connections.fence(to.connection) else { return Passage::Closed };
         let (sender, transactions) = (fence.sender(to.connection), &self.transactions.coordinator);
         let (doubt, may_mean_another) = match step {

@@ -78,11 +78,11 @@ impl Named {
     }
 }
 
-/// The client sends the request again on this, to the same broker. KafkaJS means to do so on the usual one too, but has its name wrong.
+/// The client sends the request again on this, to the same broker.
 fn ask_again(connections: &Connections, to: &Responder) -> ErrorCode {
-    match connections.may_be_kafkajs(to) {
-        true => ErrorCode::UnknownTopicOrPartition,
-        false => ErrorCode::CoordinatorLoadInProgress,
+    match connections.profile(to.connection).repeats_offsets_while_loading(to.header.version) {
+        true => ErrorCode::CoordinatorLoadInProgress,
+        false => ErrorCode::UnknownTopicOrPartition,
     }
 }
 

@@ -15,6 +15,7 @@ use shoal_status::IN_DOUBT_TAG;
 use shoal_transactions::{Flow, Question};
 
 use super::{NO_PRODUCER, Step, producer};
+use crate::connections::Reason;
 use crate::handler::{Call, Handler};
 use crate::{Api, topics};
 
@@ -150,21 +151,18 @@ impl Handler for EndTxnRequest {
             if call.to.header.version >= END_IS_IMPLICIT_SINCE { Flow::Implicit } else { Flow::Explicit };
         let (coordinator, image) = (&api.transactions.coordinator, call.replicas.image());
         // KafkaJS would fail a sound commit. Nor does it begin a transaction after an end without an answer.
-        let repeats =
-            !api.connections.may_be_kafkajs(&call.to) || api.connections.is_of_sarama(call.to.connection);
+        let client = api.connections.profile(call.to.connection);
         if flow == Flow::Explicit
-            && repeats
+            && client.repeats_end_after_close(call.to.header.version)
             && coordinator.may_be_left_over(image, &self.transactional_id, api.groups.sender)
         {
-            return api
-                .connections
-                .close(call.to, "its request may mean a transaction that has ended elsewhere");
+            return api.connections.close(call.to.connection, Reason::LateRequest);
         }
         let question = Question::End {
             producer: producer(self.producer_id, self.producer_epoch),
             commits: self.committed,
             flow,
-            may_abort_nothing: api.transactions.hang_ups.is_librdkafka(call.to.connection),
+            may_abort_nothing: client.may_abort_nothing(),
         };
         api.ask_for_producer(call, &self.transactional_id, question, 2, move |code, successor| {
             let ProducerEpoch { id, epoch } = if flow == Flow::Implicit { successor } else { NO_PRODUCER };

@@ -179,7 +179,7 @@ impl Cluster {
     pub fn show_image(&mut self, broker: usize, delta: &Delta) {
         let Broker { api, replicas, .. } = &mut self.brokers[broker];
         replicas.handle_image(self.now, self.image.clone(), delta);
-        api.handle_image(self.now, delta, replicas.handle());
+        api.handle_image(self.now, replicas.image(), delta);
         self.settle();
     }
 

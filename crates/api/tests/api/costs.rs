@@ -73,8 +73,8 @@ fn metadata_for_many_partitions() {
             let broker = &mut cluster.brokers[2];
             broker.api.handle_image(
                 cluster.now,
+                broker.replicas.image(),
                 &Delta { topics: changed.into(), ..Delta::default() },
-                broker.replicas.handle(),
             );
             cluster.send(client, 12, &request);
             cluster.frame(client).unwrap()

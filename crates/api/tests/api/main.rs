@@ -3,6 +3,7 @@
 
 mod admin;
 mod audit;
+mod closing;
 mod cluster;
 mod compression;
 mod costs;

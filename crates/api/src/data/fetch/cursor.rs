@@ -202,7 +202,7 @@ impl Cursor {
 
     /// If it has records to read and has yet to pass the read barrier, how long that may take.
     pub fn awaits_barrier(&mut self, cx: &mut Context<'_>, terms: &Terms) -> Option<Moment> {
-        let id = self.id.or_else(|| self.locate(cx.replicas, cx.watch).ok())?;
+        let id = self.id.or_else(|| self.locate(cx.replicas.image(), cx.watch).ok())?;
         if cx.replicas.offsets_for(cx.now, self.position(id, terms))?.end_for(terms.isolation) <= self.offset
         {
             return None;
@@ -229,7 +229,7 @@ impl Cursor {
 
     pub fn ask_if_following(&mut self, cx: &mut Context<'_>, terms: &Terms) {
         if matches!(terms.whereabouts, Whereabouts::Here)
-            && let Some(id) = self.id.or_else(|| self.locate(cx.replicas, cx.watch).ok())
+            && let Some(id) = self.id.or_else(|| self.locate(cx.replicas.image(), cx.watch).ok())
             && cx.replicas.serves_as_follower(cx.now, id, self.offset)
         {
             _ = self.pass(cx, id, terms.arrival, Claim::Presence);
@@ -305,7 +305,7 @@ impl Cursor {
         part: &mut Part,
         terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
-        let id = self.locate(cx.replicas, cx.watch)?;
+        let id = self.locate(cx.replicas.image(), cx.watch)?;
         let extent @ Extent { offsets, .. } = cx.replicas.examine(cx.now, self.position(id, terms))?;
         self.judge(cx, id, extent, part, terms)?;
         if let Whereabouts::Rack(rack) = &terms.whereabouts
@@ -429,15 +429,15 @@ impl Cursor {
     }
 
     /// Topics may be deleted, and their names used again, while a session lasts.
-    fn locate(&mut self, replicas: &ReplicaHandle, watch: &mut Watch) -> Result<PartitionId, ErrorCode> {
-        if let Some(id) = self.id.filter(|id| replicas.image().topic(id.topic).is_some()) {
+    fn locate(&mut self, image: &Image, watch: &mut Watch) -> Result<PartitionId, ErrorCode> {
+        if let Some(id) = self.id.filter(|id| image.topic(id.topic).is_some()) {
             return Ok(id);
         }
         if self.id.is_some() {
             self.unwatch(watch);
             return Err(self.topic.unknown());
         }
-        let id = topics::partition_of(self.topic.find(replicas.image())?, self.index)?;
+        let id = topics::partition_of(self.topic.find(image)?, self.index)?;
         watch.all.insert((id, self.place));
         Ok(*self.id.insert(id))
     }

@@ -9,10 +9,9 @@
 mod bookmarks;
 mod budget;
 mod cursor;
-mod emptied_batches;
-mod kafkajs;
 mod nudge;
 mod racks;
+mod rejoins;
 mod response;
 mod session;
 mod short_polls;
@@ -32,9 +31,9 @@ use shoal_partitions::ReplicaHandle;
 use self::bookmarks::Bookmarks;
 use self::budget::{Budget, LargeResponses};
 use self::cursor::Terms;
-use self::kafkajs::Rejoins;
 use self::nudge::Nudges;
 use self::racks::{Racks, Whereabouts};
+use self::rejoins::Rejoins;
 use self::session::{GRACE_FOR_AN_END, Poll, Session, cursor_bytes};
 use self::short_polls::ShortPolls;
 use super::isolation_of;
@@ -61,7 +60,7 @@ const ENDS_MAY_LAG: Duration = Duration::from_secs(2);
 
 const NO_SESSION: i32 = 0;
 const OPENING_EPOCH: i32 = 0;
-const CLOSING_EPOCH: i32 = -1;
+pub(crate) const CLOSING_EPOCH: i32 = -1;
 
 /// A cursor's session, and its key there.
 type Place = (ConnectionId, usize);
@@ -102,53 +101,45 @@ pub(crate) struct Fetches {
     racks: Racks,
     bookmarks: Bookmarks,
     short_polls: ShortPolls,
-    /// Since when every response to the connection has lacked some end.
-    endless_since: FxHashMap<ConnectionId, Moment>,
 }
 
 impl Handler for FetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
         let (fetches, connection) = (&mut api.fetches, to.connection);
         fetches.large_responses.forget(connection);
-        let is_kafkajs = kafkajs::may_have_sent(&self, to.header.version)
-            && !api.connections.has_asked_for_versions(connection);
+        let habits = api.connections.profile(connection).of_fetch(&self, to.header.version);
         if let Some(rejoins) = &mut fetches.rejoins
             && !rejoins.are_over(now.at)
-            && is_kafkajs
+            && habits.rejoins_when_refused
             && rejoins.take(now.at, connection)
         {
             return self.turn_away(api, Call { now, replicas, to });
         }
         let whereabouts = match fetches.racks.locate(now.at, replicas, &self.rack_id) {
-            // For five minutes it asks nobody at all if its preferred replica is down, or has only just come up.
-            Whereabouts::Rack(_) if is_kafkajs => Whereabouts::Ignored,
+            Whereabouts::Rack(_) if habits.clings_to_preferred_replica => Whereabouts::Ignored,
             whereabouts => whereabouts,
         };
+        let endless_since = api.connections.notes(connection).map(|it| &mut it.endless_since);
         let are_ends_due =
-            fetches.endless_since.get(&connection).is_some_and(|&it| it + ENDS_MAY_LAG <= now.at);
-        if are_ends_due {
-            fetches.endless_since.remove(&connection);
-        }
+            endless_since.and_then(|it| it.take_if(|it| *it + ENDS_MAY_LAG <= now.at)).is_some();
         // Small requests can grow a session until each fetch is a long one, and the room for sessions is shared.
         let may_open = self.session_epoch == OPENING_EPOCH && !to.rights.are_none(replicas.image());
         match fetches.session_for(&self, connection, to.rights.account(), to.header.version >= 13, may_open) {
             Ok(session) => {
                 let wait = if self.min_bytes > 0 { self.max_wait_ms.max(0) } else { 0 };
                 let due = now.at + Duration::from_millis(wait as u64);
-                let is_named = api.connections.has_named_software(connection);
-                let wants_only_records = emptied_batches::would_upset(&self, to.header.version, is_named);
                 let terms = Terms {
                     budget: Budget::new(self.min_bytes.max(1) as usize, self.max_bytes.max(0) as usize),
                     isolation: isolation_of(self.isolation_level),
                     is_throttled: false,
                     is_mirror: self.unknown_tagged_fields.contains_key(&MIRROR_TAG),
-                    stays_behind_a_cut: (!is_kafkajs).then_some(false),
+                    stays_behind_a_cut: (!habits.needs_every_partition).then_some(false),
                     may_load: true,
                     whereabouts,
                     arrival: replicas.note_arrival(),
                 };
                 let mut poll = Poll::new(to, self.session_epoch > 0, due, terms);
-                poll.wants_only_records = wants_only_records;
+                poll.wants_only_records = habits.wants_only_records;
                 if are_ends_due {
                     poll.awaits_ends_until = now.at + GRACE_FOR_AN_END;
                 }
@@ -198,7 +189,6 @@ impl Fetches {
             racks: Racks::default(),
             bookmarks: Bookmarks::default(),
             short_polls: ShortPolls::default(),
-            endless_since: FxHashMap::default(),
         }
     }
 
@@ -224,10 +214,9 @@ impl Fetches {
         self.woken.extend(watchers.filter_map(|(_, place)| mark_cursor(&mut self.sessions, place)));
     }
 
+    /// Its last response is no longer on its way.
     pub fn handle_gone(&mut self, connection: ConnectionId) {
-        self.forget(connection);
         self.large_responses.forget(connection);
-        self.endless_since.remove(&connection);
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
@@ -344,9 +333,8 @@ impl Fetches {
             self.gathered_bytes += session.gathered_bytes();
             return marked_bytes + session.gathered_bytes().saturating_sub(gathered_before);
         };
-        match session.lacks_an_end {
-            true => _ = self.endless_since.entry(connection).or_insert(now.at),
-            false => _ = self.endless_since.remove(&connection),
+        if let Some(notes) = connections.notes(connection) {
+            notes.endless_since = session.lacks_an_end.then(|| notes.endless_since.unwrap_or(now.at));
         }
         let response_bytes = frame.len();
         self.large_responses.note(now.at, connection, response_bytes);

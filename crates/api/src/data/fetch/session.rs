@@ -12,7 +12,7 @@ use slab::Slab;
 use uuid::Uuid;
 
 use super::cursor::{Cursor, Expecting, Part, Progress, Terms};
-use super::{Context, NO_SESSION, Watch, kafkajs, response, successor};
+use super::{Context, NO_SESSION, Watch, rejoins, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
 use crate::connections::Responder;
@@ -327,7 +327,7 @@ impl Session {
             let topics = self.keys.keys().map(|(topic, _)| topic);
             poll.terms
                 .stays_behind_a_cut
-                .get_or_insert_with(|| kafkajs::has_nowhere_to_go(topics, cx.replicas));
+                .get_or_insert_with(|| rejoins::has_nowhere_to_go(topics, cx.replicas));
         }
         while let Some(&key) = self.marked.front() {
             let cursor = &mut self.cursors[key];

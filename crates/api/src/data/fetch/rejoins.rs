@@ -1,4 +1,4 @@
-//! Tells consumers of KafkaJS from others, and makes them look for their coordinators after a broker has been fenced.
+//! Makes consumers of KafkaJS look for their coordinators after a broker has been fenced.
 //!
 //! Such a consumer looks only when it joins its group, and a coordinator that cannot be reached does not make it join again.
 //! It pauses, fetches, and tries the same broker, until its retries are spent and it crashes. A fetch that is refused with
@@ -9,10 +9,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::Moment;
-use shoal_kafka_codec::messages::FetchRequest;
 use shoal_partitions::ReplicaHandle;
 
-use super::CLOSING_EPOCH;
 use crate::ConnectionId;
 use crate::topics::TopicKey;
 
@@ -21,19 +19,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// It may take a poll of 5 s to notice the loss, and another to stop its fetchers.
 const ROUND: Duration = Duration::from_secs(15);
 
-const DEFAULT_MAX_BYTES: i32 = 10 << 20;
-
-/// Its newest version, with no session, no leader's epoch, and its default for the isolation or for the size.
-/// It also fetches over a connection that never asks for versions.
-pub(super) fn may_have_sent(request: &FetchRequest, version: i16) -> bool {
-    let first = request.topics.first().and_then(|topic| topic.partitions.first());
-    version == 11
-        && (request.isolation_level == 1 || request.max_bytes == DEFAULT_MAX_BYTES)
-        && request.session_epoch == CLOSING_EPOCH
-        && first.is_some_and(|it| it.current_leader_epoch < 0)
-}
-
-/// Whether one of its topics goes on here in part, behind a cut. KafkaJS takes no metadata in which a partition lacks a
+/// Whether one of such a consumer's topics goes on here in part, behind a cut. KafkaJS takes no metadata in which a partition lacks a
 /// leader, so the other side has nothing for it.
 pub(super) fn has_nowhere_to_go<'a>(
     topics: impl Iterator<Item = &'a TopicKey>,

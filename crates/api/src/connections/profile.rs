@@ -1,0 +1,236 @@
+//! Which client a connection's requests look like, and how that client behaves.
+//!
+//! Only this file tells clients apart. A handler asks for the behaviour that it depends on, so a new client, or a new release of
+//! one, is described here alone. A client id counts for little, since programs choose their own.
+
+use std::time::Duration;
+
+use shoal_base::{BatchHeader, LeaderEpoch, ProducerEpoch};
+use shoal_kafka_codec::messages::{ApiKey, ApiVersionsRequest, FetchRequest};
+
+use crate::Request;
+use crate::data::CLOSING_EPOCH;
+
+/// Its software's name, and its client id unless that is set.
+const SARAMA: &str = "sarama";
+/// The version of Produce, as of Sarama 1.45.
+const NEWEST_PRODUCE_OF_AN_OLDER_SARAMA: i16 = 7;
+const NEWEST_FETCH_OF_OLD_KAFKA_PYTHON: i16 = 4;
+const NEWEST_FETCH_OF_KAFKA_GO: i16 = 10;
+
+const PRODUCE_OF_KAFKAJS: i16 = 7;
+const FETCH_OF_KAFKAJS: i16 = 11;
+const METADATA_OF_KAFKAJS: i16 = 6;
+/// It has this version of all of a transactional producer's requests.
+const TRANSACTIONS_OF_KAFKAJS: i16 = 1;
+const TIMEOUT_OF_KAFKAJS: Duration = Duration::from_secs(30);
+const FETCH_BYTES_OF_KAFKAJS: i32 = 10 << 20;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ClientProfile {
+    has_asked_for_versions: bool,
+    /// It has asked in a version that names the software.
+    has_named_software: bool,
+    /// It began by asking for the versions, and named no software.
+    is_nameless: bool,
+    /// KIP-1102, which librdkafka has since 2.10.
+    can_rebootstrap: bool,
+    is_java: bool,
+    is_librdkafka: bool,
+    is_sarama: bool,
+}
+
+/// How the client of one fetch behaves.
+#[derive(Clone, Copy)]
+pub(crate) struct FetchHabits {
+    /// It looks for its coordinator only when it joins its group, and a refused fetch makes it join.
+    pub rejoins_when_refused: bool,
+    /// For five minutes it asks nobody at all if its preferred replica is down, or has only just come up.
+    pub clings_to_preferred_replica: bool,
+    /// It takes no metadata in which a partition lacks a leader, and drops a response's records for one partition's error.
+    pub needs_every_partition: bool,
+    /// It must never get an answer that holds nothing but a batch without records, which compaction leaves at the end of a log.
+    /// Others need that batch to reach the end. This one stays before the gap until a record follows it, and misses none.
+    pub wants_only_records: bool,
+}
+
+impl ClientProfile {
+    pub fn note_request(&mut self, request: &Request, is_first: bool) {
+        let (key, version) = (request.header.key, request.header.version);
+        self.has_asked_for_versions |= key == ApiKey::ApiVersions;
+        self.has_named_software |= key == ApiKey::ApiVersions && version >= 3;
+        self.can_rebootstrap |= key == ApiKey::Metadata && version >= 13;
+        if is_first {
+            self.is_nameless =
+                key == ApiKey::ApiVersions && !self.has_named_software && *request.client_id != *b"shoal";
+            self.is_sarama = *request.client_id == *SARAMA.as_bytes();
+        }
+    }
+
+    pub fn note_greeting(&mut self, greeting: &ApiVersionsRequest) {
+        let (name, version) = (&*greeting.client_software_name, &*greeting.client_software_version);
+        if !name.is_empty() {
+            (self.is_nameless, self.is_sarama, self.is_java) =
+                (false, name == SARAMA, name == "apache-kafka-java");
+        }
+        // Confluent's wrappers give their own names, and others keep the library's in the name or the version.
+        self.is_librdkafka |=
+            ["rdkafka", "confluent-kafka"].iter().any(|it| name.contains(it) || version.contains(it));
+    }
+}
+
+/// Connections and metadata.
+impl ClientProfile {
+    /// Sarama and kafka-go take some lists and descriptions that have an error for empty ones. The second names no software.
+    pub fn may_overlook_errors(self) -> bool {
+        self.is_nameless || self.is_sarama
+    }
+
+    /// Sarama 1.45 never opens a closed connection again for an admin request.
+    pub fn may_never_reconnect(self) -> bool {
+        self.is_sarama
+    }
+
+    /// Librdkafka reconnects at once, unless its last connection is younger than 10 s.
+    pub fn reconnects_slowly(self) -> bool {
+        self.is_librdkafka
+    }
+
+    /// KafkaJS, which names no software, would be content with no leader for minutes.
+    pub fn asks_again_for_missing_leaders(self) -> bool {
+        self.has_named_software
+    }
+
+    /// After an error in a list of groups or transactions, Java asks only that broker again.
+    pub fn keeps_partial_lists(self) -> bool {
+        self.is_java
+    }
+
+    /// Librdkafka looks for a coordinator that it has dropped only when one of its connections opens or closes.
+    pub fn searches_only_on_disconnect(self) -> bool {
+        self.is_librdkafka
+    }
+
+    /// Since 2.10 it then also leaves a group's coordinator that is no longer listed.
+    pub fn leaves_unlisted_coordinator(self) -> bool {
+        self.is_librdkafka && self.can_rebootstrap
+    }
+}
+
+/// Writes.
+impl ClientProfile {
+    /// The first half of the next three: whether a batch has the bytes that KafkaJS would send. Other clients give no epoch where
+    /// they give no id. It needs no connection, since it is asked on the thread that parses.
+    pub fn has_unsafe_signature(version: i16, timeout: Duration, batch: BatchHeader<'_>) -> bool {
+        version == PRODUCE_OF_KAFKAJS
+            && batch.leader_epoch() == LeaderEpoch(0)
+            && match batch.producer() {
+                ProducerEpoch { id: -1, epoch } => epoch == 0,
+                _ => timeout == TIMEOUT_OF_KAFKAJS,
+            }
+    }
+
+    /// Its retry leaves out every broker that has answered. An idempotent producer of another client may be taken for it.
+    pub fn may_split_sends(self) -> bool {
+        !self.has_named_software
+    }
+
+    /// It takes back the sequence of a send that has failed, even if its batch was stored.
+    pub fn may_rewind_sequences(self) -> bool {
+        self.may_split_sends() && !self.is_sarama
+    }
+
+    /// Whether a Metadata request of this version may be the one before such a retry.
+    pub fn may_precede_split_retry(version: i16) -> bool {
+        version == METADATA_OF_KAFKAJS
+    }
+
+    /// Sarama takes a new epoch for each record that fails, and sends what it has numbered before under that. It need not ask for versions.
+    pub fn may_send_stale_sequences(self, version: i16) -> bool {
+        version <= NEWEST_PRODUCE_OF_AN_OLDER_SARAMA && (self.is_sarama || !self.has_asked_for_versions)
+    }
+
+    /// Java renumbers its batches after one is refused for good, even those in flight.
+    pub fn renumbers_after_refusal(self) -> bool {
+        self.is_java
+    }
+}
+
+/// Transactions.
+impl ClientProfile {
+    /// Librdkafka takes a batch's success for that of all before it. KafkaJS judges each batch by its own answer, and a needless
+    /// refusal can cost it records.
+    pub fn may_infer_earlier_successes(self) -> bool {
+        self.has_named_software || !self.has_asked_for_versions
+    }
+
+    /// Java takes a new epoch whenever it aborts with a write in doubt.
+    pub fn may_reuse_sequences(self) -> bool {
+        !self.is_java
+    }
+
+    /// Librdkafka's retries for other partitions can take the places in flight that one partition's need.
+    pub fn retries_in_rounds(self) -> bool {
+        self.is_librdkafka
+    }
+
+    /// An abort of librdkafka can drop a batch that it has numbered.
+    pub fn abort_leaves_gaps(self) -> bool {
+        self.is_librdkafka
+    }
+
+    /// Librdkafka may abort a transaction to which it has added nothing.
+    pub fn may_abort_nothing(self) -> bool {
+        self.is_librdkafka
+    }
+
+    /// Of a transactional producer's request to a coordinator. KafkaJS gives its transaction up if the connection closes.
+    pub fn repeats_after_close(self, version: i16) -> bool {
+        version != TRANSACTIONS_OF_KAFKAJS || self.has_named_software
+    }
+
+    /// The same of EndTxn, for which Sarama must not be taken for KafkaJS.
+    pub fn repeats_end_after_close(self, version: i16) -> bool {
+        self.repeats_after_close(version) || self.is_sarama
+    }
+
+    /// KafkaJS means to repeat TxnOffsetCommit on COORDINATOR_LOAD_IN_PROGRESS, but has that error's name wrong.
+    pub fn repeats_offsets_while_loading(self, version: i16) -> bool {
+        self.repeats_after_close(version)
+    }
+}
+
+/// Fetches.
+impl ClientProfile {
+    pub fn of_fetch(self, request: &FetchRequest, version: i16) -> FetchHabits {
+        // KafkaJS fetches over a connection that never asks for versions.
+        let is_kafkajs = !self.has_asked_for_versions && is_fetch_of_kafkajs(request, version);
+        // After a batch without records kafka-python 2.0.2 throws, and kafka-go goes back to offset 1.
+        let is_old_kafka_python = version == NEWEST_FETCH_OF_OLD_KAFKA_PYTHON && !self.has_named_software;
+        FetchHabits {
+            rejoins_when_refused: is_kafkajs,
+            clings_to_preferred_replica: is_kafkajs,
+            needs_every_partition: is_kafkajs,
+            wants_only_records: is_old_kafka_python || is_fetch_of_kafka_go(request, version),
+        }
+    }
+}
+
+/// Its newest version, with no session, no leader's epoch, and its default for the isolation or for the size.
+fn is_fetch_of_kafkajs(request: &FetchRequest, version: i16) -> bool {
+    let first = request.topics.first().and_then(|topic| topic.partitions.first());
+    version == FETCH_OF_KAFKAJS
+        && (request.isolation_level == 1 || request.max_bytes == FETCH_BYTES_OF_KAFKAJS)
+        && request.session_epoch == CLOSING_EPOCH
+        && first.is_some_and(|it| it.current_leader_epoch < 0)
+}
+
+/// Its newest version, without a session, for one partition, with one limit in both places. Sarama, which may use that
+/// version too, has two limits.
+fn is_fetch_of_kafka_go(request: &FetchRequest, version: i16) -> bool {
+    let [topic] = &request.topics[..] else { return false };
+    let [partition] = &topic.partitions[..] else { return false };
+    version == NEWEST_FETCH_OF_KAFKA_GO
+        && request.session_epoch == CLOSING_EPOCH
+        && partition.partition_max_bytes == request.max_bytes
+}
