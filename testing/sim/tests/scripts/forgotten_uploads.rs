@@ -198,3 +198,20 @@ fn no_announcement_hides_an_object_that_a_reverted_cluster_has_forgotten() {
         delete_unsent(sim, &partition, false).await;
     });
 }
+
+#[test]
+fn an_upload_that_was_never_recorded_goes_with_no_alarm_when_a_later_leaders_start_passes_it() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        sim.lose_requests(A, is_tier_proposal);
+        while producer.write().await < 4 {}
+        sim.expect(secs(5), "they are uploaded", || !sim.objects().is_empty()).await;
+        sim.configure_topic("t", &[("remote.log.copy.disable", "true".to_owned())]).await;
+        sim.crash(A);
+        sim.lose_requests(A, |_| false);
+        sim.sleep(FAILOVER).await;
+        sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, 5).await.unwrap();
+        sim.expect(secs(30), "the objects go", || sim.objects().is_empty()).await;
+        assert_eq!((sim.image().losses().raised, sim.set_aside_in_store().len()), (0, 0));
+    });
+}
