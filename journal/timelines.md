@@ -60,4 +60,5 @@ A blackout leaves four cards for each broker and up to four objects of its timel
 
 The simulator does not go by the brokers' timelines. It counts blackouts and take-overs itself, and fails a seed in which an object is deleted in a later era than it was put in, unless the operator has claimed the store in that era.
 Its operator claims at random during a storm. At the end, and after each disaster, it claims only if the status asks for that, and every deleted record must then go. So an object that waits unnoticed fails the seed too.
-Half of the seeds with objects end with a move of the store, whose first copy mostly lacks an object. The scripts of `store_owner.rs` run one seed twice, as the clone and as the original.
+Half of the seeds with objects end with a move of the store, whose first copy mostly lacks an object. Of 30 disasters, all fail if a blackout keeps the timeline, 16 if unclaimed objects are deleted, and 16 if they stay unnoticed.
+The scripts of `store_owner.rs` run one seed twice, as the clone and as the original.

@@ -58,7 +58,7 @@ impl Place<'_> {
         let mut page = self.list(history, start, PAGE.get())?;
         // An object that cannot be read must still expire. The next sweep looks again.
         page.overhanging = self.overhanging(&page, start).unwrap_or_default();
-        let is_erasable = page.cut_by(start).fold(true, |all, it| self.may_rewrite(&it) && all);
+        let is_erasable = page.cut_by(start).all(|it| self.may_rewrite(&it));
         Ok(Outcome::Listing(Listing { is_erasable, ..page }))
     }
 

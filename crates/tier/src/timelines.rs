@@ -204,8 +204,9 @@ impl Timelines {
             (Task::Verify(id, ..), Ok(Outcome::Absent(bad)), Some(claim)) => {
                 mark!("tier: a claim finds that the new store lacks an object");
                 let name = words::partitions(image, &[id]);
-                claim.stage =
-                    Stage::Over(Some(format!("in the new store, {bad} in {name}; copy the old one again")));
+                claim.stage = Stage::Over(Some(format!(
+                    "in the new store, {bad} in {name}; copy the old one again, or give those records up with DeleteRecords"
+                )));
             }
             (task, Err(failure), Some(claim)) => {
                 claim.tasks.push(task);
