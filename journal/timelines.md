@@ -24,7 +24,7 @@ Only the last was built, so the others have no numbers.
 `metadata/src/timelines.rs` has the state, `controller/src/timelines.rs` the decisions, and `tier/src/access.rs` the one place through which objects are put and deleted.
 
 1. The controller begins a timeline, which is a random number, in the entry that registers the first broker after a blackout, a take-over or an adoption.
-2. Each key has its timeline in plain hex, so that an operator can find a dead drill's objects. The details no longer repeat the offsets, which keeps the longest name below a file's 255 bytes.
+2. Each key has its timeline in plain hex, so that an operator can find a dead drill's objects. The details are now in base64. We first only left the repeated offsets out of them, and a test with the largest values then found a name too long for a file.
 3. Before any upload, the timeline is put into `CLUSTER/timelines`, and what else is there goes on record as *unknown*. Whatever appears later is a clone's, and no job sees its objects.
 4. A job deletes only objects of timelines that the cluster owns. It notes the others that are due, which is what makes the status Degraded.
 5. A claim gives the current timeline all that are not a clone's, and puts `ID.ended` for every other. Each put and each deletion looks for its own timeline's first.

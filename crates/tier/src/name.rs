@@ -1,6 +1,7 @@
 //! An object's key: `CLUSTER/TOPIC-UUID/PARTITION/END-BASE.TIMELINE.DETAILS`. The end has twenty digits, so that keys sort by it.
-//! A key from before cluster version 12 has no timeline, and repeats its offsets in the details.
+//! A key from before cluster version 12 has no timeline, and its details are in hex.
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use shoal_base::{
     ClusterId, LeaderEpoch, Offset, crc32c_of_pieces, decode, decode_next, encode, encode_onto,
 };
@@ -83,30 +84,31 @@ impl Name {
 
     pub fn key(&self, folder: &str) -> String {
         let head = format!("{folder}/{:020}-{}", self.end, self.base);
-        // A file's name has at most 255 bytes, so the timeline takes the room of the repeated offsets.
-        let (head, mut details, is_legacy) = match self.timeline {
-            TimelineId::LEGACY => (head, encode(&(LEGACY_FORMAT, self)), true),
-            timeline => {
-                (format!("{head}.{timeline}"), encode(&(FORMAT, Self { base: 0, end: 0, ..*self })), false)
-            }
-        };
+        let is_legacy = self.timeline == TimelineId::LEGACY;
+        let mut details = encode(&(if is_legacy { LEGACY_FORMAT } else { FORMAT }, self));
         self.rewrite.iter().for_each(|it| encode_onto(&mut details, it));
+        let head = if is_legacy { head } else { format!("{head}.{}", self.timeline) };
         let checked = if is_legacy { folder } else { &head };
         let checksum = crc32c_of_pieces([checked.as_bytes(), &details].into_iter());
-        format!("{head}.{}{checksum:08x}", hex::encode(details))
+        details.extend(checksum.to_be_bytes());
+        // A file's name has at most 255 bytes, and hex would leave no room for the timeline.
+        format!(
+            "{head}.{}",
+            if is_legacy { hex::encode(details) } else { BASE64_URL_SAFE_NO_PAD.encode(details) }
+        )
     }
 
     /// `None` for whatever else somebody has put in the store, and for an object that was moved to another folder.
     pub fn of_key(key: &str) -> Option<Self> {
         let (folder, file) = key.rsplit_once('/')?;
         let (head, details) = file.rsplit_once('.')?;
-        let (offsets, timeline) = head.split_once('.').unwrap_or((head, "0"));
-        let (end, base) = offsets.split_once('-')?;
-        let details = hex::decode(details).ok()?;
+        let (timeline, details) = match head.split_once('.') {
+            Some((_, timeline)) => (timeline.parse().ok()?, BASE64_URL_SAFE_NO_PAD.decode(details).ok()?),
+            None => (TimelineId::LEGACY, hex::decode(details).ok()?),
+        };
         let mut details = details.split_last_chunk::<4>()?.0;
         let (_, name): (u8, Self) = decode_next(&mut details).ok()?;
-        let (base, end, timeline) = (base.parse().ok()?, end.parse().ok()?, timeline.parse().ok()?);
-        let name = Self { base, end, timeline, rewrite: decode(details).ok(), ..name };
+        let name = Self { timeline, rewrite: decode(details).ok(), ..name };
         (name.key(folder) == key && (0..name.end).contains(&name.base)).then_some(name)
     }
 }
