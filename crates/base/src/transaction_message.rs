@@ -97,6 +97,16 @@ pub enum TransactionMessage {
         after: u64,
         partitions: Vec<(PartitionId, Traces)>,
     },
+    /// Since version 12: to the leader of a partition of either coordinator's topic, from a broker that has just lost it.
+    AskList {
+        serial: u64,
+        partition: PartitionId,
+    },
+    /// Its groups or transactional ids, each with its coordinator's summary. `None` if they cannot be listed now.
+    List {
+        serial: u64,
+        entries: Option<Vec<u8>>,
+    },
 }
 
 /// What one partition has of a producer's transactions.

@@ -11,8 +11,10 @@ use shoal_status::{IN_DOUBT_TAG, Standstill, UNLISTED_TAG};
 use shoal_transactions::{Answer, Asked, Description, Phase, Question, Summary};
 
 use super::Transactions;
+use crate::admin::ReadIndexNeed;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
+use crate::lists::{self, Listed};
 use crate::security::Rights;
 use crate::{Api, topics};
 
@@ -101,17 +103,22 @@ fn describe(image: &Image, rights: &Rights, answer: Result<Answer, Failure>) -> 
 }
 
 impl Handler for ListTransactionsRequest {
+    fn read_index_need(&self) -> ReadIndexNeed {
+        lists::read_index_need(&self.unknown_tagged_fields)
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         if let Some(tag) = self.unknown_tagged_fields.get(&Standstill::TAG) {
             return super::pause::pause(tag, api, call);
         }
-        if let Err(error) = api.lists.check(&call, shoal_transactions::TOPIC, &self.unknown_tagged_fields) {
-            return api.connections.respond_with_list(
-                call.to,
-                error.code(),
-                &ListTransactionsResponse::default().with_error_code(error.code()),
-            );
-        }
+        let listed = Listed::Transactions;
+        let cover = match api.lists.cover(&call, listed, &self.unknown_tagged_fields, &mut api.connections) {
+            Ok(cover) => cover,
+            Err(error) => {
+                let response = ListTransactionsResponse::default().with_error_code(error.code());
+                return api.connections.respond_with_shards(call.to, listed, error.code(), &response);
+            }
+        };
         let Call { now, replicas, to } = call;
         let unix_ms = replicas.timekeeper().time(now).unix_ms;
         let Transactions { coordinator, inquiries, .. } = &mut api.transactions;
@@ -122,11 +129,12 @@ impl Handler for ListTransactionsRequest {
                 false => {
                     let bytes = coordinator.list(replicas, || parts.ticket());
                     parts.charge(bytes);
+                    api.peer_lists.ask(now, cover, parts, replicas);
                 }
             },
             move |image, answers, to, connections| {
                 let response = list(image, &to.rights, &self, unix_ms, answers);
-                connections.respond_with_list(to, response.error_code, &response);
+                connections.respond_with_shards(to, listed, response.error_code, &response);
             },
         );
     }

@@ -141,8 +141,7 @@ impl<S: Socket> Scheduler<S> {
             }
             if now < connection.muted_until {
                 let until = connection.muted_until;
-                connection.state = State::Throttled { until };
-                self.timers.insert((until, Timer::Connection(key.slot)));
+                self.throttle(key.slot, until);
                 return Ok(());
             }
             if connection.awaits_socket() {
@@ -187,7 +186,7 @@ impl<S: Socket> Scheduler<S> {
                     self.enqueue(now, key.slot, Resource::Parser, Priority::UrgentTenant);
                     return Ok(());
                 }
-                None => match driver.take(&mut connection.socket, is_stranger)? {
+                None => match connection.take(driver, is_stranger)? {
                     Some(incoming) => connection.hold(incoming),
                     None if has_read || !connection.socket.has_input() => return Ok(()),
                     None => {

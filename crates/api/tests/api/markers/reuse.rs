@@ -123,6 +123,55 @@ fn nor_does_it_at_the_next_leader() {
 }
 
 #[test]
+fn retries_that_begin_behind_the_transactions_first_batch_are_confirmed_at_once() {
+    for next_leader in [0, 1] {
+        let (mut cluster, old) = after_an_abort();
+        assert_eq!(
+            [1, 2, 3].map(|first| cluster.write_in(2, old, first, 5)),
+            [2, 3, 4].map(|it| Some(Ok(it)))
+        );
+        cluster.elect(0, next_leader);
+        cluster.wait(200);
+        let new = cluster.connect(next_leader as usize);
+        assert_eq!([2, 3].map(|first| cluster.write_in(2, new, first, 5)), [3, 4].map(|it| Some(Ok(it))));
+    }
+}
+
+#[test]
+fn a_redone_first_batch_keeps_those_behind_it_in_doubt() {
+    let (mut cluster, old) = after_an_abort();
+    assert_eq!([1, 2, 3].map(|first| cluster.write_in(2, old, first, 5)), [2, 3, 4].map(|it| Some(Ok(it))));
+    let new = cluster.connect(0);
+    assert_eq!([1, 2].map(|first| cluster.write_in(2, new, first, 5)), [None; 2]);
+    cluster.wait(1600);
+    assert_eq!([(); 2].map(|()| cluster.outcome((new, 11))), [REUSED; 2]);
+}
+
+#[test]
+fn librdkafka_is_asked_twice_more_for_the_rest_before_it_is_refused() {
+    let again = Some(Err(ErrorCode::RequestTimedOut));
+    for rest_comes in [true, false] {
+        let (mut cluster, old) = after_an_abort();
+        assert_eq!([1, 2].map(|first| cluster.write_in(2, old, first, 5)), [Some(Ok(2)), Some(Ok(3))]);
+        let new = cluster.connect(0);
+        cluster.call(new, 3, &ApiVersionsRequest::default().with_client_software_name("librdkafka".into()));
+        for _ in 0..2 {
+            assert_eq!(cluster.write_in(2, new, 1, 5), None);
+            cluster.wait(1600);
+            assert_eq!(cluster.outcome((new, 11)), again);
+        }
+        assert_eq!(cluster.write_in(2, new, 1, 5), None);
+        if rest_comes {
+            assert_eq!([cluster.write_in(2, new, 2, 5), cluster.outcome((new, 11))], [Some(Ok(2)), again]);
+            assert_eq!(cluster.write_in(2, new, 2, 5), Some(Ok(3)));
+        } else {
+            cluster.wait(1600);
+            assert_eq!([cluster.outcome((new, 11)), cluster.write_in(2, new, 1, 5)], [REUSED; 2]);
+        }
+    }
+}
+
+#[test]
 fn both_are_retries_if_both_come_again_or_their_client_is_javas() {
     for (software, at_once) in [("librdkafka", None), ("apache-kafka-java", Some(Ok(2)))] {
         let (mut cluster, old) = after_an_abort();
