@@ -37,7 +37,7 @@ Nothing is ever deleted for being superfluous.
   The same change showed that an object which is found again after a rollback may never have been checked, and must free no further local copy.
 - A replica can have deleted more than its leader when tiering is turned on. That looks exactly like missing objects, and `Tier::local_before` tells the two apart.
 - Two cases are left, and the model excepts them by name. After a rollback *and* a loss, a log may be unable to tell that an object is of its history: the object is kept, and reported as missing.
-  And if an upload is garbled just as an old deletion of its records arrives, the object is taken up and raises a false alarm, which DeleteRecords ends. To pass over it would mean deleting a corrupt only copy after a rollback.
+  And if an upload is garbled just as an old deletion of its records arrives, the object is taken up and raises a false alarm, which DeleteRecords ends. To pass over it would mean deleting a corrupt only copy after a rollback. [Timelines have since narrowed that](bugs/other-false-alarms.md).
   That exception was first tied to a field that an election clears, and the model failed until it had a flag of its own.
 
 ## Time

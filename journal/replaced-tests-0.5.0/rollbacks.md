@@ -14,3 +14,5 @@
 | `a_disk_from_a_cluster_of_one_that_knows_of_nobody_waits_for_the_later_voters` | Its operator lengthens the list if the others are turned away. It must hold. | The same. With the old flags put back it is a limit, which `a_rebooted_cluster_of_one_serves_whether_or_not_it_has_since_grown` asserts. |
 | The seeds with transactions | After a loss alarm, their operator aborts what has been in doubt for 5 s. No check has changed. | [Readers now wait for that choice](../inquests.md), where 0.4.0 aborted by itself. Seeds 282, 434 and 502 waited for good. |
 | The two tests of an overtaken report of unreadable records | They raise the cluster version to 12 | The report's date is now a record of that version. |
+| `a_missing_or_wrong_secret` | Its cluster has two brokers | A cluster of one takes no newcomer in. |
+| The model of tiers | Its exception for a garbled upload holds only after a rollback, or beside a sound twin | [The rest is fixed](../bugs/other-false-alarms.md). |

@@ -75,6 +75,8 @@ pub(crate) enum Work {
         before: Offset,
         time: Option<i64>,
     },
+    /// Lists these offsets, which lie between a tier and its log, and reads the objects there that were never checked.
+    ListGap(History, Range<Offset>),
     Index(Box<Name>),
     /// Neighbours, without the batches that end after the offset.
     Blocks(Box<Name>, Vec<Block>, Offset),
@@ -197,6 +199,7 @@ impl Job {
             | Work::Verify(..)
             | Work::Upload(..)
             | Work::List { .. }
+            | Work::ListGap(..)
             | Work::Scrub(..)
             | Work::Index(_)
             | Work::Blocks(..) => place.run(self.work),
@@ -221,6 +224,7 @@ impl Place<'_> {
             Work::List { history, after, before, time } => {
                 return self.doubting(|| self.search(&history, after, before, time).map(Outcome::Listing));
             }
+            Work::ListGap(history, gap) => return self.doubting(|| self.list_gap(&history, &gap)),
             Work::Index(name) => return self.doubting(|| self.read_index(&name)),
             Work::Blocks(name, blocks, until) => {
                 return self.doubting(|| self.read_blocks(&name, &blocks, until));
@@ -273,7 +277,7 @@ impl Place<'_> {
     fn doubting(&self, read: impl Fn() -> Result<Outcome, Failure>) -> Result<Outcome, Failure> {
         let outcome = read()?;
         let is_bad = match &outcome {
-            Outcome::Listing(page) => page.holder_of(page.after).is_none(),
+            Outcome::Listing(page) => page.holder_of(page.after).is_none() || !page.garbled.is_empty(),
             Outcome::Blocks(blocks) => blocks.iter().any(Option::is_none),
             Outcome::Scrubbed(_, findings) => findings.iter().any(|it| matches!(it, Finding::Bad(_))),
             outcome => matches!(outcome, Outcome::Bad { .. } | Outcome::Absent(_)),
@@ -373,6 +377,19 @@ impl Place<'_> {
             .filter(|it| !it.offsets.is_empty());
         let findings = page.traced.map(Finding::Traced).into_iter().chain(bad.map(Finding::Bad));
         Ok(Outcome::Scrubbed(start..until, findings.collect()))
+    }
+
+    /// An object of this timeline that the metadata lacks has not been forgotten: its upload was never recorded.
+    fn list_gap(&self, history: &History, gap: &Range<Offset>) -> Result<Outcome, Failure> {
+        let mut page = self.list(history, gap.start, PAGE.get())?;
+        let current = self.access.ownership.current();
+        for it in page.objects.iter().filter(|it| Some(it.name.timeline) == current && it.name.base < gap.end)
+        {
+            if !it.has_its_size || self.first_flaw(&it.name, it.name.base..it.name.end)?.is_some() {
+                page.garbled.push(it.name);
+            }
+        }
+        Ok(Outcome::Listing(page))
     }
 
     fn first_flaw(&self, name: &Name, mut offsets: Range<Offset>) -> Result<Option<BadObject>, Failure> {

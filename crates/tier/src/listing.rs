@@ -37,6 +37,8 @@ pub struct Listing {
     pub traced: Option<History>,
     /// Those that were found to have records before their base, as release 0.3.0 uploaded them.
     pub overhanging: Vec<Name>,
+    /// Of a gap: the uploads of this timeline that cannot be read.
+    pub garbled: Vec<Name>,
     /// Of a sweep: whether the cluster may write the objects again that the start has cut.
     pub is_erasable: bool,
 }

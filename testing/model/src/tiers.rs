@@ -39,6 +39,8 @@ pub enum Rule {
     FoundObjectFreesNothing,
     /// If it has none at all, they were deleted before the topic was tiered, provided that they had been written by then.
     OldGapIsADeletion,
+    /// So they were if it has only a garbled upload from since the last rollback, which begins a timeline.
+    GarbledUploadIsPassedOver,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +56,8 @@ pub struct Tiers {
     pub was_local: bool,
     /// Whether the store may lose an object. Reads may then fail, but not be wrong.
     pub store_forgets: bool,
+    /// Excuses `journal/bugs/late-garbled-upload-hides-its-sound-twin.md`.
+    pub excuses_late_twins: bool,
     pub without: Option<Rule>,
 }
 
@@ -72,6 +76,8 @@ struct Object {
     end: u8,
     records: [u8; OFFSETS],
     is_garbled: bool,
+    /// The rollbacks before its upload.
+    timeline: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -219,6 +225,13 @@ impl Tiers {
         let Tier { start, end, local_before } = it.wanted;
         let has_any = it.store.iter().any(|object| (object.base..object.end).contains(&end));
         match self.object_at(it, end).filter(|_| self.keeps(Rule::GapIsSearched)) {
+            Some(Object { is_garbled: true, timeline, .. })
+                if timeline == it.rollbacks
+                    && (start == end || end < local_before)
+                    && self.keeps(Rule::GarbledUploadIsPassedOver) =>
+            {
+                (it.wanted.start, it.wanted.end) = (end + 1, end + 1)
+            }
             Some(object) if self.keeps(Rule::FoundObjectFreesNothing) => {
                 it.wanted.end = object.end.min(it.local_start)
             }
@@ -295,8 +308,14 @@ impl Model for Tiers {
             Step::BeginUpload { end } => {
                 let (base, mut records) = (it.wanted.end, it.records);
                 records[usize::from(end)..].fill(0);
-                it.upload =
-                    Some(Object { uploader: (it.epoch, it.uploads), base, end, records, is_garbled: false });
+                it.upload = Some(Object {
+                    uploader: (it.epoch, it.uploads),
+                    base,
+                    end,
+                    records,
+                    is_garbled: false,
+                    timeline: it.rollbacks,
+                });
                 it.uploads += 1;
             }
             Step::FinishUpload { is_garbled, is_answered } => {
@@ -375,9 +394,16 @@ impl Model for Tiers {
             }),
             Property::always("no consumer is stopped at what was deleted", |model: &Self, it: &State| {
                 let is_settled = it.wanted == it.recorded && it.local_start <= it.recorded.end;
-                // A garbled upload of records that were deleted just then raises a false alarm.
-                let is_garbled =
-                    |at| at < it.deleted_elsewhere && model.object_at(it, at).is_some_and(|it| it.is_garbled);
+                // A garbled upload from before a rollback looks like a forgotten one that has rotted.
+                let is_old = |object: Object| object.timeline < it.rollbacks;
+                let has_twin =
+                    |at| it.store.iter().any(|it| !it.is_garbled && (it.base..it.end).contains(&at));
+                let is_garbled = |at| {
+                    let garbled = model
+                        .object_at(it, at)
+                        .filter(|object| object.is_garbled && at < it.deleted_elsewhere);
+                    garbled.is_some_and(|object| is_old(object) || model.excuses_late_twins && has_twin(at))
+                };
                 let is_rolled_back = |at| it.rollbacks > 0 && at < it.deleted;
                 !is_settled || model.unexcused(it).all(|at| is_garbled(at) || is_rolled_back(at))
             }),

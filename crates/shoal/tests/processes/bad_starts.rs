@@ -102,15 +102,15 @@ fn a_floating_address_that_cannot_work() {
 
 #[test]
 fn a_missing_or_wrong_secret() {
-    let mut cluster = Cluster::of(1);
-    refuses(newcomer(&cluster, 1).command().env_remove("SHOAL_CLUSTER_SECRET"), &["SHOAL_CLUSTER_SECRET"]);
+    let mut cluster = Cluster::of(2);
+    refuses(newcomer(&cluster, 2).command().env_remove("SHOAL_CLUSTER_SECRET"), &["SHOAL_CLUSTER_SECRET"]);
     let stranger =
-        Broker { secret: "long enough, but not the cluster's secret".to_owned(), ..newcomer(&cluster, 1) };
+        Broker { secret: "long enough, but not the cluster's secret".to_owned(), ..newcomer(&cluster, 2) };
     refuses(&mut stranger.command(), &["SHOAL_CLUSTER_SECRET"]);
-    assert_eq!(cluster.view(0).unwrap().live_brokers(), 1);
+    assert_eq!(cluster.view(0).unwrap().live_brokers(), 2);
 
-    let _welcome = cluster.folder.start("newcomer", &mut newcomer(&cluster, 1).command());
-    cluster.await_all("the newcomer", PATIENCE, |view| view.live_brokers() == 2).unwrap();
+    let _welcome = cluster.folder.start("newcomer", &mut newcomer(&cluster, 2).command());
+    cluster.await_all("the newcomer", PATIENCE, |view| view.live_brokers() == 3).unwrap();
 }
 
 #[test]

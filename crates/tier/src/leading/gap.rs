@@ -23,13 +23,16 @@ impl Led {
             let Tier { end: offset, local_before, .. } = self.wanted;
             let next = listing.next_boundary(offset).min(local_start).min(listing.reach());
             let is_deleted = self.wanted.is_empty() || offset < local_before;
-            if let Some(holder) = listing.holder_of(offset) {
+            // No local copy has gone for such an upload, so the records that the log lacks were deleted.
+            let holder = listing.holder_of(offset);
+            let is_garbled = is_deleted && holder.is_some_and(|it| listing.garbled.contains(&it.name));
+            if let Some(holder) = holder.filter(|_| !is_garbled) {
                 mark!("tier: an object that the metadata has forgotten is found again");
                 // It may not have been checked, so no more local copies may go for it.
                 let (name, end) = (holder.name, holder.until.min(local_start));
                 let last = if end == name.end { name.last } else { log.reign_at(end - 1) };
                 self.extend(log, tier_up_to(&Name { end, last, ..name }));
-            } else if is_deleted && listing.having(offset).next().is_none() {
+            } else if is_garbled || is_deleted && listing.having(offset).next().is_none() {
                 mark!("tier: a tier begins behind what was deleted earlier");
                 self.wanted = self.wanted.starting_at(if self.wanted.is_empty() {
                     next

@@ -129,8 +129,7 @@ impl Led {
     fn next_listing(&mut self, log: &Log, lanes: &Lanes) -> Option<(Purpose, Work)> {
         let history = self.history(log);
         if self.has_gap(log) && !matches!(self.survey, Survey::Looking(_)) {
-            let work = Work::List { history, after: self.wanted.end, before: 0, time: None };
-            Some((Purpose::Gap(log.start()), work))
+            Some((Purpose::Gap(log.start()), Work::ListGap(history, self.wanted.end..log.start())))
         } else if !self.survey.is_at_rest() {
             Some((Purpose::Survey, self.survey.work(self.memory(log))?))
         } else if let Some(from) = self.offset_to_count_from(log).filter(|_| !self.needs_sweep()) {

@@ -1,11 +1,11 @@
 //! What is deleted of a tiered topic stays deleted, and leaves its objects.
 
 use shoal_base::{Batch, Offset};
-use shoal_sim::{Drive, Sim, StoreWeather, secs};
+use shoal_sim::{Drive, Sim, StoreWeather, TopicPartition, secs};
 
 use crate::cast::*;
 use crate::restores::back_up;
-use crate::tiers::{tier_of, tiered, with_store, write_and_trim};
+use crate::tiers::{TIERED, tier_of, tiered, with_store, write_and_trim};
 
 /// Of each object, as far as it is sound.
 fn record_counts(sim: &Sim) -> Vec<Offset> {
@@ -157,4 +157,78 @@ fn records_of_a_topic_with_an_empty_cleanup_policy_can_be_deleted_and_leave_thei
         assert_eq!(sim.earliest_offset(A, &partition).await.unwrap(), 5);
         sim.expect(secs(60), "they are erased", || record_counts(sim).iter().sum::<Offset>() == 15).await;
     });
+}
+
+/// B has missed a deletion, leads, and garbles its first upload once the topic is tiered. A, which has deleted, is left down.
+async fn garble_what_another_has_deleted(sim: &Sim) -> TopicPartition {
+    let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+    while producer.write().await < 2 {}
+    sim.sleep(secs(1)).await;
+    drop_follower(sim, &partition, B).await;
+    sim.configure_topic("t", &[("retention.ms", "1000".to_owned())]).await;
+    sim.expect(FOR_GOOD, "A deletes", || sim.log_of(A, &partition).unwrap().start == 3).await;
+    sim.configure_topic("t", &[("retention.ms", "-1".to_owned())]).await;
+    sim.waive("t");
+    [A, C].into_iter().for_each(|broker| sim.crash(broker));
+    sim.start(B);
+    sim.sleep(secs(5)).await;
+    sim.force_leader(&partition).await.unwrap();
+    sim.set_store_weather(StoreWeather { garbling: 1.0, ..StoreWeather::default() });
+    sim.configure_topic("t", &TIERED.map(|(name, value)| (name, value.to_owned()))).await;
+    sim.expect(secs(30), "an upload is garbled", || !sim.objects().is_empty()).await;
+    sim.set_store_weather(StoreWeather { failing: 1.0, ..StoreWeather::default() });
+    partition
+}
+
+/// Reads from the partition's start, and returns whether that has led to an alarm about an object.
+async fn finds_a_bad_object(sim: &Sim, partition: &TopicPartition) -> bool {
+    sim.set_store_weather(StoreWeather::default());
+    sim.sleep(secs(40)).await;
+    sim.timeout(secs(10), sim.fetch_remote_batches_from(partition, tier_of(sim).start)).await;
+    sim.sleep(secs(2)).await;
+    !sim.image().tiers.bad_objects.is_empty()
+}
+
+/// `journal/bugs/other-false-alarms.md`
+#[test]
+fn a_garbled_upload_of_records_that_were_deleted_before_tiering_raises_no_alarm() {
+    apart_on(with_store(8), async |sim| {
+        let partition = garble_what_another_has_deleted(sim).await;
+        sim.start(A);
+        sim.expect(FAILOVER, "B deletes too", || sim.log_of(B, &partition).unwrap().start == 3).await;
+        assert!(!finds_a_bad_object(sim, &partition).await, "nothing is lost, and there is an alarm");
+        assert_eq!(tier_of(sim).start, 3);
+    });
+}
+
+/// A limit: `journal/bugs/garbled-upload-passes-for-a-rotten-object.md`.
+#[test]
+fn after_a_blackout_a_corrupt_object_that_is_not_on_record_is_kept_with_an_alarm() {
+    for was_forgotten in [false, true] {
+        apart_on(with_store(8), async move |sim| {
+            sim.expect_bad_objects();
+            let partition = if was_forgotten {
+                let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+                sim.sleep(secs(2)).await;
+                let backups = back_up(sim);
+                write_and_trim(sim, &partition, &mut producer, 3).await;
+                sim.objects()
+                    .iter()
+                    .for_each(|key| sim.harm_object(key, |it| Some(vec![0; it.len()].into())));
+                blackout(sim);
+                sim.waive_all();
+                sim.restore_all_metadata(&backups);
+                partition
+            } else {
+                let partition = garble_what_another_has_deleted(sim).await;
+                blackout(sim);
+                partition
+            };
+            let corrupt = sim.objects();
+            sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+            sim.sleep(secs(10)).await;
+            assert!(finds_a_bad_object(sim, &partition).await);
+            assert!(corrupt.iter().all(|key| sim.objects().contains(key)));
+        });
+    }
 }
