@@ -35,4 +35,4 @@ We took the old leader's answer for the only gap. But one list of about 4,000 wa
 
 A list takes a round trip to the controller. For those 2 s a transaction can be listed twice, under its old and its new coordinator. Java merges groups by their ids. A client that takes over 2 s to ask all brokers can still get a short list.
 
-Java 4.4 fails a list of transactions with an IllegalArgumentException if a broker stops just before it is asked (`AllBrokersStrategy.validateLookupKeys`). A lister that never paused met it once in each restart, on Shoal and on Kafka. In that run Kafka also gave 25 short lists among 8,700.
+Java 4.4 fails a list of transactions with an IllegalArgumentException if a broker that it means to ask is missing from its own cache of metadata (`AllBrokersStrategy.validateLookupKeys`). A lister that never paused met that once or twice in each restart, and once on Kafka. In that run Kafka also gave 25 short lists among 8,700.

@@ -14,3 +14,5 @@
 | `what_was_stuck_behind_a_refused_change_does_not_pass_for_its_retry` | The second request need not have been sent ahead. | Stricter |
 | `stored-again-in-a-new-epoch`, `first-timed-out-retention-undoes-a-later-one`, `first-timed-out-commit-undoes-a-later-one`, `stock-client-repeats-a-deletion-unnoticed` | They were expected to fail. They now pass by demanding that same outcome. | They are limits. The second also demands that no record goes. Its client now asks for offsets first, since a list of groups makes a broker watch the connection. The old history holds, as `timed-out-retention-after-a-list-undoes-a-later-one`. |
 | `the_same_offsets_that_kafkajs_gave_up_twice_do_not_count`, `nor_does_one_whose_client_may_be_kafkajs`, `nor_does_one_that_is_its_producers_first_request_there` | Likewise, under names that say what happens. | They are limits. |
+| `lists-fail-in-a-clean-restart`, which is new | It first excused three of Java's own IllegalArgumentExceptions, and failed once with six. It now excuses each whose stack has `handleNodeUnavailable`. | We had taken it for one at each stop. Three that we timed came as the broker returned. No answer to a list has a part in it. |
+| `stock-client-repeats-a-deletion-unnoticed`, `franz-go-deletes-two-topics` | The topic is made anew by a raw request, past the proxy. | The command waited for the proxy as long as the repeat did. In three runs of seven the new topic stayed; in the one whose answer we kept, the repeat had come first and found no topic. |

@@ -4,12 +4,13 @@ import subprocess
 import time
 
 from confluent_kafka.admin import AdminClient
+from shoal_rig.client import call
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
 from support.network import lose_one_answer, through_proxy
 from support.paths import TARGET
-from support.requests import put
-from support.rig import FAULT, case, host
+from support.requests import creation, put
+from support.rig import FAULT, case, connect, host
 from support.stock_clients import ADMIN_PROGRAMS, server_list
 
 
@@ -53,19 +54,19 @@ def answered_deletion_bars_the_next(cluster):
     return error and f"the second deletion fails with {error.args[0].name()}"
 
 
-def repeats_a_deletion(cluster, program, closes):
+def repeats_a_deletion(cluster, program, closes, is_due_to_go=False):
     lose_one_answer(cluster, 20, closes), cluster.create("t")
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
     admin = subprocess.Popen([*program, f"{host(1)}:9192"], text=True, **pipes)
     print("delete t 0", file=admin.stdin, flush=True)
-    assert until(150, lambda: cluster.cli("topic create t --partitions 1").returncode == 0), "the first topic stays"
+    with connect(1) as link:  # past the proxy, whose delay the creation would share with the repeat
+        assert until(150, lambda: call(link, creation("t")).take("ii3xh")[2] == 0), "the first topic stays"
     assert put(cluster, "t", batch(b"k", b"new", 100))
     said = admin.communicate(timeout=90)[0].strip() or "no error"
     time.sleep(1)
-    return (
-        len(cluster.read("t")) < 100
-        and f"the new topic and its 100 acknowledged records are gone; the one call gave {said}"
-    )
+    is_gone = len(cluster.read("t")) < 100
+    fate = "and its 100 acknowledged records are gone" if is_gone else "has stayed"
+    return is_gone != is_due_to_go and f"the new topic {fate}; the one call gave {said}"
 
 
 @case
@@ -77,8 +78,7 @@ def franz_go_deletes_two_topics(cluster):
 @case
 def stock_client_repeats_a_deletion_unnoticed(cluster):
     """A limit: the same with Java, but a proxy takes the answer, and closes both its connections at once. The new topic goes."""
-    is_gone = bool(repeats_a_deletion(cluster, ADMIN_PROGRAMS["Java"], closes=True))
-    return is_gone != FAULT and f"the new topic {'is gone' if is_gone else 'has stayed'}"
+    return repeats_a_deletion(cluster, ADMIN_PROGRAMS["Java"], closes=True, is_due_to_go=FAULT)
 
 
 DELETION_BY_ID = """import java.util.*; import org.apache.kafka.clients.admin.*; import org.apache.kafka.common.*;

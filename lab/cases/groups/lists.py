@@ -197,9 +197,7 @@ def lists_fail_in_a_clean_restart(cluster):
     assert until(30, lambda: whole <= set(said.read_text()[before:].split())), "the lists have stopped"
     lister.kill()
     answers = Counter(said.read_text().split("\n")[:-1])
-    # Java fails by itself if a broker that it was about to ask has gone. Only one list can meet each stop.
-    if (cluster.folder / "java.log").read_text().count(
-        "Caused by: java.lang.IllegalArgumentException: Unexpected key"
-    ) <= 3:
-        del answers["transactions:IllegalArgumentException"]
+    # Java fails by itself, as on Kafka, if a broker that it means to ask is missing from its own cache.
+    own = (cluster.folder / "java.log").read_text().count("handleNodeUnavailable")
+    answers -= Counter({"transactions:IllegalArgumentException": own})
     return answers.keys() != whole and f"the lists were {dict(answers)}"

@@ -318,9 +318,9 @@ public class Oversized { public static void main(String[] words) throws Exceptio
 def oversized_record_stalls_its_producer(cluster):
     """P15. For 100 s Java sends rounds of 300 records, with a `batch.size` above the topic's limit. One record in 60 is too
     large by itself. Without the fix about one round in 200 waited 12 s. In the control the topic takes all."""
-    cluster.sync_ms = dict.fromkeys((1, 2, 3), 2)
     cluster.grow(3), cluster.create("t", f"--partitions 1 --set max.message.bytes={20_000 if FAULT else 200_000}")
     (source := cluster.folder / "Oversized.java").write_text(OVERSIZED_RECORDS)
-    line = ["java", "-XX:-UsePerfData", "-cp", TARGET / "java-client/*", source, bootstrap()]
+    slowed = ["-XX:TieredStopAtLevel=1", "-Dorg.slf4j.simpleLogger.defaultLogLevel=debug"]  # which widens the race
+    line = ["java", "-XX:-UsePerfData", *slowed, "-cp", TARGET / "java-client/*", source, bootstrap()]
     rounds = list(map(float, subprocess.check_output(line, stderr=subprocess.DEVNULL).split()))
     return max(rounds) > 10 and f"one of {len(rounds)} rounds has taken {max(rounds):.0f} s"
