@@ -36,6 +36,7 @@ mod resignation;
 mod routine;
 mod self_raise;
 mod tiers;
+mod timelines;
 mod voters;
 mod witnesses;
 
@@ -62,6 +63,7 @@ use crate::repair::Repair;
 use crate::resignation::Resignations;
 pub use crate::self_raise::{SelfRaise, obstacle_to_raise};
 use crate::tiers::TierRequests;
+use crate::timelines::Timelines;
 use crate::witnesses::Witnesses;
 
 #[derive(Debug, Default)]
@@ -88,6 +90,7 @@ struct Parts {
     frames: Frames,
     witnesses: Witnesses,
     tiers: TierRequests,
+    timelines: Timelines,
     health: Health,
     resignations: Resignations,
     repair: Repair,
@@ -110,6 +113,7 @@ impl Controller {
             frames: Frames::default(),
             witnesses: Witnesses::default(),
             tiers: TierRequests::default(),
+            timelines: Timelines::default(),
             health: Health::new(now.at),
             resignations: Resignations::default(),
             repair: Repair::new(now.at),
@@ -132,6 +136,7 @@ impl Controller {
     /// To be called before each decision, with whether the log rests on the disks of restarted voters, and with the
     /// [unheard](Image::unheard) brokers that have since said what they know.
     pub fn handle_witnesses(&mut self, may_have_gone_back: bool, heard: Vec<BrokerId>) {
+        self.parts.timelines.hear(may_have_gone_back);
         self.parts.witnesses.hear(may_have_gone_back, heard);
     }
 
