@@ -40,4 +40,4 @@ A client without any handshake, behind a proxy that also opens its connection la
 
 ## The tests
 
-`short-retention-is-held-behind-a-read`, `own-commands-connect-again-after-a-fence` and `crates/api/tests/api/late_changes.rs`. Each part of the rule has a planted bug, whose name begins with `grave-`.
+`short-retention-is-held-behind-a-read`, `own-commands-connect-again-after-a-fence`, `two_clients_that_stay_connected_shorten_a_retention_in_turn` and `crates/api/tests/api/late_changes.rs`. Each part of the rule has a planted bug, whose name begins with `grave-`.

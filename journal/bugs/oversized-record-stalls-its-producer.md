@@ -13,4 +13,4 @@ The broker [called the gap retriable](young-gap.md) for 10 s.
 
 **A wrong guess.** We expected the gap at the refused batch's own sequence. A rule for only that place would have missed it.
 
-**The tests.** The case of this name, and `java_is_told_of_a_gap_at_once_after_a_batch_was_refused_for_good`.
+**The tests.** The case of this name, which depends on a race and failed in one of two runs on 0.4.0, and `java_is_told_of_a_gap_at_once_after_a_batch_was_refused_for_good`.

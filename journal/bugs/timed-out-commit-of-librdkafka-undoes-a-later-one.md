@@ -8,7 +8,7 @@
 
 **Test:** `first-timed-out-commit-undoes-a-later-one`.
 
-**On Kafka:** In `first-timed-out-commit-undoes-a-later-one` 10 becomes 90 there too. `timed-out-commit-of-a-closed-client-undoes-nothing` shows the remedy.
+**On Kafka:** In `first-timed-out-commit-undoes-a-later-one` 10 becomes 90 there too. `timed-out-commit-of-a-closed-client-undoes-nothing` shows the remedy on Shoal. On Kafka even that does not help.
 
 **Two histories:** A commit was sent before another's and has timed out, but its socket is open. Or it was sent after the other, and its client waits. The broker gets the same request, over a socket that acknowledges.
 

@@ -15,6 +15,7 @@ mod costs;
 mod demo;
 mod differential;
 mod documents;
+mod fences;
 mod foreign;
 mod forgery;
 mod group;
