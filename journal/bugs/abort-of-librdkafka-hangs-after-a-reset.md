@@ -1,12 +1,16 @@
 # abort-of-librdkafka-hangs-after-a-reset
 
-**Status:** limit. **Kind:** C.
+**Status:** client's fault. **Kind:** C.
 
-**What is left:** An abort of librdkafka hangs if a write is under way and its connection is then reset, as it does with Kafka. Committed readers wait with it, at most until the transaction times out. Flush before each abort.
+**What is left:** An abort of librdkafka hangs if a write is under way and its connection is then reset. Committed readers wait with it, at most until the transaction times out.
 
 **Met:** in one fault.
 
 **Test:** `abort-of-librdkafka-hangs-after-a-reset`.
+
+**On Kafka:** `abort-of-librdkafka-hangs-after-a-reset` hangs there too.
+
+**Remedy:** Flush before each abort.
 
 **Found by:** an independent check.
 
@@ -14,9 +18,9 @@
 
 **The cause,** from the client's debug log. It keeps the batch whose request failed, and connects again. It sends no batch once an abort has begun, and yet sends no EndTxn until every batch has an outcome.
 
-## Why this is a limit
+## Why no broker can help
 
-The case failed with 0.3.0 and with Kafka 4.4 as well, in one run each. `KAFKA=1` runs it there. Nothing was built, for these reasons:
+The case failed with 0.3.0 and with Kafka 4.4 as well, in one run each. Nothing was built, for these reasons:
 
 | A broker could | But |
 |---|---|

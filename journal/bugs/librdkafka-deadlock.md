@@ -1,12 +1,16 @@
 # librdkafka-deadlock
 
-**Status:** limit. **Kind:** C.
+**Status:** client's fault. **Kind:** C.
 
-**What is left:** A librdkafka consumer can deadlock when a fenced broker leaves Metadata while the consumer is asking it where an epoch ended. Watch for a consumer that sends no statistics, and restart it. The case `librdkafka-deadlock` is expected to fail.
+**What is left:** A librdkafka consumer can deadlock when a fenced broker leaves Metadata while the consumer is asking it where an epoch ended.
 
 **Met:** in one fault.
 
 **Test:** `librdkafka-deadlock`.
+
+**On Kafka:** In `librdkafka-deadlocks-on-kafka-too` 13 of 20 consumers deadlock.
+
+**Remedy:** Build librdkafka with the fix of its pull request 5714, with which none of 20 deadlocked. Until then, restart a consumer that sends no statistics.
 
 **Found by:** the audit, before the survey of `a6a1108` listed it.
 
@@ -17,7 +21,7 @@ threads for 2 ms wherever it takes a read lock. Their stacks were those of librd
 anything 15 s after the broker's death, where every consumer that escapes the deadlock has now. Presumably it is the retiring that fails the question to the dead broker, and without it the partition waits for the
 client's own time-out. That trades a rare hang for a common one, and was not kept. To list a fenced broker only for a while would have the same wait.
 
-## Why this is a limit
+## Why no broker can help
 
 | Broker | Client | Deadlocked, of 20 |
 |---|---|--:|

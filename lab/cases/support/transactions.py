@@ -1,20 +1,17 @@
 """Transactional producers."""
 
 import itertools
-import os
 import random
 import threading
 import time
 from contextlib import contextmanager
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import NewTopic
 from shoal_rig import client
 from shoal_rig.codec import TRANSACTIONAL, about, batch_of, blob, compact_string, pack, string, unsigned
 from shoal_rig.shell import until
 from support.commands import PASSWORD
 from support.groups import coordinator
-from support.kafka import start_three_kafkas
 from support.placement import lay_out
 from support.requests import COORDINATOR_ERRORS
 from support.rig import FAULT, ask, connect, frame, host
@@ -93,11 +90,7 @@ class Implicit:
 
 
 def transactional(cluster):
-    if "KAFKA" in os.environ:
-        admin = start_three_kafkas(cluster)
-        admin.create_topics([NewTopic("t", 1, replica_assignment=[[1, 2, 3]])])["t"].result()
-    else:
-        cluster.grow(3), lay_out(cluster, "t", [1, 2, 3])
+    cluster.grow(3), lay_out(cluster, "t", [1, 2, 3])
     producer = Producer({"bootstrap.servers": host(2), "transactional.id": "x", "log_level": 0})
     producer.init_transactions(60)
     return producer
