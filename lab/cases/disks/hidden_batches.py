@@ -92,7 +92,9 @@ def read_lost_segment(cluster, program):
     cluster.shoal = program
     cluster.start(1)
     assert until(20, (lost := file.with_suffix(".log.lost")).exists), "the segment is not kept"
-    return [subprocess.run([program, "losses", "read", lost, *it], capture_output=True) for it in ([], ["--unverified"])]
+    return [
+        subprocess.run([program, "losses", "read", lost, *it], capture_output=True) for it in ([], ["--unverified"])
+    ]
 
 
 def unless_hidden_stays_so(read):
@@ -108,7 +110,11 @@ def lost_file_shows_a_hidden_batch(cluster):
     cluster.grow(1)
     read, _ = read_lost_segment(cluster, cluster.shoal)
     lacks_the_rest = read.returncode != 0 or b"vvvv" not in read.stdout
-    return unless_hidden_stays_so(read) or lacks_the_rest and f"the sealed records behind the damage are missing: {read.stderr}"
+    return (
+        unless_hidden_stays_so(read)
+        or lacks_the_rest
+        and f"the sealed records behind the damage are missing: {read.stderr}"
+    )
 
 
 @case
@@ -117,4 +123,6 @@ def lost_file_of_the_last_release_shows_a_hidden_batch(cluster):
     read, with_unverified = read_lost_segment(cluster, on_the_last_release(cluster))
     if FAULT and (read.returncode != 1 or b"--unverified" not in read.stderr):
         return unless_hidden_stays_so(read) or f"it ends with {read.returncode}, and says {read.stderr}"
-    return unless_hidden_stays_so(read) or b"vvvv" not in with_unverified.stdout and "--unverified does not print the rest"
+    return (
+        unless_hidden_stays_so(read) or b"vvvv" not in with_unverified.stdout and "--unverified does not print the rest"
+    )

@@ -12,7 +12,9 @@ WORD = 2**64 - 1
 
 def siphash13(key: bytes, message: bytes) -> bytes:
     halves = struct.unpack("<QQ", key) * 2
-    state = [half ^ it for half, it in zip(halves, struct.unpack(">4Q", b"somepseudorandomlygeneratedbytes"), strict=True)]
+    state = [
+        half ^ it for half, it in zip(halves, struct.unpack(">4Q", b"somepseudorandomlygeneratedbytes"), strict=True)
+    ]
 
     def mix() -> None:
         for sum_, other, bits, turns in (0, 1, 13, True), (2, 3, 16, False), (0, 3, 21, False), (2, 1, 17, True):
