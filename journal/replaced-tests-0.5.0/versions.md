@@ -18,6 +18,7 @@ All follow from [serving only from version 11](../oldest-cluster-version.md). "T
 | `one_that_is_too_new_waits_and_says_for_what` | Replaced by four scripts of `upgrades.rs` | Such a broker now exits, or waits for the raise after a full stop. |
 | The other scripts of `upgrades.rs`, and `decisions/versions.rs` | Every version is two higher | |
 | The worlds of the tests of `api` and `controller` | They begin at version 11, not 9 | |
+| The story `rolling` | It starts the brokers again that have exited. It reads the new run's log, where it took all behind the last word "stop". | New brokers exit beside old ones, and their message has that word. |
 | The simulator's plans | Two fifths of the seeds begin at 11, where one fifth began at 9 and one at 10. Transactions and mirrors never wait for an upgrade. | |
 | The simulator's check of a commit's retry | It has no excuse below version 11 | Stricter. |
 | The simulator's check that every broker supports the version | A broker that is gone is excepted, and one that is too new | The raise after a full stop records the second, and does without the first. |
