@@ -24,7 +24,7 @@ Only the last was built, so the others have no numbers.
 `metadata/src/timelines.rs` has the state, `controller/src/timelines.rs` the decisions, and `tier/src/access.rs` the one place through which objects are put and deleted.
 
 1. The controller begins a timeline, which is a random number, in the entry that registers the first broker after a blackout, a take-over or an adoption.
-2. Each key has its timeline in plain hex, so that an operator can find a dead drill's objects. The details no longer repeat the offsets, which keeps the longest name below a file's 255 bytes.
+2. Each key has its timeline in plain hex, so that an operator can find a dead drill's objects. The details are now in base64. We first only left the repeated offsets out of them, and a test with the largest values then found a name too long for a file.
 3. Before any upload, the timeline is put into `CLUSTER/timelines`, and what else is there goes on record as *unknown*. Whatever appears later is a clone's, and no job sees its objects.
 4. A job deletes only objects of timelines that the cluster owns. It notes the others that are due, which is what makes the status Degraded.
 5. A claim gives the current timeline all that are not a clone's, and puts `ID.ended` for every other. Each put and each deletion looks for its own timeline's first.
@@ -60,4 +60,5 @@ A blackout leaves four cards for each broker and up to four objects of its timel
 
 The simulator does not go by the brokers' timelines. It counts blackouts and take-overs itself, and fails a seed in which an object is deleted in a later era than it was put in, unless the operator has claimed the store in that era.
 Its operator claims at random during a storm. At the end, and after each disaster, it claims only if the status asks for that, and every deleted record must then go. So an object that waits unnoticed fails the seed too.
-Half of the seeds with objects end with a move of the store, whose first copy mostly lacks an object. The scripts of `store_owner.rs` run one seed twice, as the clone and as the original.
+Half of the seeds with objects end with a move of the store, whose first copy mostly lacks an object. Of 30 disasters, all fail if a blackout keeps the timeline, 16 if unclaimed objects are deleted, and 16 if they stay unnoticed.
+The scripts of `store_owner.rs` run one seed twice, as the clone and as the original.
