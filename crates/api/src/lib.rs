@@ -4,6 +4,8 @@
 //! found through the one table in `table.rs`. A handler owns a `Responder`, and either uses it at once or
 //! parks it until replication, the controller or an alarm has something to say.
 //!
+//! No log is borrowed here: handlers reach the partitions only through a [`ReplicaHandle`].
+//!
 //! - `data`: writing and reading records. Their cost follows the traffic, never what sits idle.
 //! - `cluster`: questions that this broker's image answers.
 //! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
@@ -36,35 +38,32 @@ mod topic_meter;
 mod topics;
 mod transactions;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Frame, Moment, Now, PartitionId, Versions, earliest};
+use shoal_base::{BrokerId, Frame, Moment, Now, Versions, earliest};
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{Access, Admin, Delta, FencingToken, Image, QuorumStatus, Reply};
-use shoal_replication::{Notice, Owner, Replicas, Waiter};
+use shoal_partitions::{self as partitions, Message, Notice, Owner, ReplicaHandle, Waiter};
 use shoal_status::{Load, Meter, Modes};
 
-use crate::admin::{ForwardedRequests, Gate, ReadIndexNeed, RepeatedDeletions};
+use crate::admin::{ForwardedRequests, ReadIndexNeed, RepeatedDeletions};
 use crate::cluster::{MetadataCache, MissingTopics};
-use crate::connections::{Connections, Responder};
-use crate::data::{
-    Fetches, KafkajsWarnings, Lookups, Pace, Participant, ProduceQuota, Produces, Recompressing, SplitSends,
-};
+use crate::connections::{Awaited, Connections, Delayed, Reason, Responder, Timer};
+use crate::data::{Fetches, KafkajsWarnings, Pace, ProduceQuota, Produces, Recompressing, SplitSends};
 use crate::fence::{Point, Probe};
-use crate::groups::{Arrivals, Groups, PastEnds, Referrals, Unlogged};
+use crate::groups::{Arrivals, Groups, PastEnds, referrals};
 use crate::handler::{Call, Handler};
 use crate::lists::{Lists, PeerLists};
 use crate::security::{Lease, Logins, Rights};
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
 pub use connections::{ConnectionId, Origin};
-pub use data::{GAP_MESSAGE, Recompression};
-pub use failure::EVICTED_MESSAGE;
+pub use data::Recompression;
 pub use request::{Expected, Request};
 pub use security::{AuditProgress, CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_kafka_codec::Malformed;
+pub use shoal_partitions::{EVICTED_MESSAGE, GAP_MESSAGE};
 pub use table::supported_versions;
 
 /// In [`Request::memory`], which makes about 4,000 partitions. A handler cannot be interrupted, and merely refusing each
@@ -133,18 +132,13 @@ pub struct Api {
     produces: Produces,
     split_sends: SplitSends,
     kafkajs_warnings: KafkajsWarnings,
-    participant: Participant,
     pace: Pace,
     fetches: Fetches,
-    lookups: Lookups,
     missing_topics: MissingTopics,
     recompressing: Recompressing,
     metadata: MetadataCache,
     /// Of the image.
     index: u64,
-    gate: Gate,
-    /// The requests that go to their handlers once their clients are shown to be there.
-    probed: BTreeMap<ConnectionId, (Box<dyn Handler>, Responder)>,
     forwarded_requests: ForwardedRequests,
     repeated_deletions: RepeatedDeletions,
     lists: Lists,
@@ -152,8 +146,6 @@ pub struct Api {
     groups: Groups,
     arrivals: Arrivals,
     past_ends: PastEnds,
-    referrals: Referrals,
-    unlogged: Unlogged,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -175,24 +167,18 @@ impl Api {
             produces: Produces::default(),
             split_sends: SplitSends::default(),
             kafkajs_warnings: KafkajsWarnings::default(),
-            participant: Participant::new(seed),
             pace: Pace::default(),
             fetches: Fetches::new(seed),
-            lookups: Lookups::default(),
             missing_topics: MissingTopics::default(),
             recompressing: Recompressing::default(),
             metadata: MetadataCache::default(),
             index: 0,
-            gate: Gate::default(),
-            probed: BTreeMap::new(),
             repeated_deletions: RepeatedDeletions::default(),
             lists: Lists::default(),
             peer_lists: PeerLists::new(seed),
             groups: Groups::new(seed),
             arrivals: Arrivals::new(seed),
             past_ends: PastEnds::new(seed),
-            referrals: Referrals::default(),
-            unlogged: Unlogged::default(),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }
@@ -209,34 +195,37 @@ impl Api {
         self.connections.prefetch(connection);
     }
 
-    pub fn handle_gone(&mut self, connection: ConnectionId) {
+    pub fn handle_gone(&mut self, now: Now, connection: ConnectionId, replicas: &mut ReplicaHandle) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
-        self.connections.forget(connection);
-        self.split_sends.forget(connection);
-        self.arrivals.forget(connection);
-        self.past_ends.forget(connection);
-        self.unlogged.forget(connection);
-        self.transactions.hang_ups.forget(connection);
-        self.referrals.forget(connection);
-        self.probed.remove(&connection);
-        self.groups.coordinator.handle_given_up(connection.0);
-        self.logins.forget(connection);
-        self.fetches.handle_gone(connection);
-        self.lookups.forget(connection);
-        self.gate.forget(connection);
+        self.connections.close(connection, Reason::Gone);
+        self.forget_ended(now, replicas);
     }
 
     /// The client has hung up on a request that does not pipeline. Only writes that want no answer may follow.
-    pub fn handle_given_up(&mut self, connection: ConnectionId) {
+    pub fn handle_given_up(&mut self, now: Now, connection: ConnectionId, replicas: &mut ReplicaHandle) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.give_up(connection);
+        self.drop_request(connection);
+        replicas.send(now, Message::CancelLookup(connection));
+    }
+
+    /// From the parts that hold a request elsewhere than in its connection.
+    fn drop_request(&mut self, connection: ConnectionId) {
         self.arrivals.forget(connection);
         self.past_ends.forget(connection);
-        self.unlogged.forget(connection);
-        self.probed.remove(&connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection);
-        self.lookups.forget(connection);
+    }
+
+    /// For every connection, whoever has closed it.
+    fn forget_ended(&mut self, now: Now, replicas: &mut ReplicaHandle) {
+        while let Some(connection) = self.connections.next_ended() {
+            self.drop_request(connection);
+            self.fetches.handle_gone(connection);
+            self.logins.forget(connection);
+            self.transactions.hang_ups.forget(connection);
+            replicas.send(now, Message::Closed(connection));
+        }
     }
 
     /// Answers [`Output::Probe`].
@@ -251,13 +240,13 @@ impl Api {
         now: Now,
         connection: ConnectionId,
         request: Request,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) {
-        let read_index = self.gate.leave(connection, replicas);
+        let notes = request.awaits_read_index().then(|| self.connections.notes(connection)).flatten();
+        let read_index = notes.and_then(|it| it.read_index_wait.leave(replicas));
         let Some(to) = self.connections.admit(connection, &request, read_index) else { return };
-        if request.handler.may_be_of_kafkajs()
-            && !self.connections.has_named_software(connection)
-            && !self.connections.is_of_sarama(connection)
+        if request.handler.has_unsafe_signature()
+            && self.connections.profile(connection).may_rewind_sequences()
         {
             self.kafkajs_warnings.warn_of(&request.client_id);
         }
@@ -271,9 +260,7 @@ impl Api {
             self.groups.sender = fence.sender(connection);
         }
         if request.memory() > LARGEST_WITHOUT_RIGHTS && to.rights.are_none(replicas.image()) {
-            return self
-                .connections
-                .close(to, "its user has no rights, and its request is too large to refuse part by part");
+            return self.connections.close(to.connection, Reason::RequestTooLarge);
         }
         // An operator can always log in and ask what this broker is waiting for. Some clients give up for good on a broken login.
         let needs_metadata = match to.header.key {
@@ -283,20 +270,20 @@ impl Api {
             _ => true,
         };
         if needs_metadata && (!self.registered || self.doubts(now.at, &to.rights)) {
-            return request.handler.turn_away(self, Call { now, replicas, to });
+            request.handler.turn_away(self, Call { now, replicas, to });
+            return self.take_replies(now, replicas);
         }
         if (request.requires_read_index() || request.deletes_offsets()) && self.logins.policy.audit.is_full()
         {
-            return self.connections.close(to, "too much of the audit log waits to be written");
+            return self.connections.close(to.connection, Reason::AuditLogFull);
         }
         if request.read_index_need == ReadIndexNeed::Description && read_index.is_none() {
-            let why = "the controller has not confirmed this broker's metadata";
             // Kafka's clients ask another broker after a hang-up, and not after an error. Another may do better.
             if self.quorum.controller.is_some() {
-                return self.connections.close(to, why);
+                return self.connections.close(connection, Reason::StaleMetadata);
             }
-            if self.connections.may_overlook_errors(connection) {
-                return self.connections.refuse_unmistakably(to, why);
+            if self.connections.profile(connection).may_overlook_errors() {
+                return self.connections.refuse_unmistakably(to);
             }
         }
         match probe {
@@ -312,14 +299,44 @@ impl Api {
 
     fn run_after(&mut self, probe: Probe, handler: Box<dyn Handler>, to: Responder) {
         self.connections.probe(to.connection, probe);
-        self.probed.insert(to.connection, (handler, to));
+        self.connections.delay(to, Awaited::Probe(handler), None);
+    }
+
+    fn handle_timer(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        timer: Timer,
+        replicas: &mut ReplicaHandle,
+    ) {
+        match timer {
+            Timer::Probe => {
+                if let Some(present) = self.connections.end_probe(connection) {
+                    self.resume(now, connection, present, replicas);
+                }
+            }
+            Timer::Delayed => {
+                let Delayed { to, awaited } =
+                    self.connections.take_delayed(connection).expect("its timer ends with it");
+                match awaited {
+                    Awaited::Time(frame) => self.connections.reply(to, frame),
+                    Awaited::AuditLine(unlogged) => {
+                        self.review_unlogged(Call { now, replicas, to }, unlogged)
+                    }
+                    Awaited::Probe(_) | Awaited::Lookup(_) => unreachable!("these wait without this timer"),
+                }
+            }
+            Timer::Misrouted => self.connections.close(connection, Reason::Misrouted),
+            Timer::Stranded => referrals::close_if_silent(connection, &mut self.connections),
+        }
     }
 
     /// The connection's request, which has waited for a probe, goes on.
-    fn resume(&mut self, now: Now, connection: ConnectionId, present: Point, replicas: &mut Replicas) {
+    fn resume(&mut self, now: Now, connection: ConnectionId, present: Point, replicas: &mut ReplicaHandle) {
         self.forwarded_requests.handle_present(connection, present.index);
         self.groups.coordinator.handle_present(now, replicas, connection.0, present.tick);
-        if let Some((handler, mut to)) = self.probed.remove(&connection)
+        let delayed = self.connections.take_delayed_if(connection, |it| matches!(it, Awaited::Probe(_)));
+        if let Some(Delayed { mut to, awaited: Awaited::Probe(handler) }) = delayed
             && let Some(fence) = self.connections.fence(connection)
         {
             self.groups.sender = fence.sender(connection);
@@ -343,9 +360,10 @@ impl Api {
                 Passage::Free => handler.handle(self, Call { now, replicas, to }),
                 Passage::After(probe) => self.run_after(probe, handler, to),
                 Passage::Repeated => handler.ask_to_repeat(self, to),
-                Passage::Closed => self.connections.close(to, "its producer may have left it"),
+                Passage::Closed => self.connections.close(to.connection, Reason::LateRequest),
             },
         }
+        self.take_replies(now, replicas);
         self.groups.answer_at_once(connection, replicas.image(), &mut self.connections);
         self.transactions.answer_at_once(connection, replicas.image(), &mut self.connections);
         self.forwarded_requests.answer_at_once(connection, replicas.image(), &mut self.connections);
@@ -358,20 +376,16 @@ impl Api {
         now: Moment,
         connection: ConnectionId,
         request: &Request,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
     ) -> Duration {
         if request.pipelines() {
             ProduceQuota::delay(now, &mut self.connections, connection, request)
         } else if self.registered && request.awaits_read_index() {
             let arrived = self.point(now);
             self.connections.fence(connection).into_iter().for_each(|fence| fence.note_arrival(arrived));
-            self.gate.delay(
-                now,
-                connection,
-                request.read_index_need,
-                self.quorum.controller.is_some(),
-                replicas,
-            )
+            let (need, has_controller) = (request.read_index_need, self.quorum.controller.is_some());
+            let notes = self.connections.notes(connection);
+            notes.map_or(Duration::ZERO, |it| it.read_index_wait.delay(now, need, has_controller, replicas))
         } else {
             Duration::ZERO
         }
@@ -397,26 +411,24 @@ impl Api {
         self.logins.handle_checked(now, checked);
     }
 
-    /// To be called once `replicas` has the new image.
-    pub fn handle_image(&mut self, now: Now, delta: &Delta, replicas: &mut Replicas) {
-        self.participant.permits.handle_image(now, replicas);
-        self.logins
-            .handle_image(replicas.image(), &mut self.connections, |it| self.forwarded_requests.has(it));
+    /// To be called once the partitions have the new image.
+    pub fn handle_image(&mut self, now: Now, image: &Image, delta: &Delta) {
+        self.logins.handle_image(image, &mut self.connections, |it| self.forwarded_requests.has(it));
         self.propose_decoy_key();
-        self.connections.throttles.handle_quotas(replicas.image().quotas());
-        (self.registered, self.index) = (true, replicas.image().index);
+        self.connections.throttles.handle_quotas(image.quotas());
+        (self.registered, self.index) = (true, image.index);
         self.metadata.invalidate(delta);
-        self.split_sends.handle_image(now.at, replicas.image(), delta);
-        self.referrals.handle_image(now.at, replicas.image(), delta, &self.connections);
+        self.split_sends.handle_image(now.at, image, delta);
+        referrals::handle_image(now.at, image, delta, &mut self.connections);
         self.arrivals.review_soon();
-        self.recompressing.handle_image(replicas.image(), delta);
-        self.fetches.handle_image(now, replicas.image(), delta);
-        self.forwarded_requests.handle_image(replicas.image());
-        self.repeated_deletions.handle_image(now.at, replicas.image(), delta);
-        self.lists.handle_image(now.at, self.me, replicas.image());
-        self.groups.coordinator.handle_image(replicas.image(), delta);
-        self.transactions.coordinator.handle_image(replicas.image());
-        self.transactions.hang_ups.handle_image(replicas.image(), delta);
+        self.recompressing.handle_image(image, delta);
+        self.fetches.handle_image(now, image, delta);
+        self.forwarded_requests.handle_image(image);
+        self.repeated_deletions.handle_image(now.at, image, delta);
+        self.lists.handle_image(now.at, self.me, image);
+        self.groups.coordinator.handle_image(image, delta);
+        self.transactions.coordinator.handle_image(image);
+        self.transactions.hang_ups.handle_image(image, delta);
     }
 
     pub fn handle_quorum(&mut self, status: QuorumStatus) {
@@ -431,27 +443,19 @@ impl Api {
         self.troubles = troubles;
     }
 
-    pub fn load(&mut self, now: Now, replicas: &mut Replicas, modes: Modes) -> Load {
-        let producers = replicas.producer_usage();
+    pub fn load(&mut self, now: Now, replicas: &mut ReplicaHandle, modes: Modes) -> Load {
         Load {
             traffic: self.meter.total(now.unix_ms).clone(),
             connections: self.connections.len(),
+            closed_connections: self.connections.closed.by_reason(),
             rights_lapse_at: self.lease.end(),
-            unerased_seconds: replicas.store().unerased_for().map_or(0, |time| time.as_secs().max(1)),
-            producer_state_bytes: producers.bytes,
-            evicted_producers: producers.evictions,
             refused_after_eviction: self.produces.refused_after_eviction,
-            slow_peers: replicas.slow_peers_if_near(now),
-            refuses_overdue_writes: replicas.refuses_overdue_writes(),
-            has_long_write_stall: replicas.has_long_write_stall(now),
             cannot_read_groups: self.groups.coordinator.has_unreadable_log(),
             cannot_read_transactions: self.transactions.coordinator.has_unreadable_log(),
             modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
-            shedding: Default::default(),
-            busiest: None,
-            kept_busy: None,
             transactions: self.transactions.coordinator.tally(now.at),
             throttling: self.connections.throttles.report(now.at),
+            ..replicas.load(now)
         }
     }
 
@@ -464,25 +468,25 @@ impl Api {
         self.forwarded_requests.handle_reply(token, reply);
     }
 
-    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, outputs: &mut Vec<Output>) {
+    pub fn poll(&mut self, now: Now, replicas: &mut ReplicaHandle, outputs: &mut Vec<Output>) {
         self.pace.note_turn();
         if self.logins.policy.authenticates() && self.lease.poll(now, self.registered, replicas) {
             tracing::warn!(
                 "no controller has confirmed users and ACLs for too long, so their clients are turned away until one does"
             );
-            self.connections.hang_up_on_leased_rights();
+            self.connections.close_those_with_leased_rights();
         }
         self.groups.inquiries.begin_poll();
         self.transactions.inquiries.begin_poll();
         self.connections.large_answers.clear();
         self.take_notices(now, replicas);
-        while let Some((connection, present)) = self.connections.next_present(now.at) {
-            self.resume(now, connection, present, replicas);
+        while let Some((connection, timer)) = self.connections.next_due(now.at) {
+            self.handle_timer(now, connection, timer, replicas);
         }
-        self.poll_participant(now, replicas);
+        replicas.poll_writes(now);
+        self.take_replies(now, replicas);
         self.poll_arrivals(now, replicas);
         self.poll_past_ends(now, replicas);
-        self.poll_unlogged(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
             self.groups.poll(now, replicas, &mut self.connections);
@@ -490,7 +494,8 @@ impl Api {
             self.transactions.poll(now, replicas, &mut self.connections);
             self.poll_peer_lists(now, replicas);
             self.fetches.poll(now, replicas, &mut self.connections);
-            self.lookups.poll(now, replicas, &mut self.connections);
+            replicas.poll_lookups(now);
+            self.take_replies(now, replicas);
             if !self.take_notices(now, replicas) {
                 break;
             }
@@ -501,22 +506,8 @@ impl Api {
         self.forwarded_requests.poll(now, replicas.image(), &mut self.connections, outputs);
         self.logins.poll(now, replicas.image(), &mut self.connections, outputs);
         self.repeated_deletions.poll(now.at, self.quorum.controller);
-        self.split_sends.poll(now.at, &mut self.connections);
-        self.referrals.poll(now.at, &mut self.connections);
-        self.connections.poll(now.at);
-        for output in self.connections.drain() {
-            if let Output::Close(connection) = output {
-                self.logins.forget(connection);
-                self.fetches.handle_gone(connection);
-                self.gate.forget(connection);
-                self.split_sends.forget(connection);
-                self.transactions.hang_ups.forget(connection);
-                self.referrals.forget(connection);
-                self.probed.remove(&connection);
-                self.groups.coordinator.handle_given_up(connection.0);
-            }
-            outputs.push(output);
-        }
+        self.forget_ended(now, replicas);
+        outputs.extend(self.connections.drain());
     }
 
     /// Those for which the last poll built a large answer, and whose users should pay for its time.
@@ -528,9 +519,6 @@ impl Api {
         earliest([
             self.connections.deadline(),
             self.fetches.deadline(),
-            self.split_sends.deadline(),
-            self.participant.deadline(),
-            self.lookups.deadline(),
             self.forwarded_requests.deadline(),
             self.logins.deadline(),
             self.lease.deadline(),
@@ -538,8 +526,6 @@ impl Api {
             self.groups.deadline(),
             self.arrivals.deadline(),
             self.past_ends.deadline(),
-            self.referrals.deadline(),
-            self.unlogged.deadline(),
             self.transactions.deadline(),
             self.offset_permits.deadline(),
         ])
@@ -558,14 +544,15 @@ impl Api {
     }
 
     /// Whether there were any.
-    fn take_notices(&mut self, now: Now, replicas: &mut Replicas) -> bool {
+    fn take_notices(&mut self, now: Now, replicas: &mut ReplicaHandle) -> bool {
         let mut any = false;
         while let Some((from, message)) = replicas.next_transaction() {
             any = true;
             self.handle_transaction_message(now, from, message, replicas);
+            self.take_replies(now, replicas);
         }
         let mut expected = 0;
-        while let Some(notice) = replicas.next_notice() {
+        while let Some(notice) = replicas.next_notice(now) {
             any = true;
             if expected == 0 {
                 expected = NOTICES_AHEAD;
@@ -583,41 +570,59 @@ impl Api {
                 Notice::Confirmed(waiter, outcome) => {
                     self.handle_outcome(now, waiter, outcome.is_ok(), replicas)
                 }
-                Notice::Readable(id) => self.wake(id),
-                Notice::AtBarrier(id) => {
-                    self.fetches.wake_at_barrier(id);
-                    self.lookups.wake(id);
-                }
+                Notice::Readable(id) => self.fetches.wake(id),
+                Notice::AtBarrier(id) => self.fetches.wake_at_barrier(id),
                 Notice::Elected(id) => {
                     groups.handle_elected(now, replicas.image(), id);
                     transactions.handle_elected(now, replicas.image(), id, groups.tick());
-                    self.participant.watch(now, id, replicas);
-                    self.participant.writers.handle_elected(id, replicas);
                     // A partition's first leader has taken nobody's consumers.
                     let first = replicas.image().first_epochs.of(id.topic);
                     if replicas.image().partition(id).is_some_and(|partition| partition.epoch > first) {
                         self.fetches.handle_leader_moved(now, replicas.image(), id);
                     }
-                    self.wake(id);
+                    self.fetches.wake(id);
                 }
                 Notice::Deposed(id) => {
                     groups.handle_deposed(id);
                     transactions.handle_deposed(id, groups.tick());
-                    self.turn_away_parked(now, id, replicas);
                     self.fetches.handle_leader_moved(now, replicas.image(), id);
-                    self.wake(id);
+                    self.fetches.wake(id);
                 }
             }
+            self.take_replies(now, replicas);
         }
         any
     }
 
+    /// To be called after anything that may have sent the partitions a message.
+    fn take_replies(&mut self, now: Now, replicas: &mut ReplicaHandle) {
+        while let Some(reply) = replicas.next_reply() {
+            match reply {
+                partitions::Reply::Taken(waiter) => self.handle_receipt(now, waiter, true),
+                partitions::Reply::Replaced(waiter) => self.handle_replaced(waiter),
+                partitions::Reply::Rejected { waiter, rejection, was_taken } => {
+                    if !was_taken {
+                        self.handle_receipt(now, waiter, false);
+                    }
+                    self.handle_rejected(now, waiter, rejection, replicas);
+                }
+                partitions::Reply::Gap(waiter, gap) => self.handle_gap(now, waiter, gap, replicas),
+                partitions::Reply::OwesTooMuch(connection) => {
+                    self.connections.close(connection, Reason::TooManyRefusals)
+                }
+                partitions::Reply::LookedUp(connection, answers) => {
+                    self.handle_looked_up(connection, answers)
+                }
+            }
+        }
+    }
+
     /// For the owners that need to know only whether an append or a confirmation succeeded.
-    fn handle_outcome(&mut self, now: Now, waiter: Waiter, is_ok: bool, replicas: &mut Replicas) {
+    fn handle_outcome(&mut self, now: Now, waiter: Waiter, is_ok: bool, replicas: &mut ReplicaHandle) {
         match waiter.owner {
-            Owner::Nobody => {}
+            // The partitions' side has taken a marker's.
+            Owner::Nobody | Owner::Markers => {}
             Owner::Produce => unreachable!("a produced batch asks for no confirmation"),
-            Owner::Markers => self.participant.markers.handle_written(now, waiter, is_ok, replicas),
             Owner::LogEnds => self.tell_confirmed_end(now, waiter, is_ok, replicas),
             Owner::GroupCoordinator => {
                 self.groups.coordinator.handle_replicated(now, replicas, waiter, is_ok)
@@ -626,10 +631,5 @@ impl Api {
                 self.transactions.coordinator.handle_replicated(now, replicas, waiter, is_ok)
             }
         }
-    }
-
-    fn wake(&mut self, id: PartitionId) {
-        self.fetches.wake(id);
-        self.lookups.wake(id);
     }
 }
