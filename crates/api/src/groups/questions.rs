@@ -5,10 +5,10 @@ use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Sender};
 use shoal_kafka_codec::messages::ListGroupsResponse;
 use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::{Image, Operation};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use crate::ConnectionId;
-use crate::connections::Connections;
+use crate::connections::{Connections, Reason};
 use crate::failure::Failure;
 use crate::handler::Call;
 use crate::inquiries::{Inquiries, Parts};
@@ -87,7 +87,7 @@ impl Groups {
     pub(super) fn list(
         &mut self,
         call: Call<'_>,
-        ask_peers: impl FnOnce(&mut Parts<Answer>, &mut Replicas),
+        ask_peers: impl FnOnce(&mut Parts<Answer>, &mut ReplicaHandle),
         response: impl FnOnce(&Image, Vec<Answered>) -> ListGroupsResponse + Send + 'static,
     ) {
         let put = |parts: &mut Parts<Answer>| {
@@ -110,13 +110,13 @@ impl Groups {
         self.inquiries.answer_at_once(connection, image, connections);
     }
 
-    pub fn poll(&mut self, now: Now, replicas: &mut Replicas, connections: &mut Connections) {
+    pub fn poll(&mut self, now: Now, replicas: &mut ReplicaHandle, connections: &mut Connections) {
         self.coordinator.poll(now, replicas);
         while let Some((connection, doubt)) = self.coordinator.next_doubt() {
             let connection = ConnectionId(connection);
             let Some(fence) = connections.fence(connection) else { continue };
             if fence.may_have_been_stuck(doubt) {
-                connections.hang_up(connection, "its client was out of reach while the offsets changed");
+                connections.close(connection, Reason::LateRequest);
             } else {
                 let probe = fence.probe_for_offsets(doubt);
                 connections.probe(connection, probe);

@@ -18,7 +18,7 @@ use shoal_kafka_codec::messages::txn_offset_commit_response::{
 };
 use shoal_kafka_codec::messages::{GroupId, TxnOffsetCommitRequest, TxnOffsetCommitResponse};
 use shoal_metadata::Operation;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 
 use super::{Step, producer};
 use crate::Api;
@@ -78,11 +78,11 @@ impl Named {
     }
 }
 
-/// The client sends the request again on this, to the same broker. KafkaJS means to do so on the usual one too, but has its name wrong.
+/// The client sends the request again on this, to the same broker.
 fn ask_again(connections: &Connections, to: &Responder) -> ErrorCode {
-    match connections.may_be_kafkajs(to) {
-        true => ErrorCode::UnknownTopicOrPartition,
-        false => ErrorCode::CoordinatorLoadInProgress,
+    match connections.profile(to.connection).repeats_offsets_while_loading(to.header.version) {
+        true => ErrorCode::CoordinatorLoadInProgress,
+        false => ErrorCode::UnknownTopicOrPartition,
     }
 }
 
@@ -197,7 +197,7 @@ impl OffsetPermits {
     fn ask(
         &mut self,
         now: Now,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
         producer: ProducerEpoch,
         partition: PartitionId,
         about: About,
@@ -223,7 +223,7 @@ impl Api {
     pub(crate) fn handle_markers_for_groups(
         &mut self,
         now: Now,
-        replicas: &Replicas,
+        replicas: &ReplicaHandle,
         from: BrokerId,
         partition: PartitionId,
         markers: &[Marker],
@@ -243,7 +243,7 @@ impl Api {
     pub(crate) fn handle_ruling_for_groups(
         &mut self,
         now: Now,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
         from: BrokerId,
         serial: u64,
         partition: PartitionId,
@@ -264,7 +264,7 @@ impl Api {
     pub(crate) fn follow_ruling_for_groups(
         &mut self,
         now: Now,
-        replicas: &mut Replicas,
+        replicas: &mut ReplicaHandle,
         from: BrokerId,
         serial: u64,
         partition: PartitionId,
@@ -320,7 +320,7 @@ impl Api {
         self.connections.respond(to, &named.response(error.code()));
     }
 
-    pub(crate) fn poll_offset_permits(&mut self, now: Now, replicas: &mut Replicas) {
+    pub(crate) fn poll_offset_permits(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         while let Some(first) =
             self.offset_permits.asked.first_entry().filter(|first| first.get().until <= now.at)
         {
