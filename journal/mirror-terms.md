@@ -62,7 +62,12 @@ A commit that names a lost leader epoch is refused instead. [One without an epoc
   It now names the terms that it may end, and the next number makes that check and the taking one step.
 - Removing a member whose OffsetFetch was waiting ended Java's consumer under the consumer protocol, since it takes UNKNOWN_MEMBER_ID there for fatal. Four other libraries joined again. In such topics an unknown member may now read offsets, as any outsider may.
 - Writing only the commits that have changed let an idle group's commit expire just after the promotion. Commits now age from the promotion's date.
-- Refusing every lost epoch beyond the copied end would have stopped Sarama, which commits the epoch that it was given, however far it reads. OffsetFetch now gives no epoch from before the promotion. That is from reading Sarama, and was not run.
+- Refusing every lost epoch beyond the copied end would have stopped Sarama, which commits the epoch that it was given, however far it reads. OffsetFetch now gives no epoch from before the promotion. That is from reading Sarama 1.62, and was not run.
+
+## What was run
+
+The case `moved-groups-commit-through-faults` has six moved groups commit while brokers and the mirror are killed, and then loses the site. On 0.4.0 each group ends 12 jobs ahead of its output. Here it held in three of three runs.
+The storm held on six seeds with the check of a cut. Java, librdkafka, franz-go, Sarama and KafkaJS each waited 20 s at a standby without a mirror, and went on after the promotion. Ten planted bugs are caught by the tests of the API and the controller.
 
 ## What it costs
 

@@ -1,11 +1,15 @@
 """Groups that move to the standby before its promotion."""
 
+import itertools
 import re
 import signal
 import threading
 import time
 
-from confluent_kafka import Consumer, TopicPartition
+from contextlib import suppress
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from support.machines import crash_one
+from support.network import lag_from
 from shoal_rig.codec import batch, string
 from shoal_rig.shell import sh, until
 from support.standbys import force
@@ -201,3 +205,49 @@ def released_group_needs_no_mirror(cluster):
     reader.commit(asynchronous=False), reader.close(), commit(servers(cluster), 90)
     do(second, f"mirror promote --from {addresses(cluster)}")
     return (found := committed(servers(second))[0]) != 60 and f"the group has committed 60 here, and is at {found}"
+
+
+@case(ci=True)
+def moved_groups_commit_through_faults(cluster):
+    """M2, M6. Six moved groups write to the source and commit at the standby, while brokers of both and the mirror are killed.
+    Each reads its commit back. The output then lags, and the site is lost. The control has only that loss."""
+    cluster.grow(3), cluster.create("t"), cluster.create("out"), put_lines(cluster, "t", range(1000))
+    source, second = addresses(cluster), second_cluster(cluster)
+    running, over, confirmed, wrong = mirror(source, second), threading.Event(), dict.fromkeys("abcdef", 0), []
+    assert until(30, lambda: len(second.read("t")) == 1000)
+    theirs, ours = ({"bootstrap.servers": it, "log_level": 0} for it in (source, addresses(second)))
+
+    def offset_of(group):
+        return Consumer({**ours, "group.id": group}).committed([TopicPartition("t", 0)], 30)[0].offset
+
+    def work(group):
+        writer, committer, errors = Producer(theirs), Consumer({**ours, "group.id": group}), []
+        for job in itertools.takewhile(lambda _: not over.is_set(), itertools.count(1)):
+            writer.produce("out", f"{group}.{job}" + " " * 30_000, on_delivery=lambda error, _: errors.append(error))
+            if writer.flush(60) or errors.pop():
+                return
+            with suppress(KafkaException):
+                committer.commit(offsets=[TopicPartition("t", 0, job)], asynchronous=False)
+                confirmed[group] = job
+                if job % 3 == 0 and (found := offset_of(group)) < job:
+                    wrong.append(f"{group} has committed {job}, and reads {found}")
+
+    [threading.Thread(target=work, args=[it], daemon=True).start() for it in confirmed]
+    for turn in range(8):
+        time.sleep(3)
+        if FAULT and turn % 3 == 2:
+            running.kill()
+            running = mirror(source, second)
+        FAULT and crash_one((second, cluster)[turn % 4 == 3])
+    before = dict(confirmed)
+    assert until(60, lambda: all(confirmed[it] > before[it] for it in before)), f"the groups stay at {confirmed}"
+    lag_from(cluster.leader("out")), time.sleep(4), over.set(), running.kill(), cluster.end(*cluster.running)
+    take_over(second)
+    made = {it.strip() for it in second.read("out")}
+    for group, job in confirmed.items():
+        found = until(20, lambda group=group: offset_of(group))
+        if found < job or any(f"{group}.{it}" not in made for it in range(1, found + 1)):
+            wrong.append(
+                f"{group} had committed {job}, is at {found}, and has {sum(it[0] == group for it in made)} jobs"
+            )
+    return "; ".join(wrong)
