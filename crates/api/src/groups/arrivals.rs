@@ -14,7 +14,7 @@ use shoal_base::{Moment, Now, TopicId, mark};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::{CutId, Image, Operation, ResourceKind, Term, Topic};
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 use shoal_status::Turnstile;
 
 use crate::connections::Responder;
@@ -236,7 +236,7 @@ impl Api {
         None
     }
 
-    pub(crate) fn poll_arrivals(&mut self, now: Now, replicas: &mut Replicas) {
+    pub(crate) fn poll_arrivals(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         if self.arrivals.due.take_if(|due| *due <= now.at).is_none() {
             return;
         }
