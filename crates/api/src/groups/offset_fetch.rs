@@ -11,6 +11,7 @@ use shoal_metadata::{Image, MIRROR_TAG, Operation};
 
 use super::questions::{Answered, partition_code};
 use super::{by_topic, caller, past_ends};
+use crate::connections::Reason;
 use crate::failure::Outcome;
 use crate::handler::{Call, Handler};
 use crate::security::Rights;
@@ -53,7 +54,7 @@ fn answer(request: OffsetFetchRequest, api: &mut Api, call: Call<'_>) {
     let named = groups.iter().flat_map(|group| group.topics.iter().flatten());
     let unknown = named.map(|asked| count_unknown(call.replicas.image(), &call.to.rights, asked));
     if unknown.sum::<usize>() > MOST_UNKNOWN {
-        return api.connections.close(call.to, "it asks for the offsets of too many unknown partitions");
+        return api.connections.close(call.to.connection, Reason::RequestTooLarge);
     }
     let questions = Vec::from_iter(groups.iter().map(|asked| {
         let image = call.replicas.image();

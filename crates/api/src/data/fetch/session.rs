@@ -7,12 +7,12 @@ use std::time::Duration;
 use shoal_base::{Account, Frame, Moment, mark};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::FetchRequest;
-use shoal_replication::Replicas;
+use shoal_partitions::ReplicaHandle;
 use slab::Slab;
 use uuid::Uuid;
 
 use super::cursor::{Cursor, Expecting, Part, Progress, Terms};
-use super::{Context, NO_SESSION, Watch, kafkajs, response, successor};
+use super::{Context, NO_SESSION, Watch, rejoins, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
 use crate::connections::Responder;
@@ -327,7 +327,7 @@ impl Session {
             let topics = self.keys.keys().map(|(topic, _)| topic);
             poll.terms
                 .stays_behind_a_cut
-                .get_or_insert_with(|| kafkajs::has_nowhere_to_go(topics, cx.replicas));
+                .get_or_insert_with(|| rejoins::has_nowhere_to_go(topics, cx.replicas));
         }
         while let Some(&key) = self.marked.front() {
             let cursor = &mut self.cursors[key];
@@ -358,7 +358,7 @@ impl Session {
         None
     }
 
-    fn read_ahead(&mut self, now: Moment, replicas: &mut Replicas) {
+    fn read_ahead(&mut self, now: Moment, replicas: &mut ReplicaHandle) {
         let Some(poll) = self.poll.as_ref().filter(|poll| poll.may_load(now)) else { return };
         let (mut coming, mut reads) = (0, 0);
         for &key in self.marked.iter().take(SOUGHT_AMONG) {
@@ -404,7 +404,7 @@ impl Session {
         }
     }
 
-    fn respond(&mut self, poll: &Poll, throttle_time: Duration, replicas: &Replicas) -> Frame {
+    fn respond(&mut self, poll: &Poll, throttle_time: Duration, replicas: &ReplicaHandle) -> Frame {
         let mut parts = mem::take(&mut self.parts);
         // Those that are left without their records go first next time, in the order that they had.
         parts.iter().filter(|part| part.is_loading()).for_each(|part| _ = self.mark(part.cursor));
