@@ -8,7 +8,7 @@ from confluent_kafka.admin import NewTopic
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
 from support.commands import addresses, do, put_lines, said
-from support.groups import member, take
+from support.groups import commit, member, take
 from support.kafka import KAFKA, PROPERTIES, start_kafka
 from support.logins import lock
 from support.paths import PROGRAMS, TARGET
@@ -133,3 +133,14 @@ def mirror_drops_share_groups_in_silence(cluster):
             return f"the mirror says: {' '.join(told.split())}"
     assert not FAULT or "counts" in do(cluster, "group list"), "the commit of the Streams group is not copied"
     return FAULT and "Both sides are equal" in verified and f"verify says: {' '.join(verified.split())}"
+
+
+@case(ci=True)
+def verify_names_a_released_group(cluster):
+    """M9. A group belongs to the standby, and one of its name commits at the source. In the control it is not released."""
+    second, _ = standby(cluster)
+    FAULT and do(second, "mirror release-group g")
+    commit(servers(cluster), 5)
+    done = second.cli(f"mirror verify --from {addresses(cluster)}")
+    found = done.returncode, '"g": released' in done.stdout, "Both sides are equal" in done.stdout
+    return found != (0, FAULT, not FAULT) and said(done)

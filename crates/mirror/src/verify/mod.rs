@@ -129,9 +129,10 @@ impl Mirror {
 
     /// A group may be at work, so a copied commit is right if it lies between the source's of `before` and of now.
     async fn compare_commits(&self, plan: &Plan, before: &Groups) -> Result<(usize, Vec<String>)> {
-        let give_up = Instant::now() + PATIENCE;
+        let (released, give_up) = (self.target.copies().await?.released, Instant::now() + PATIENCE);
         loop {
-            let (ours, after) = (self.target.groups().await?, self.source.groups().await?);
+            let (mut ours, mut after) = (self.target.groups().await?, self.source.groups().await?);
+            [&mut ours, &mut after].into_iter().for_each(|it| it.retain(|name, _| !released.contains(name)));
             let (mut count, mut differences) = (0, Vec::new());
             for (name, group) in before {
                 for (topic, index, first) in
