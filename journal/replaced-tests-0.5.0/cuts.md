@@ -12,3 +12,4 @@ See [the mirror's side](../mirror-cuts.md). The cases are listed in [standbys.md
 | `kafkas-older-markers-are-tied-by-clocks` | The slow link is mended once the mirror is killed. Stricter: the promotion must end with 0. | The promotion now writes the staged records over that link. |
 | `copy-of-a-standby-of-kafka-fails`, `old-mirror-deletes-the-promoted-standbys-records`, and the two cases of `locked_standby` | They wait for the first cut, and not only for the first records. | A standby without a cut is refused. |
 | `orphan-loses-its-doubt-of-a-gap` | It waits for c's first records itself, before it deletes c. | It had waited for a commit marker in t, which 0.4.0 held back until c was read. A first copy holds nothing back. |
+| The seeds' mirrored topic (`testing/sim/src/chaos/mirrored`) | From cluster version 12 its requests name terms. Stricter: stale terms, serials, cuts and commits must be refused. | The brokers refuse a request without a term there. |

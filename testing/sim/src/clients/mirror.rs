@@ -2,21 +2,28 @@
 
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::offset_for_leader_epoch_request::{
     OffsetForLeaderPartition, OffsetForLeaderTopic,
 };
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
-    EnvelopeRequest, FetchRequest, ListOffsetsRequest, ListTransactionsRequest, OffsetForLeaderEpochRequest,
-    ProduceRequest,
+    EnvelopeRequest, FetchRequest, GroupId, ListOffsetsRequest, ListTransactionsRequest, OffsetCommitRequest,
+    OffsetFetchRequest, OffsetForLeaderEpochRequest, ProduceRequest,
 };
 use shoal_base::{Batch, BrokerId, LeaderEpoch, Offset};
-use shoal_metadata::{MIRROR_TAG, MirrorChange};
+use shoal_metadata::{Copying, MIRROR_TAG, MirrorChange, Stamp, Term, Warrant};
 use shoal_status::{Question, Standstill};
 use tracing::info;
 
-use super::{Connection, TopicPartition, Trouble, outcome};
+use super::{Bookmark, Connection, TopicPartition, Trouble, outcome, text};
 use crate::{Sim, secs};
+
+/// Its commits are copied.
+const GROUP: &str = "mirrored";
 
 impl Sim {
     /// As a backup does.
@@ -26,23 +33,68 @@ impl Sim {
         _ = self.connect(broker).call(&request, 0, secs(1)).await;
     }
 
-    /// Asks any broker, once.
-    pub async fn change_mirror(&self, change: MirrorChange) -> Result<(), Trouble> {
+    /// A command from before cluster version 12 has no stamp.
+    pub async fn change_mirror(&self, change: MirrorChange, stamp: Option<Stamp>) -> Result<(), Trouble> {
+        info!("* {change:?} {stamp:?}");
+        self.ask_any_broker(&Question::Mirror { change, stamp }).await
+    }
+
+    pub async fn copying(&self, change: Copying) -> Result<(), Trouble> {
         info!("* {change:?}");
-        let json = serde_json::to_vec(&Question::Mirror { change, stamp: None })
-            .expect("our own types always encode");
+        self.ask_any_broker(&Question::Copying { change }).await
+    }
+
+    async fn ask_any_broker(&self, question: &Question) -> Result<(), Trouble> {
+        let json = serde_json::to_vec(question).expect("our own types always encode");
         let request = EnvelopeRequest::default().with_request_data(json.into());
         outcome(self.connect(self.any_broker()).call(&request, 0, secs(3)).await?.error_code)
+    }
+
+    async fn coordinator_of_copies(&self, partition: &TopicPartition) -> Connection {
+        self.connect(self.coordinator(&Bookmark { group: GROUP.into(), partition: partition.clone() }).await)
+    }
+
+    /// Asks once.
+    pub async fn copy_commit(&self, partition: &TopicPartition, warrant: Warrant) -> Result<(), Trouble> {
+        let commit = OffsetCommitRequestPartition::default().with_partition_index(partition.index);
+        let topic = OffsetCommitRequestTopic::default()
+            .with_name(partition.topic_name())
+            .with_partitions(vec![commit]);
+        let request = OffsetCommitRequest::default()
+            .with_group_id(GroupId(text(GROUP)))
+            .with_topics(vec![topic])
+            .with_unknown_tagged_field(MIRROR_TAG, warrant.to_bytes().into());
+        let answer = self.coordinator_of_copies(partition).await.call(&request, 9, secs(3)).await?;
+        outcome(answer.topics[0].partitions[0].error_code)
+    }
+
+    /// Asks once, as a consumer that has moved.
+    pub async fn ask_copied_commit(&self, partition: &TopicPartition) -> Result<(), Trouble> {
+        let topic = OffsetFetchRequestTopic::default()
+            .with_name(partition.topic_name())
+            .with_partition_indexes(vec![partition.index]);
+        let request =
+            OffsetFetchRequest::default().with_group_id(GroupId(text(GROUP))).with_topics(Some(vec![topic]));
+        let answer = self.coordinator_of_copies(partition).await.call(&request, 7, secs(5)).await?;
+        outcome(answer.error_code)?;
+        outcome(answer.topics[0].partitions[0].error_code)
     }
 }
 
 impl Connection {
-    /// With `log_end` it is a mirror's write, and otherwise a producer's.
-    pub fn send_batches(&mut self, partition: &TopicPartition, log_end: Option<Offset>, batches: &[Batch]) {
+    /// A mirror's write comes with its term, if it has one, and the log's end.
+    pub fn send_batches(
+        &mut self,
+        partition: &TopicPartition,
+        copy: Option<(Option<Term>, Offset)>,
+        batches: &[Batch],
+    ) {
         let records = Vec::from_iter(batches.iter().map(|batch| &batch[..])).concat();
         let mut data =
             PartitionProduceData::default().with_index(partition.index).with_records(Some(records.into()));
-        data.unknown_tagged_fields.extend(log_end.map(|end| (MIRROR_TAG, end.to_be_bytes().to_vec().into())));
+        let tag = copy
+            .map(|(term, end)| term.map_or(end.to_be_bytes().to_vec(), |it| Warrant::produce_tag(it, end)));
+        data.unknown_tagged_fields.extend(tag.map(|tag| (MIRROR_TAG, tag.into())));
         let topic =
             TopicProduceData::default().with_name(partition.topic_name()).with_partition_data(vec![data]);
         self.send(

@@ -4,7 +4,7 @@
 //! is read apart. Mirrors are paused, killed and replaced, and their requests are lost, repeated and late. Every few steps a forced
 //! promotion is tried on a clone of each standby, and is [checked](check). A history ends with a real promotion.
 //!
-//! The standbys' brokers are not run: `chaos/mirrored.rs` tests those.
+//! The standbys' brokers are not run: `chaos/mirrored` tests those.
 
 mod check;
 mod log;

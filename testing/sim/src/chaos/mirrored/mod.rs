@@ -3,15 +3,18 @@
 //! The log has gaps, thinned batches and transactions. The copy must be a prefix of it that has every write which was
 //! acknowledged, followed by nothing but what was written after the promotion. The ledger does not follow this topic.
 
-use std::cell::Cell;
+mod terms;
+
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use kafka_protocol::ResponseError::OffsetOutOfRange;
 use shoal_base::{Batch, LeaderEpoch, Marker, Offset, ProducerEpoch, Sequence, mark};
-use shoal_metadata::{Mirror, MirrorChange};
+use shoal_metadata::{Mirror, MirrorChange, Purpose, Term};
 use shoal_records::{BatchBuilder, Codec, Records, marker_batch, marker_of, retain};
 
+use self::terms::{has_terms, take_term};
 use super::settings::keeping_all;
 use crate::check::TIME_TO_REPAIR;
 use crate::clients::{Route, Trouble};
@@ -31,6 +34,11 @@ struct Story {
     acknowledged: Cell<Offset>,
     may_promote: Cell<bool>,
     is_promotion_asked: Cell<bool>,
+    /// Those that the mirrors have been given, in order.
+    terms: RefCell<Vec<Term>>,
+    serial: Cell<u64>,
+    /// The latest in which a write has been acknowledged.
+    written_in: Cell<Option<Term>>,
 }
 
 pub struct Mirroring {
@@ -49,14 +57,18 @@ impl Mirroring {
             acknowledged: 0.into(),
             may_promote: dice.chance(0.6).into(),
             is_promotion_asked: false.into(),
+            terms: RefCell::default(),
+            serial: 0.into(),
+            written_in: None.into(),
         });
         story.create(sim, dice.pick(&[2, 3, 3, 3]).min(sim.brokers().len() as u16)).await;
-        let mut tasks = Vec::from([0, 1, 2, 3, 4].map(|role| {
+        let mut tasks = Vec::from([0, 1, 2, 3, 4, 5].map(|role| {
             let story = story.clone();
             sim.spawn(async move |sim| match role {
                 0 | 1 => story.copy(&sim).await,
                 2 => story.read(&sim).await,
                 3 => story.intrude(&sim).await,
+                4 => story.keep_terms(&sim).await,
                 _ => story.follow_and_promote(&sim).await,
             })
         }));
@@ -125,25 +137,28 @@ impl Story {
     }
 
     async fn create(&self, sim: &Sim, copies: u16) {
+        while sim.id_of_topic(TOPIC).is_none() {
+            if has_terms(sim)
+                && let Ok(term) = take_term(sim, Purpose::Mirror).await
+            {
+                self.terms.borrow_mut().push(term);
+            }
+            _ = self.create_once(sim, TOPIC, copies).await;
+            sim.sleep(ms(50)).await;
+        }
+        // A term that was taken before the topic was made may not have ended.
+        self.terms.take();
+    }
+
+    async fn create_once(&self, sim: &Sim, name: &str, copies: u16) -> Result<(), Trouble> {
         let config = keeping_all::<String>(&[("segment.bytes", "4096")]);
         let config = BTreeMap::from_iter(config.into_iter().map(|(name, value)| (name.to_owned(), value)));
         let asked = config.clone().into_iter().map(|(name, value)| (name, Some(value)));
-        sim.world().checks.ledger.terms.ask_to_create(TOPIC, asked);
-        while sim.id_of_topic(TOPIC).is_none() {
-            let (name, source, source_epoch) = (TOPIC.into(), "elsewhere".into(), self.source_epoch.get());
-            let config = config.clone();
-            _ = sim
-                .change_mirror(MirrorChange::Create {
-                    name,
-                    source,
-                    source_epoch,
-                    partitions: 1,
-                    copies: Some(copies),
-                    config,
-                })
-                .await;
-            sim.sleep(ms(50)).await;
-        }
+        sim.world().checks.ledger.terms.ask_to_create(name, asked);
+        let (name, source, source_epoch) = (name.into(), "elsewhere".into(), self.source_epoch.get());
+        let create =
+            MirrorChange::Create { name, source, source_epoch, partitions: 1, copies: Some(copies), config };
+        sim.change_mirror(create, self.stamp(sim)).await
     }
 
     async fn follow_and_promote(&self, sim: &Sim) {
@@ -151,25 +166,26 @@ impl Story {
             (&mut sim.dice(), sim.image().topic_named(TOPIC).expect("it has been created").uuid);
         sim.sleep(dice.up_to(secs(5))).await;
         if dice.chance(0.5) {
-            self.source_epoch.set(self.mirror(sim).first_epoch);
-            _ = sim
-                .change_mirror(MirrorChange::Follow {
-                    topic,
-                    source_epoch: self.source_epoch.get(),
-                    partitions: 2,
-                })
-                .await;
+            // With a lowered threshold a term takes the copy's epochs to their end, where no source may be.
+            self.source_epoch.set(self.mirror(sim).first_epoch.min(LeaderEpoch(3 << 29)));
+            let follow = MirrorChange::Follow { topic, source_epoch: self.source_epoch.get(), partitions: 2 };
+            _ = sim.change_mirror(follow, self.stamp(sim)).await;
         }
         sim.sleep(dice.up_to(secs(8))).await;
         while !self.may_promote.get() {
             sim.sleep(ms(100)).await;
         }
         self.is_promotion_asked.set(true);
-        while sim
-            .change_mirror(MirrorChange::Promote { topic, source_epoch: self.source_epoch.get() })
-            .await
-            .is_err()
-        {
+        let purpose = dice.pick(&[Purpose::Promotion, Purpose::ForcedPromotion]);
+        let promote = MirrorChange::Promote { topic, source_epoch: self.source_epoch.get() };
+        loop {
+            let outcome = match has_terms(sim) {
+                true => self.promote_in_a_term(sim, topic, purpose).await,
+                false => sim.change_mirror(promote.clone(), None).await,
+            };
+            if outcome.is_ok() || self.mirror(sim).is_promoted {
+                return;
+            }
             sim.sleep(ms(100)).await;
         }
     }
@@ -181,16 +197,24 @@ impl Story {
         loop {
             sim.sleep(dice.up_to(ms(200))).await;
             let connection = route.connection().await;
+            // A displaced mirror goes on with an earlier term.
+            let terms = self.terms.borrow().clone();
+            let term = if dice.chance(0.1) { dice.pick_any(terms) } else { terms.last().copied() };
+            let is_stale = term < self.written_in.get();
             let attempt = async {
                 let (mut end, mut ends) = (connection.end_of(&self.partition, false).await?, Vec::new());
                 let rest = &self.source[self.source.partition_point(|it| it.header().end_offset() <= end)..];
                 for batches in rest.chunks(dice.scale(1, 8) as usize).take(dice.scale(1, 4) as usize) {
-                    connection.send_batches(&self.partition, Some(end), batches);
+                    connection.send_batches(&self.partition, Some((term, end)), batches);
                     end = batches[batches.len() - 1].header().end_offset();
                     ends.push(end);
                 }
                 for end in ends {
                     connection.await_written(dice.pick(&[ms(1), ms(20), secs(3), secs(3)])).await?;
+                    if is_stale && !sim.world().checks.excuses.has_lost_decisions {
+                        broken!(LateRequests, "a write of the ended term {term:?} is acknowledged");
+                    }
+                    self.written_in.set(self.written_in.get().max(term));
                     self.acknowledged.set(self.acknowledged.get().max(end));
                     sim.world().tally.add("mirror: writes acknowledged", 1);
                 }
