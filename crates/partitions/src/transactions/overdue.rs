@@ -101,6 +101,12 @@ impl Overdue {
         self.questions.clear();
         for question in overdue {
             mark!("api: a leader asks about an overdue transaction");
+            // A copied transaction's coordinator is the source's, and ours would take it for one that it has lost.
+            let log = replicas.log(question.id).expect("it is led");
+            if question.first < markers::copied_until(replicas.image(), question.id, log) {
+                question.abort(now, replicas);
+                continue;
+            }
             self.serial += 1;
             self.questions.insert(self.serial, question);
             ask(now, self.serial, (question.id, question.producer), About::Overdue, replicas);

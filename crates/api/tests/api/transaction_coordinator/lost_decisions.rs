@@ -248,3 +248,20 @@ fn a_transaction_without_any_marker_is_aborted_whether_or_not_it_had_committed()
         assert_eq!(readable_in_the_end(&mut cluster), [(0, false); 2]);
     }
 }
+
+/// Seed 1581 of f258c2e1, in which the id of each inquest expired before the leader asked again.
+#[test]
+fn a_transaction_that_was_open_at_a_promotion_is_aborted_without_an_inquest() {
+    let mut cluster = cluster();
+    let producer = Producer::new(&mut cluster, Explicit);
+    let foreign = ProducerEpoch { id: producer.me.id + i64::from(shoal_coordinator::PARTITIONS), epoch: 0 };
+    force_coordinator(&mut cluster);
+    write_unrecorded(&mut cluster, 0, foreign, 0);
+    let first_epoch = cluster.image.partition(partition(0)).unwrap().epoch.next();
+    let mirror = shoal_metadata::Mirror { source: "elsewhere".into(), first_epoch, is_promoted: true };
+    cluster.commit([Record::TopicMirrored(partition(0).topic, mirror.into())]);
+    cluster.hand_over(partition(0), Some(0));
+    assert_eq!(readable_in_the_end(&mut cluster)[0], (0, false));
+    let listed = cluster.ask(cluster.led_by(cluster.home()), 0, &ListTransactionsRequest::default());
+    assert!(listed.transaction_states.iter().all(|it| !it.transactional_id.starts_with("lost-producer-")));
+}
