@@ -14,6 +14,7 @@
 failover of an idle tiered partition would have waited for the store. A placeholder of many offsets, for a copy to fill, would have made offsets sparse in topics without any transaction.
 
 **Older tiers.** No object is read again. The first upload at version 12 takes every producer that has a later marker in the log, since a marker for a producer with nothing open ends nothing. A log remembers the last 256 of those.
-A partition that lost its disks before that upload has no such markers. Its backup still asks a reader of committed records for the outcomes, as in 0.4.0, and its mirror cannot: compare them with `shoal mirror verify`.
+A partition that lost its disks before that upload has no such markers. Its backup still asks a reader of committed records for the outcomes, as in 0.4.0. Its mirror cannot, and at first still ended with 0, as an independent check found.
+The mirror now notes a flaw if a transaction is open in the copy, has ended at the source, and has no marker there (`mirror/src/verify/markers.rs`). So `--once` and both promotions refuse, and name the backup as the way to move it.
 
-**The tests.** The case failed before, and `backup-of-a-forced-tier-guesses-outcomes` before 0.4.0. Three attempts to have the producer's next marker give the lost transaction another outcome held even without the fix, so none is kept.
+**The tests.** The case and `mirror-refuses-a-tier-that-has-lost-a-marker` failed before, and `backup-of-a-forced-tier-guesses-outcomes` before 0.4.0. Three attempts to have the producer's next marker give the lost transaction another outcome held even without the fix, so none is kept.

@@ -9,8 +9,9 @@ from support.network import drop_large
 from support.paths import LAST_RELEASE, OF_VERSION_10
 from support.placement import move
 from support.rig import FAULT, case, host
-from support.standbys import mirror, second_cluster, site, state, upgrade, work
+from support.standbys import force, mirror, second_cluster, site, state, upgrade, work
 from support.stock_clients import EAGER
+from support.tiering import lose_a_marker
 from support.transactions import begin, committed_values, producer
 
 
@@ -114,3 +115,21 @@ def old_backup_in_doubt_is_restored_only_on_request(cluster):
         return f"the restore ends with {refused.returncode}: {said(refused)}"
     done = restore_in_place(cluster, "--consumers-restarted --accept-loss")
     return (done.returncode or "both" not in committed_values(cluster, "t")) and said(done)
+
+
+@case(ci=True)
+def mirror_refuses_a_tier_that_has_lost_a_marker(cluster):
+    """M1. It was forced under 0.4.0. Its copy must not be promoted, and its backup must be right. In the control it has lost none."""
+    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    lose_a_marker(cluster), cluster.cli("losses acknowledge"), upgrade(cluster, new), do(cluster, "raise-version 12")
+    assert until(30, lambda: committed_values(cluster, "t") == ["kept", "later"]), "the source has changed"
+    second = site(cluster, 7)
+    for done in [second.cli(f"mirror {it} --from {addresses(cluster)}") for it in ("--once", "promote")] + [
+        force(second)
+    ]:
+        if (done.returncode, "has lost the marker" in done.stderr) != (FAULT, FAULT):
+            return f"a command ends with {done.returncode}: {said(done)}"
+    do(cluster, f"backup --to {cluster.folder}/backups"), do(second, "topic delete t --yes")
+    do(second, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t")
+    until(20, lambda: committed_values(second, "t"))
+    return (read := committed_values(second, "t")) != ["kept", "later"] and f"the restored topic has only {read}"

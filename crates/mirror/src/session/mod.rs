@@ -31,7 +31,7 @@ use crate::ends::{Key, Name, Sink};
 use crate::flow::{Flow, LASTING, Progress};
 use crate::mirror::Mirror;
 use crate::plan::Plan;
-use crate::verify::{Audit, audit};
+use crate::verify::{Audit, LostMarkers, audit};
 
 /// A rival takes over after five times as long.
 const BETWEEN_BEATS: Duration = Duration::from_secs(2);
@@ -59,6 +59,7 @@ pub(crate) struct Session {
     failed_cut: RefCell<Option<String>>,
     /// The partitions that may have missed a tombstone, and have yet to be compared with the source.
     unaudited: RefCell<BTreeSet<Key>>,
+    lost_markers: Mutex<LostMarkers>,
 }
 
 impl Session {
@@ -99,6 +100,7 @@ impl Session {
         let session = Self {
             flow: Flow::start(source.clone(), intake.clone()),
             // An earlier mirror may have ended before it had compared them.
+            lost_markers: Mutex::default(),
             unaudited: BTreeSet::from_iter(plan.compacted()).into(),
             plan: (Rc::default(), Instant::now()).into(),
             planning: planning.into(),
@@ -190,19 +192,23 @@ impl Session {
         keys.iter().find(|key| staged.contains_key(&place_of(key)))
     }
 
-    /// Compares with the source the partitions that may have missed a tombstone. Gives their flaws, which the target notes.
+    /// Compares with the source the partitions that may have missed a tombstone or a marker. Gives their flaws, which the target notes.
     pub async fn audit(&self) -> Result<Vec<String>> {
         self.unaudited.borrow_mut().extend(self.flow.take_doubts());
         self.unaudited.borrow_mut().retain(|key| self.key_of(place_of(key)).as_ref() == Some(key));
-        let keys = Vec::from_iter(self.unaudited.borrow().iter().cloned());
+        let mirrored = self.last_plan().mirrored();
+        let mut all = self.lost_markers.lock().await.search(&self.source, &self.target, &mirrored).await?;
+        let keys =
+            Vec::from_iter(self.unaudited.borrow().iter().filter(|key| !all.contains_key(key)).cloned());
         let Audit { flaws, postponed } = audit(&self.source, &self.target, &keys).await?;
         self.unaudited.borrow_mut().retain(|key| keys.binary_search(key).is_err() || postponed.contains(key));
+        all.extend(flaws);
         ensure!(
-            postponed.is_empty() || !flaws.is_empty(),
+            postponed.is_empty() || !all.is_empty(),
             "the copy of {} is behind, and cannot be compared yet",
             postponed[0]
         );
-        Ok(flaws.into_values().collect())
+        Ok(all.into_values().collect())
     }
 
     fn note_drain(&self, key: Key, trouble: Option<String>) {

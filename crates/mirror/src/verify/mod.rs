@@ -1,6 +1,7 @@
 //! Shows that a copy is equal to its source, by reading both as consumers do. It changes nothing, and trusts nothing that
 //! the mirror has noted.
 
+mod markers;
 mod partition;
 mod reader;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use serde::Serialize;
 use shoal_base::Offset;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::markers::LostMarkers;
 use self::partition::{Compared, Rules};
 pub(crate) use self::reader::{Reader, Side};
 use crate::cluster::Cluster;
