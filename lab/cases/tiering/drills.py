@@ -8,8 +8,8 @@ from contextlib import contextmanager
 
 from shoal_rig.shell import sh, until
 from support.commands import at_broker, cli_at, must, put_lines
-from support.machines import adopt_backups, start_with
-from support.paths import LAST_RELEASE
+from support.machines import adopt_backups, start_with, upgrade_by_full_stop
+from support.paths import LAST_RELEASE, OF_VERSION_10
 from support.placement import place
 from support.requests import local_start
 from support.rig import FAULT, LIBC, Cluster, case, host
@@ -124,7 +124,11 @@ def drill_of_older_backups_passes_for_the_owner(cluster):
 def drill_before_the_raise_deletes_production_objects(cluster):
     """Production is still the last release. A drill adopts its backups with this one, deletes the tiered topic, and then raises
     its own cluster version. In the control the drill has a copy of the store."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    return drill_beside(cluster, LAST_RELEASE)
+
+
+def drill_beside(cluster, release):
+    new, cluster.shoal = cluster.shoal, release
     store = with_store(cluster, 3)
     fill_tiered(cluster, 0, 200), await_cold(cluster, 200), cluster.end(1, 2, 3, how=signal.SIGTERM)
     for broker in 1, 2, 3:
@@ -322,3 +326,28 @@ def drill_with_a_copy_of_the_store_claims_it_and_spares_the_original(cluster):
     cluster.end(4, 5, 6)
     is_spared = {it for it in before if "cards-" not in str(it)} <= set(store.rglob("*"))
     return not (is_spared and cluster.read("t") == values and cluster.healthy()) and "production is harmed"
+
+
+@case
+def drill_of_backups_of_version_10_passes_for_the_owner(cluster):
+    """N4. Production is recovered by this release from backups of 0.3.0, is raised, and claims the store. A drill then adopts
+    those backups too, and deletes the tiered topic. In the control the drill has a copy of the store."""
+    new, cluster.shoal = cluster.shoal, OF_VERSION_10
+    store = with_store(cluster, 3)
+    fill_tiered(cluster, 0, 100), await_cold(cluster, 100), cluster.end(1, 2, 3, how=signal.SIGTERM)
+    for broker in 1, 2, 3:
+        sh(f"cp -a {cluster.data(broker)} {cluster.data(broker)}.backup"), cluster.start(broker)
+    cluster.shoal = new
+    upgrade_by_full_stop(cluster), must(cluster, "raise-version 12")
+    recover(cluster), must(cluster, "raise-version 12"), claim(cluster), await_cold(cluster, 200)
+    if not FAULT:
+        sh(f"cp -a {store} {store}.copy")
+        cluster.environment["SHOAL_OBJECT_STORE"] = f"{store}.copy"
+    return harm_of_a_drill(cluster, "raise-version 12")
+
+
+@case
+def drill_deletes_objects_of_a_running_version_10(cluster):
+    """N4. Production still runs 0.3.0. A drill adopts its backups with this release, deletes the tiered topic, and raises its own
+    cluster version. In the control the drill has a copy of the store."""
+    return drill_beside(cluster, OF_VERSION_10)

@@ -535,12 +535,24 @@ fn an_override_waits_for_the_report_of_a_copy_that_is_up() {
 fn a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm() {
     let mut world = world();
     world.admin(Admin::RaiseVersion(shoal_base::Version::V12)).unwrap();
+    overtake_a_report_of_unreadable_records(world);
+}
+
+/// `journal/bugs/overtaken-report-raises-an-alarm-before-the-raise.md`
+#[test]
+#[should_panic(expected = "an old report is believed")]
+fn an_overtaken_report_of_unreadable_records_raises_no_alarm_before_cluster_version_12() {
+    overtake_a_report_of_unreadable_records(world());
+}
+
+fn overtake_a_report_of_unreadable_records(mut world: World) {
     let damaged = Unreadable { copies: 1, caught_up: Vec::new(), lost: vec![(P, 3..5)] };
     for (found, second) in [(damaged.clone(), 1), (Unreadable::default(), 2), (damaged, 1)] {
         world.send(1, Request::ReportUnreadable { found, as_of: Duration::from_secs(second) });
         world.wait(1000);
     }
-    assert_eq!((world.image.losses().raised, world.image.lost_offsets(P).count()), (1, 0));
+    let found = (world.image.losses().raised, world.image.lost_offsets(P).count());
+    assert_eq!(found, (1, 0), "an old report is believed");
 }
 
 /// `journal/bugs/other-false-alarms.md`
