@@ -27,6 +27,7 @@ A controller then takes office in the same term, and sees an ordinary blackout a
   A blank broker of 0.4.0 sends 9 in any cluster, so only messages from a broker that has metadata count.
 - **Any running old broker makes a new one exit,** and not only an old controller. Old leaders serve without a controller, and the rule is simpler.
 - **It writes nothing for 2 s,** in which a running cluster answers. The first build held back only the logs, and the case found the metadata log changed. If that is cut off for longer, the broker opens its logs as any restart does, in the old format, and exits later.
+  That wait at first held every broker without a vote, at every start, since its metadata begins blank. It registered 2 s late and was fenced meanwhile, which `uploads-outlast-a-forgotten-move` showed. A folder that is marked with version 11 or later now ends the wait.
 - **The rule is relative to the binary's oldest version.** So the simulator runs the same code with a cluster at 11 and an imagined binary that begins at 12, and the next release can drop 11 by changing a constant.
 - **One thing refuses a raise:** a user's topic named `__transaction_state` at version 9. A start finds it in the whole metadata log, before it marks a folder.
 

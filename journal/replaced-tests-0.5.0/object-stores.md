@@ -23,5 +23,7 @@ The reasons are in [timelines](../timelines.md) and [announced-uploads](../annou
 | `deleted-topic-leaves-no-objects` | It claims after its blackout. | The new rule. |
 | `older-object-keeps-records-before-its-base` | It begins with 0.3.0, is upgraded with a full stop, and claims. | Only 0.3.0 wrote such objects. |
 | `clone-at-the-same-addresses-uploads-at-first` | The clone must also have uploaded. | It would otherwise prove nothing. |
+| The model's `a_garbled_object_would_hide_its_replacement`, and the planted bug `earlier-upload-counts` | Replaced by `a_garbled_upload_that_lands_late_would_hide_a_sound_one`, and `corrupt-object-hides-its-twin` | A reader now tries both objects, so their order no longer stops it. The model has lost its exception for this. |
+| The seeds' check of a deleted object, amid a move | It looks for the object's stand-in in the store in which it was deleted. | In seed 1769 of f258c2e1 an erasure in the old store was judged by the new one. |
 | The planted bug `unsent-objects-are-swept` | Replaced by `unannounced-objects-are-swept` | Its rule has been replaced. |
 | `what_the_last_release_stores_and_sends_only_grows_at_its_end` | It excepts the pulse's type. | Nothing reads or writes it. |

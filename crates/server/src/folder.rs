@@ -117,6 +117,11 @@ pub fn mark(disk: &dyn Disk) -> io::Result<()> {
     raise_format(disk, Version::V9)
 }
 
+/// Whether its mark shows that its cluster has reached this version.
+pub fn has_reached(disk: &dyn Disk, version: Version) -> bool {
+    disk.list().is_ok_and(|names| format_among(&names) >= Some(version.0.into()))
+}
+
 fn check_format(path: &Path, found: u32) -> Result<(), Error> {
     let (path, known) = (path.into(), NEWEST_FORMAT.into());
     match found.cmp(&known) {

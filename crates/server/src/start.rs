@@ -166,7 +166,9 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
         folder::once_there_is_room(|| folder::mark(&**disk).map_err(unusable))?;
     }
     let with_memos = [metadata.clone(), logs.clone()];
-    let may_be_refused = plane.awaits_raise() && plane.cluster().is_some();
+    // A broker without a vote starts with blank metadata at any version, so only its marks tell that it need not wait.
+    let is_raised = [&metadata, &logs].iter().any(|it| folder::has_reached(&***it, node.versions.oldest));
+    let may_be_refused = plane.awaits_raise() && plane.cluster().is_some() && !is_raised;
     let hold_writes = if may_be_refused { TIME_TO_MEET_OLDER_BROKERS } else { Duration::ZERO };
     let data_thread = move || {
         thread::sleep(hold_writes);

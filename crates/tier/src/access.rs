@@ -3,7 +3,7 @@
 //! - A job deletes only objects whose [timeline](Ownership) the cluster owns, and does not see those of a clone.
 //! - Before it puts or deletes, it looks whether another cluster has claimed the store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -14,6 +14,8 @@ use shoal_metadata::{Ownership, Relation, TimelineId};
 use crate::job::{Failure, Place};
 use crate::name::Name;
 
+const MOST_SUSPECTS: usize = 1024;
+
 #[derive(Clone, Default)]
 pub struct Access {
     pub marker: String,
@@ -23,6 +25,8 @@ pub struct Access {
     pub rights: Rights,
     /// It rises when the rights or the owned timelines change. Work that was held back is then tried again.
     pub generation: u64,
+    /// The keys of the objects that this broker has lately found corrupt. Readers prefer any other with the same offsets.
+    pub suspects: Arc<VecDeque<String>>,
 }
 
 /// What a broker may do besides reading.
@@ -44,9 +48,17 @@ pub struct Sightings {
     pub ended: Option<TimelineId>,
     /// The job's generation of access, if it has left work undone for want of a right.
     pub held: Option<u64>,
+    /// The key of an object that it has found corrupt, and that was no suspect yet.
+    pub suspect: Option<String>,
 }
 
 impl Access {
+    pub fn add_suspect(&mut self, key: String) {
+        let suspects = Arc::make_mut(&mut self.suspects);
+        suspects.push_back(key);
+        suspects.drain(..suspects.len().saturating_sub(MOST_SUSPECTS));
+    }
+
     pub fn key_of_end(&self, timeline: TimelineId) -> String {
         format!("{}/{timeline}.ended", self.timelines)
     }
@@ -60,6 +72,18 @@ impl Place<'_> {
             self.sightings.borrow_mut().met.insert(name.timeline);
         }
         (ownership.relation_of(name.timeline) != Relation::Clone).then_some(name)
+    }
+
+    pub fn is_suspect(&self, name: &Name) -> bool {
+        !self.access.suspects.is_empty() && self.access.suspects.contains(&name.key(self.folder))
+    }
+
+    /// For an object that is corrupt. Returns whether that is news. The job is then to be tried again, since the store may have
+    /// a sound one with the same records: an upload that was garbled can land after the one that is on record.
+    pub fn begin_to_suspect(&self, name: &Name) -> bool {
+        let is_news = !self.is_suspect(name);
+        self.sightings.borrow_mut().suspect = is_news.then(|| name.key(self.folder));
+        is_news
     }
 
     /// For an object that is due to go. If it must stay, that is noted.

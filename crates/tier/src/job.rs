@@ -140,7 +140,7 @@ pub(crate) enum Outcome {
     Index(Index),
     /// `None` for each that is corrupt.
     Blocks(Vec<Option<Vec<Batches>>>),
-    /// The object has been erased, and what stays of it has another name.
+    /// Another object may hold these offsets now: this one has been erased, or has just been found corrupt.
     Replaced,
     Bad {
         is_missing: bool,
@@ -350,14 +350,20 @@ impl Place<'_> {
 
     fn read_index(&self, name: &Name) -> Result<Outcome, Failure> {
         let Some(bytes) = self.bytes_of_index(name)? else { return self.fate_of(name) };
-        Ok(Index::read(name, &bytes).map_or(Outcome::Bad { is_missing: false }, Outcome::Index))
+        Ok(match Index::read(name, &bytes) {
+            Some(index) => Outcome::Index(index),
+            None if self.begin_to_suspect(name) => Outcome::Replaced,
+            None => Outcome::Bad { is_missing: false },
+        })
     }
 
     fn read_blocks(&self, name: &Name, blocks: &[Block], until: Offset) -> Result<Outcome, Failure> {
         let (from, total) = (blocks[0].position, blocks.iter().map(|it| u64::from(it.bytes)).sum::<u64>());
         let Some(mut bytes) = self.read(name, from..from + total)? else { return self.fate_of(name) };
         let read = |block: &Block| block.read(bytes.split_to(bytes.len().min(block.bytes as usize)), until);
-        Ok(Outcome::Blocks(blocks.iter().map(read).collect()))
+        let blocks = Vec::from_iter(blocks.iter().map(read));
+        let is_news = blocks.iter().any(Option::is_none) && self.begin_to_suspect(name);
+        Ok(if is_news { Outcome::Replaced } else { Outcome::Blocks(blocks) })
     }
 
     /// It comes to the object as a reader would, and stops behind the first offsets that are bad.
@@ -365,11 +371,16 @@ impl Place<'_> {
         let Range { start, end } = step.offsets;
         let page = self.list(history, start, PAGE.get())?;
         let bad_until = |until, is_missing| Some(BadObject { offsets: start..until, is_missing });
-        let (until, bad) = match page.holder_of(start) {
+        let (until, bad) = match page.source_of(start) {
             None => (end, bad_until(page.next_held(start).min(page.reach()), true)),
             Some(it) if !it.has_its_size => (it.until, bad_until(it.until, false)),
             Some(it) if step.is_inherited && it.name.base < start => (it.until, None),
-            Some(it) => (it.until, self.first_flaw(&it.name, start..it.until)?),
+            Some(it) => match self.first_flaw(&it.name, start..it.until)? {
+                Some(bad) if !bad.is_missing && self.begin_to_suspect(&it.name) => {
+                    return Ok(Outcome::Unfinished);
+                }
+                bad => (it.until, bad),
+            },
         };
         let until = bad.as_ref().map_or(until, |it| it.offsets.end).min(end);
         let bad = bad
@@ -431,7 +442,9 @@ impl Place<'_> {
                 self.list_once(&key, most, |name, has_its_size| _ = page.push(history, name, has_its_size))?;
             page.is_whole = last_key.is_none();
         }
-        page.trace(history, most, |name| self.read_past(name))
+        let page = page.trace(history, most, |name| self.read_past(name))?;
+        let suspects = page.objects.iter().map(|it| it.name).filter(|it| self.is_suspect(it)).collect();
+        Ok(Listing { suspects, ..page })
     }
 
     /// The greatest timestamp before an object only rises, so a search by time takes few requests however much is kept.

@@ -1,7 +1,7 @@
 //! One page of a partition's names, and which of them counts for an offset.
 //!
 //! Several may hold it: a deposed leader's upload may have arrived, and one that failed is made again. They differ only if
-//! the one is garbled, and then the right one was begun later, or if it is of records that the partition has since lost.
+//! the one is garbled, and then readers go on to the other, or if it is of records that the partition has since lost.
 //! So an object counts only as far as it is known to be of the log's history, which the metadata keeps too.
 //!
 //! A partition that lost every disk before cluster version 12 knows only its last reign from then. The earlier ones are traced
@@ -39,6 +39,8 @@ pub struct Listing {
     pub overhanging: Vec<Name>,
     /// Of a gap: the uploads of this timeline that cannot be read.
     pub garbled: Vec<Name>,
+    /// Those that this broker has found corrupt.
+    pub suspects: Vec<Name>,
     /// Of a sweep: whether the cluster may write the objects again that the start has cut.
     pub is_erasable: bool,
 }
@@ -137,6 +139,16 @@ impl Listing {
     pub fn holder_of(&self, offset: Offset) -> Option<Listed> {
         mark!("tier: two objects hold one offset", if self.having(offset).count() > 1);
         self.having(offset).filter(|it| offset < it.until).max_by_key(|it| it.name.rank()).copied()
+    }
+
+    /// Like [`Self::holder_of`], but an object that is known to be bad gives way to any other.
+    pub fn source_of(&self, offset: Offset) -> Option<Listed> {
+        let is_fit = |it: &&Listed| offset < it.until && it.has_its_size && !self.suspects.contains(&it.name);
+        self.having(offset)
+            .filter(is_fit)
+            .max_by_key(|it| it.name.rank())
+            .copied()
+            .or_else(|| self.holder_of(offset))
     }
 
     /// Of any history.

@@ -225,7 +225,10 @@ impl Tiering {
     }
 
     pub fn handle_done(&mut self, now: Now, image: &Image, store: &Store, done: Done) {
-        let Done { number, outcome, sightings } = done;
+        let Done { number, outcome, mut sightings } = done;
+        if let Some(key) = sightings.suspect.take() {
+            Arc::make_mut(&mut self.lanes.access).add_suspect(key);
+        }
         let lane = self.lanes.finish(now.at, number, &outcome);
         let held = sightings.held;
         self.is_stirred |= !sightings.met.is_empty();
@@ -350,7 +353,8 @@ impl Tiering {
         let generation = before.generation + u64::from(has_changed);
         let marker = image.tiers.store.unwrap_or(own).marker(image.cluster);
         let timelines = format!("{}/timelines", image.cluster.0);
-        self.lanes.access = Access { marker, timelines, ownership, rights, generation }.into();
+        let suspects = Arc::clone(&before.suspects);
+        self.lanes.access = Access { marker, timelines, ownership, rights, generation, suspects }.into();
         if has_changed {
             self.leading.review_soon(now);
         }

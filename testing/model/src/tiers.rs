@@ -31,8 +31,8 @@ pub enum Rule {
     ForgottenEpochIsNoFit,
     /// An object that counts vouches for the epoch of the one that it followed.
     HistoryIsTraced,
-    /// Of two objects with the same offset, the one that was begun later counts.
-    LatestUploadCounts,
+    /// Of two objects with the same offset, the one that was begun later counts. A reader that finds it corrupt tries the other.
+    CorruptObjectGivesWay,
     /// If the log starts beyond the uploaded records, the store is searched for those between.
     GapIsSearched,
     /// What is found there may never have been checked, so it counts only up to the log's start.
@@ -56,8 +56,6 @@ pub struct Tiers {
     pub was_local: bool,
     /// Whether the store may lose an object. Reads may then fail, but not be wrong.
     pub store_forgets: bool,
-    /// Excuses `journal/bugs/late-garbled-upload-hides-its-sound-twin.md`.
-    pub excuses_late_twins: bool,
     pub without: Option<Rule>,
 }
 
@@ -169,20 +167,21 @@ impl Tiers {
         Object { end: shared(known, &object), ..object }
     }
 
+    /// The latest upload is the first.
+    fn objects_at(&self, it: &State, offset: u8) -> Vec<Object> {
+        let fitting = it.store.iter().rev().map(|&object| self.fitting_part(it, object));
+        fitting.filter(|object| (object.base..object.end).contains(&offset)).collect()
+    }
+
     fn object_at(&self, it: &State, offset: u8) -> Option<Object> {
-        let fitting = it.store.iter().map(|&object| self.fitting_part(it, object));
-        let holders = fitting.filter(|object| (object.base..object.end).contains(&offset));
-        if self.keeps(Rule::LatestUploadCounts) {
-            holders.max_by_key(|it| it.uploader)
-        } else {
-            holders.min()
-        }
+        self.objects_at(it, offset).first().copied()
     }
 
     /// What a consumer gets for each offset that only the store has. `None` is an error.
     fn remote_reads(&self, it: &State) -> impl Iterator<Item = (u8, Option<u8>)> {
         (it.recorded.start..it.local_start).map(|offset| {
-            let sound = self.object_at(it, offset).filter(|object| !object.is_garbled);
+            let tried = if self.keeps(Rule::CorruptObjectGivesWay) { usize::MAX } else { 1 };
+            let sound = self.objects_at(it, offset).into_iter().take(tried).find(|object| !object.is_garbled);
             (offset, sound.map(|object| object.records[usize::from(offset)]))
         })
     }
@@ -396,13 +395,11 @@ impl Model for Tiers {
                 let is_settled = it.wanted == it.recorded && it.local_start <= it.recorded.end;
                 // A garbled upload from before a rollback looks like a forgotten one that has rotted.
                 let is_old = |object: Object| object.timeline < it.rollbacks;
-                let has_twin =
-                    |at| it.store.iter().any(|it| !it.is_garbled && (it.base..it.end).contains(&at));
                 let is_garbled = |at| {
                     let garbled = model
                         .object_at(it, at)
                         .filter(|object| object.is_garbled && at < it.deleted_elsewhere);
-                    garbled.is_some_and(|object| is_old(object) || model.excuses_late_twins && has_twin(at))
+                    garbled.is_some_and(is_old)
                 };
                 let is_rolled_back = |at| it.rollbacks > 0 && at < it.deleted;
                 !is_settled || model.unexcused(it).all(|at| is_garbled(at) || is_rolled_back(at))

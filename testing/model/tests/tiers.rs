@@ -13,7 +13,6 @@ const ELECTIONS: Tiers = Tiers {
     rollbacks: 0,
     was_local: true,
     store_forgets: false,
-    excuses_late_twins: true,
     without: None,
 };
 const LOSSES: Tiers = Tiers { epochs: 3, losses: 2, was_local: false, ..ELECTIONS };
@@ -45,16 +44,8 @@ needs! {
     a_log_without_its_history_would_serve_the_lost_one: ForgottenEpochIsNoFit, FORGETFUL_LOG_AND_STORE;
     a_log_without_its_history_would_serve_only_its_last_epoch: HistoryIsTraced, LOSSES;
     a_garbled_object_would_stop_readers_at_an_old_deletion: GarbledUploadIsPassedOver, ELECTIONS;
-    a_garbled_object_would_hide_its_replacement: LatestUploadCounts, ELECTIONS;
+    a_garbled_upload_that_lands_late_would_hide_a_sound_one: CorruptObjectGivesWay, ELECTIONS;
     a_rollback_would_delete_the_only_copy: GapIsSearched, ROLLBACK;
     a_rollback_would_let_a_garbled_object_count: FoundObjectFreesNothing, ROLLBACK;
     an_old_deletion_would_look_like_a_missing_object: OldGapIsADeletion, ELECTIONS;
-}
-
-/// `journal/bugs/late-garbled-upload-hides-its-sound-twin.md`
-#[test]
-#[should_panic(expected = "no consumer is stopped at what was deleted")]
-fn a_garbled_upload_that_lands_late_hides_no_sound_one() {
-    let verdict = Tiers { excuses_late_twins: false, ..ELECTIONS }.check(1);
-    assert!(verdict.broken.is_none(), "{verdict}");
 }

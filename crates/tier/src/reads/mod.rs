@@ -260,7 +260,7 @@ impl Reads {
         {
             return Step::Skip(until);
         }
-        let (end, is_missing) = match listing.holder_of(offset) {
+        let (end, is_missing) = match listing.source_of(offset) {
             Some(holder) if Some(holder.name.vintage.timestamp) < time => {
                 return Step::Skip(holder.until);
             }

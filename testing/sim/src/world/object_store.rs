@@ -5,6 +5,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::mem::swap;
 use std::ops::{Bound, Range};
 use std::time::Duration;
 
@@ -196,11 +197,16 @@ impl World {
                 let (kind, answer) = (job.kind(), Step::Answer(job.run(&visit)));
                 let Visit { late, put, deleted, .. } = visit;
                 self.bucket.eras.extend(put.take().into_iter().filter_map(|key| Some((key, era?))));
+                // A deletion is judged by what its own store has.
+                let swap_stores =
+                    |it: &mut Bucket| is_at_old_store.then(|| swap(&mut it.objects, &mut it.old_objects));
+                swap_stores(&mut self.bucket);
                 for key in deleted.take() {
                     self.bucket.harmed.remove(&key);
                     self.check_owner_of(&key, era);
                     self.check_deleted_object(&key);
                 }
+                swap_stores(&mut self.bucket);
                 late.take()
                     .into_iter()
                     .chain([answer])

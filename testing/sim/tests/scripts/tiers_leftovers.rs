@@ -174,3 +174,36 @@ fn a_log_without_its_history_finds_the_objects_before_a_lost_last_one() {
 fn before_version_12_a_log_without_its_history_needs_an_object_of_its_last_leader() {
     lose_every_log_and_object(2, Versions::LAST_RELEASE, 0);
 }
+
+/// `journal/bugs/late-garbled-upload-hides-its-sound-twin.md`. The harm is to a batch, to the index, or to the size.
+#[test]
+fn a_garbled_upload_that_lands_late_hides_no_sound_one() {
+    for harm in 0..3 {
+        apart_on(with_store(8), async move |sim| {
+            let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+            sim.lose_requests(A, is_tier_proposal);
+            while producer.write().await < 4 {}
+            sim.expect(secs(5), "they are uploaded", || !sim.objects().is_empty()).await;
+            let earlier = sim.objects();
+            sim.crash(A);
+            sim.lose_requests(A, |_| false);
+            sim.heal();
+            await_trimming(sim, &partition, 5).await;
+            let later = sim.objects().into_iter().find(|it| !earlier.contains(it)).unwrap();
+            sim.harm_object(&later, |it| {
+                let mut bytes = it.to_vec();
+                match harm {
+                    0 => bytes[30] ^= 1,
+                    1 => *bytes.last_mut().unwrap() ^= 1,
+                    _ => bytes.push(0),
+                }
+                Some(bytes.into())
+            });
+            assert_eq!(replay(sim, &partition).await.map(|it| it.len()), Some(5));
+            change_leader(sim, &partition).await;
+            sim.configure_cluster(&[("scrub.period.ms", "20000".to_owned())]).await;
+            sim.sleep(secs(45)).await;
+            assert!(sim.image().events().all(|it| !it.text.contains("corrupt")), "an alarm was raised");
+        });
+    }
+}
