@@ -21,6 +21,7 @@ mod alarms;
 mod cluster;
 mod configs;
 mod connections;
+mod copying;
 mod data;
 mod failure;
 mod fence;
@@ -176,7 +177,7 @@ impl Api {
             lists: Lists::default(),
             peer_lists: PeerLists::new(seed),
             groups: Groups::new(seed),
-            arrivals: Arrivals::default(),
+            arrivals: Arrivals::new(seed),
             past_ends: PastEnds::new(seed),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
@@ -351,6 +352,7 @@ impl Api {
 
     fn run(&mut self, handler: Box<dyn Handler>, Call { now, replicas, to }: Call<'_>) {
         let connection = to.connection;
+        let Some((handler, to)) = self.await_cut(now.at, replicas.image(), handler, to) else { return };
         let image = self.logins.unconfirmed.as_ref().unwrap_or(replicas.image());
         match handler.refusal(&to.rights, image, to.header.version) {
             Some(refuse) => refuse(to, &mut self.connections),
@@ -418,7 +420,7 @@ impl Api {
         self.metadata.invalidate(delta);
         self.split_sends.handle_image(now.at, image, delta);
         referrals::handle_image(now.at, image, delta, &mut self.connections);
-        self.arrivals.handle_image(image);
+        self.arrivals.review_soon();
         self.recompressing.handle_image(image, delta);
         self.fetches.handle_image(now, image, delta);
         self.forwarded_requests.handle_image(image);

@@ -7,10 +7,15 @@ use serde::Serialize;
 use shoal_base::{BrokerId, PartitionId, Version};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
-use shoal_metadata::{Absence, Admin, CopyNote, Image, Mirror, MirrorChange, Operation, QuorumStatus};
-use shoal_status::{DeletedTopics, Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint};
+use shoal_metadata::{
+    Absence, Admin, Copies, Image, MirrorChange, Operation, Promotions, QuorumStatus, ResourceKind, Stamp,
+};
+use shoal_status::{
+    Arrivals, DeletedTopics, Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint,
+};
 
 use crate::admin::{ReadIndexNeed, unconfirmed};
+use crate::copying::Planned;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::security::{all_credentials, copied_credential};
@@ -28,7 +33,9 @@ impl Handler for EnvelopeRequest {
                 | Question::Topics { .. }
                 | Question::Excuse { .. }
                 | Question::Greedy
-                | Question::CommitsCopied { .. }
+                | Question::BeginCut
+                | Question::CutDone { .. }
+                | Question::WaitingGroups
                 | Question::Coordinators,
             )
             | Err(_) => ReadIndexNeed::None,
@@ -69,33 +76,44 @@ impl Handler for EnvelopeRequest {
                     image.topic_named(shoal_groups::TOPIC).into_iter().flat_map(|it| it.partitions());
                 answer(&Vec::from_iter(shares.map(|(_, share)| share.leader.map_or(-1, |leader| leader.0))))
             }
-            Ok(Question::CommitsCopied { topics, as_of, again_within_ms }) => {
-                match call.to.rights.on_cluster(image, Operation::Alter) {
-                    Ok(()) => {
-                        api.arrivals.note_copied(call.now.at, image, &topics, as_of, again_within_ms);
-                        answer(&call.now.at)
-                    }
-                    Err(code) => refuse(code.into()),
-                }
+            Ok(Question::WaitingGroups) => answer(&visible(api.arrivals.refused_groups(call.now.at), &call)),
+            Ok(Question::BeginCut | Question::CutDone { .. })
+                if let Err(code) = call.to.rights.on_cluster(image, Operation::Alter) =>
+            {
+                refuse(code.into())
+            }
+            Ok(Question::BeginCut) => {
+                let turnstile = api.arrivals.read_turnstile(call.now.at);
+                answer(&Arrivals { turnstile, waiting: visible(api.arrivals.waiting_groups(), &call) })
+            }
+            Ok(Question::CutDone { cut, before }) => {
+                answer(&api.arrivals.handle_done_cut(call.now.at, cut, before))
             }
             Ok(_) if call.to.read_index.is_none() => refuse(unconfirmed()),
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
-            Ok(Question::Mirrors) => Mirror::check_exists_in(image.version)
-                .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&MirroredTopic::all(image))),
+            Ok(Question::Mirrors) => answer(&MirroredTopic::all(image)),
             Ok(Question::DeletedTopics) => answer(&DeletedTopics::of(image)),
-            Ok(Question::CopyNotes) => {
-                check_notes(image).map_or_else(refuse, |()| answer(&Vec::from_iter(image.copy_notes())))
-            }
-            Ok(Question::Mirror { change: asked }) => match mirroring(image, asked) {
+            Ok(Question::CopyNotes) => Copies::check_termless_in(image.version).map_or_else(
+                |refusal| refuse(refusal.into()),
+                |()| answer(&Vec::from_iter(image.copies.old_notes())),
+            ),
+            Ok(Question::Copies) => Copies::check_exist_in(image.version)
+                .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&image.copies_view())),
+            // An older controller could not even read the request.
+            Ok(Question::Copying { change: asked }) => match Copies::check_exist_in(image.version) {
+                Ok(()) => return change(api, call, vec![Admin::Copying(Box::new(asked))]),
+                Err(refusal) => refuse(refusal.into()),
+            },
+            Ok(Question::Mirror { change: asked, stamp }) => match mirroring(image, asked, stamp) {
                 Ok(step) => return change(api, call, vec![step]),
                 Err(failure) => refuse(failure),
             },
             Ok(Question::Credentials) => {
                 all_credentials(image, &call.to.rights).map_or_else(refuse, |users| answer(&users))
             }
-            Ok(Question::SetCredential { user, hash, credential, promotions }) => {
-                let planned = topics::check_promotions(image, promotions.as_ref());
-                match planned.and_then(|()| copied_credential(api, user, hash, credential)) {
+            Ok(Question::SetCredential { user, hash, credential, promotions, stamp }) => {
+                let planned = Planned::of(image, stamp, promotions.map(Promotions));
+                match planned.and_then(|it| Ok(it.stamp(copied_credential(api, user, hash, credential)?))) {
                     Ok(step) => return change(api, call, vec![step]),
                     Err(failure) => refuse(failure),
                 }
@@ -198,21 +216,21 @@ fn excuse(api: &mut Api, call: &Call<'_>, absences: &[Absence]) -> Result<(), Fa
     Ok(())
 }
 
-/// An older controller could not even read the request.
-fn mirroring(image: &Image, change: MirrorChange) -> Result<Admin, Failure> {
-    Mirror::check_exists_in(image.version)?;
+fn mirroring(image: &Image, change: MirrorChange, stamp: Option<Stamp>) -> Result<Admin, Failure> {
     if matches!(&change, MirrorChange::Create { name, .. } if topics::is_internal(name)) {
         return Err(Failure::new(ErrorCode::InvalidRequest, "The brokers' own topics cannot be mirrored."));
     }
-    if matches!(change, MirrorChange::Note(_)) {
-        check_notes(image)?;
-    }
-    Ok(Admin::Mirror(Box::new(change)))
+    let admin = Admin::Mirror(Box::new(change));
+    let Some(stamp) = stamp else { return Ok(admin) };
+    Copies::check_exist_in(image.version)?;
+    Ok(Admin::Stamped(stamp, Box::new(admin)))
 }
 
-fn check_notes(image: &Image) -> Result<(), Failure> {
-    let why = "Notes on copies need cluster version 11; see `shoal raise-version`.";
-    (image.version >= CopyNote::SINCE).then_some(()).ok_or(Failure::new(ErrorCode::InvalidRequest, why))
+fn visible<'a>(groups: impl Iterator<Item = &'a String>, call: &Call<'_>) -> Vec<String> {
+    let sees = |group: &&String| {
+        call.to.rights.may(call.replicas.image(), Operation::Describe, ResourceKind::Group, group)
+    };
+    groups.filter(sees).cloned().collect()
 }
 
 fn absence_has_ended() -> Failure {
@@ -229,8 +247,8 @@ pub(crate) fn needs_no_right(request: &EnvelopeRequest) -> bool {
 }
 
 fn read(bytes: &[u8]) -> Result<Question, Failure> {
-    /// Enough to name every partition of a topic.
-    const LONGEST: usize = 2 << 20;
+    /// Enough for a cut with an offset for each partition of the largest topic.
+    const LONGEST: usize = 8 << 20;
     let question =
         Some(bytes).filter(|it| it.len() <= LONGEST).and_then(|it| serde_json::from_slice(it).ok());
     question.ok_or(Failure::new(

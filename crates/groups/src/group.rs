@@ -140,8 +140,9 @@ impl Group {
             Question::Leave(callers) if !self.consumer.is_empty() => Ok(self.consumer.remove(cx, &callers)),
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
             Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
-            Question::Beat(beat) => self.consumer.beat(cx, sender, beat),
-            Question::Copy(copies) => self.offsets.copy(cx, sender, copies).map(|()| Answer::Done),
+            Question::Beat(beat) => self.consumer.beat(cx, beat),
+            Question::Copy(warrant, copies) => self.offsets.copy(cx, warrant, copies).map(|()| Answer::Done),
+            Question::CopyTermless(copies) => self.offsets.copy_termless(cx, copies).map(|()| Answer::Done),
             // It was let in before a promotion closed the topic, which may since have had its last look at the offsets.
             Question::Commit(_, positions) | Question::CommitInTransaction(_, positions, _)
                 if positions
@@ -169,21 +170,24 @@ impl Group {
             }
             Question::CommitInTransaction(caller, positions, Transaction { producer, number, .. }) => {
                 self.check_transactional_committer(cx, &caller, &positions.keys().copied().collect())?;
-                let classic = self.classic.fence_of(&caller).map(|it| it.joined_over());
-                let consumer = classic.or_else(|| self.consumer.connection_of(&caller.member));
-                self.pending.add(cx, producer, number, consumer, positions).map(|()| Answer::Done)
+                self.pending.add(cx, producer, number, positions).map(|()| Answer::Done)
             }
-            Question::SafeOffsets(caller, wanted, viewer) => {
-                let reader = wanted.is_some().then_some(sender);
+            Question::SafeOffsets(caller, wanted) => {
                 let mut answer = self.decide(cx, ticket, sender, Question::Offsets(caller, wanted))?;
                 if let Some(Answer::Offsets(committed, _)) = &mut answer {
-                    self.offsets.make_safe(cx, committed, &viewer, reader);
+                    self.offsets.make_safe(cx, committed);
                 }
                 return Ok(answer);
             }
             Question::Offsets(caller, wanted) => {
                 if self.kind() == Kind::Consumer && caller.epoch.is_some() {
-                    self.consumer.check_reader(&caller)?;
+                    match self.consumer.check_reader(&caller) {
+                        // A restore or a forced promotion removes the members that wait for these offsets. This refusal would
+                        // end Java's consumer, which joins again by itself once its heartbeat is refused.
+                        Err(Refusal::UnknownMember)
+                            if wanted.iter().flatten().any(|id| has_reused_offsets(cx, *id)) => {}
+                        checked => checked?,
+                    }
                 }
                 Ok(Answer::Offsets(self.offsets.read(wanted.as_ref()), self.pending.partitions()))
             }
@@ -217,8 +221,8 @@ impl Group {
     pub fn end_transaction(&mut self, cx: &mut Context, ended: TransactionKey, commits: bool) {
         if commits {
             self.pending.drop_superseded_by(cx, ended);
-            for (consumer, id, position, fence) in self.pending.offsets_of(ended) {
-                self.offsets.commit_pending(cx, consumer, id, position, fence);
+            for (id, position, fence) in self.pending.offsets_of(ended) {
+                self.offsets.commit_pending(cx, id, position, fence);
             }
         }
         self.pending.drop_transaction(cx, ended);
@@ -235,18 +239,24 @@ impl Group {
     /// Forgets the offsets of deleted topics, and what nobody has used for a long time. The setting that says
     /// how long may have been raised behind our back, so that takes two sweeps, with the controller's word between.
     pub fn sweep(&mut self, cx: &mut Context) {
-        let World { image, time, confirmed_time, .. } = *cx.world;
+        let World { now, image, time, confirmed_time, .. } = *cx.world;
         let clock = cx.clock;
         let has_expired = |committed: &Since, time| {
             let is_old = |since: &Since| clock.has_lasted(*since, image.settings().offsets_retention, time);
             let is_abandoned = self.standing.as_ref().is_none_or(|it| it.empty.as_ref().is_some_and(is_old));
             is_old(committed) && is_abandoned
         };
+        // Its group may be running at the source, or may have until the promotion.
+        let retention_ms = image.settings().offsets_retention.as_millis() as i64;
+        let may_have_run_elsewhere = |topic: &Topic| {
+            let promoted =
+                topic.mirror.as_ref().and_then(|_| image.copies.state(topic.uuid)?.promoted_unix_ms);
+            topic.is_mirrored() || promoted.is_some_and(|it| now.unix_ms < it.saturating_add(retention_ms))
+        };
         let (mut is_any_spared, is_in_doubt) = (false, image.holds_expiry());
         self.offsets.delete_if(cx, |id, Entry { committed, .. }| {
-            // Its group may be running at the source.
-            let is_mirrored = image.topic(id.topic).is_some_and(Topic::is_mirrored);
-            let seems_expired = !is_in_doubt && !is_mirrored && has_expired(committed, time);
+            let is_spared = image.topic(id.topic).is_some_and(may_have_run_elsewhere);
+            let seems_expired = !is_in_doubt && !is_spared && has_expired(committed, time);
             let is_expired = seems_expired && confirmed_time.is_some_and(|time| has_expired(committed, time));
             is_any_spared |= seems_expired && !is_expired;
             is_expired || image.topic(id.topic).is_none()
@@ -436,6 +446,11 @@ impl Group {
         }
         *self = Self { alarm: self.alarm, owner: self.owner, ..Self::default() };
     }
+}
+
+fn has_reused_offsets(cx: &Context, id: PartitionId) -> bool {
+    let copy = cx.world.image.topic(id.topic).filter(|it| it.mirror.is_some());
+    copy.and_then(|it| cx.world.image.copies.state(it.uuid)).is_some_and(|it| !it.reused.is_empty())
 }
 
 #[cfg(test)]

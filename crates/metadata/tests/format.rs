@@ -144,6 +144,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::DisplacedDisksChanged(vec![shoal_base::DiskId(NonZero::new(44).unwrap())]),
         Record::CommitsCountFrom(id, LeaderEpoch(45)),
         Record::UnreadableDated(broker, Duration::from_secs(46)),
+        Record::Copying(shoal_metadata::CopyRecord::LastTerm(shoal_metadata::Term(46)).into()),
     ]
 }
 
@@ -214,6 +215,7 @@ fn records_and_images_keep_their_bytes() {
         kind 53: b441caf9
         kind 54: c7cb5ce5
         kind 55: ab19753e
+        kind 56: 45162ad8
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::Offset;
-use shoal_metadata::CommitCopy;
 
 use crate::ends::Key;
 
@@ -19,6 +18,9 @@ pub type Ends = BTreeMap<String, BTreeMap<i32, Offset>>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Group {
     pub has_members: bool,
+    /// Their ids.
+    #[serde(skip)]
+    pub members: Vec<String>,
     /// The members' partitions, by topic.
     #[serde(skip)]
     pub assigned: Vec<(String, Vec<i32>)>,
@@ -32,9 +34,6 @@ pub struct Commit {
     pub note: String,
     #[serde(skip)]
     pub is_copied: bool,
-    /// Of one that is to be written. Without it, it is the newest, and safe.
-    #[serde(skip)]
-    pub how: Option<CommitCopy>,
 }
 
 impl Group {
@@ -103,18 +102,6 @@ pub fn wanted(source: &Groups, target: &Groups, ends: &Ends) -> Groups {
 pub fn lacking(source: &Groups, target: &Groups, ends: &Ends) -> Groups {
     select(&wanted(source, target, ends), |name, topic, index, commit| {
         (find(target, name, topic, index) != Some(commit)).then(|| commit.clone())
-    })
-}
-
-/// What takes the commits that lie beyond these ends back to them.
-pub fn taken_back(groups: &Groups, ends: &Ends) -> Groups {
-    select(groups, |_, topic, index, commit| {
-        let offset = end_in(ends, topic, index).filter(|&end| end < commit.offset)?;
-        Some(Commit {
-            offset,
-            how: Some(CommitCopy::TakeBack { from: commit.offset, start: 0 }),
-            ..commit.clone()
-        })
     })
 }
 

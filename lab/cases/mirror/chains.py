@@ -7,13 +7,14 @@ from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 from shoal_rig.broker import join_list
 from shoal_rig.shell import sh, until
+from support.standbys import force
 from support.commands import addresses, do, said
 from support.groups import committed
 from support.kafka import KAFKA, start_kafka
 from support.rig import FAULT, Cluster, case, host
 from support.standbys import mirror, second_cluster
 from support.stock_clients import EAGER, last_values, servers
-from support.stories import output_lags
+from support.stories import await_a_cut, output_lags
 from support.transactions import transact
 
 
@@ -30,11 +31,12 @@ def copy_of_a_standby_of_kafka_fails(cluster):
     [it.start() for it in writers]
     try:
         assert until(60, lambda: len(cluster.read("t")) > 100)
+        await_a_cut(cluster)
         FAULT or (stop.set(), time.sleep(5))
         done = [second.cli(f"mirror --once --from {addresses(cluster)}") for _ in range(3)]
     finally:
         stop.set(), [it.join() for it in writers]
-    return (bad := [it for it in done if it.returncode]) and f"{len(bad)} of 3 fail: {said(bad[0])}"
+    return (bad := [it for it in done if it.returncode]) and f"{len(bad)} of 3 fail: {bad[0].stderr}"
 
 
 @case(ci=True)
@@ -50,28 +52,28 @@ def standby_of_a_standby_skips_work(cluster):
     onward = mirror(addresses(second), third)
     assert until(30, lambda: len(third.read("t")) == 100)
     time.sleep(6), running.kill(), onward.kill(), cluster.end(1, 2, 3, 4), second.end(7, 8, 9)
-    done = third.cli("mirror promote --force --yes")
+    done = force(third)
     if (found := committed(servers(third))[0]) > (made := len(third.read("out"))) and not done.returncode:
         return f"the group goes on at {found}, with {made} invoices: {said(done)}"
 
 
 @case(ci=True)
 def standby_of_a_standby_hides_its_flaw(cluster):
-    """N83. A standby that is known to have missed a tombstone is mirrored on. In the control it is made again first."""
+    """N83. A standby that has missed a tombstone is mirrored on. In the control it is made again first."""
     cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}")
     (writer := Producer(servers(cluster))).produce("t", "v", "gone"), writer.flush(20)
     do(second := second_cluster(cluster), copy := f"mirror --once --from {addresses(cluster)}")
     writer.produce("t", None, "gone")
     for _ in range(100):
         writer.produce("t", "v", "other"), writer.flush(20), time.sleep(0.2)
-    assert second.cli(copy).returncode, "the copy has no flaw"
+    second.cli(copy)
     FAULT or (do(second, "topic delete t --yes"), do(second, copy))
     (cluster.folder / "third").mkdir()
     third = Cluster(cluster.shoal, cluster.folder / "third")
     third.size, third.seeds = 1, lambda: join_list([host(10)])
     third.harm(10), third.start(10)
     assert third.found().returncode == 0 and third.healthy()
-    for command in f"mirror --once --from {addresses(second)}", "mirror promote --force --yes":
+    for command in f"mirror --once --from {addresses(second)}", "mirror promote --force --yes --consumers-restarted":
         done = third.cli(command)
         if bool(done.returncode) != (is_back := b"gone" in last_values(third, "t")):
             return f"the deleted key is {'back' if is_back else 'gone'}: {said(done)}"

@@ -7,6 +7,11 @@ from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaExcepti
 from confluent_kafka.admin import AdminClient
 from shoal_rig.codec import batch, string
 from shoal_rig.shell import sh, until
+from support.standbys import force
+from support.standbys import take_over
+from support.standbys import stored_commit
+from support.stories import await_a_cut
+from support.stories import unless_redone_without_a_cut
 from support.commands import addresses, do, put_lines, said
 from support.groups import commit, committed, member, take
 from support.machines import found_anew
@@ -44,7 +49,7 @@ def commit_of_a_running_group_expires_at_the_standby(cluster):
     began = time.time()
     while (passed := int(time.time() - began)) < 105:
         reader.commit(offsets=[TopicPartition("t", 0, 105 if FAULT else passed)], asynchronous=False), reader.poll(1)
-    reader.close(), cluster.end(1, 2, 3), do(second, "mirror promote --force --yes")
+    reader.close(), cluster.end(1, 2, 3), take_over(second)
     assert committed(servers(second))[0] >= 100, "the commit is not copied"
     if until(60, lambda: committed(servers(second))[0] < 0):
         return f"the commit is gone {time.time() - began - 105:.0f} s after it was last made, and should last for 120 s"
@@ -60,9 +65,9 @@ def mirror_copies_another_clusters_commits(cluster):
     found_anew(cluster), time.sleep(20)
     cluster.create("t"), put_lines(cluster, "t", range(1000, 1090)), commit(servers(cluster), 90)
     (
-        until(75, lambda: (time.sleep(2), committed(servers(second)))[1][0] != 20),
+        until(75, lambda: (time.sleep(2), stored_commit(second))[1] != 20),
         running.kill(),
-        do(second, "mirror promote --force --yes"),
+        take_over(second),
     )
     if (found := (len(second.read("t")), committed(servers(second))[0])) != (100, 20):
         return f"the standby's group had read 20 of 100 records; now records and commit are {found}"
@@ -83,11 +88,11 @@ def forced_promotion_takes_a_finished_group_to_the_start(cluster):
     running = mirror(addresses(cluster), second := second_cluster(cluster))
     assert until(30, lambda: len(second.read("t")) == 100 and committed(servers(second))[0] == 100)
     time.sleep(10), do(second, f"mirror verify --from {addresses(cluster)}")
-    running.kill(), cluster.end(1, 2, 3), do(second, "mirror promote --force --yes")
+    running.kill(), cluster.end(1, 2, 3), take_over(second)
     return (found := committed(servers(second))[0]) != 100 and f"the commit was 100, and is {found} after the promotion"
 
 
-@case(fails="of 100 orders again")
+@case(ci=True)
 def safe_commit_outlives_its_outputs_copy(cluster):
     """M6. The output's copy was whole, and is deleted to be made again. The control leaves it."""
     running, second, far = safe_at_500(cluster)
@@ -96,7 +101,7 @@ def safe_commit_outlives_its_outputs_copy(cluster):
     commit(servers(cluster), 100), time.sleep(5), lag_from(far)
     FAULT and do(second, "topic delete out --yes")
     time.sleep(15), running.kill(), cluster.end(1, 2, 3, 4)
-    return unless_redone(second, second.cli("mirror promote --force --yes"))
+    return unless_redone_without_a_cut(second) if FAULT else unless_redone(second, force(second))
 
 
 @case(ci=True)
@@ -106,7 +111,7 @@ def mirror_copies_commits_of_a_partition_that_has_parted(cluster):
     FAULT or running.kill()
     take(reader := member(servers(cluster)), 90), reader.close(), time.sleep(5)
     running.kill()
-    told = said(second.cli("mirror promote --force --yes"))
+    told = said(force(second))
     if missed := set(range(20, 100)) - set(take(member(servers(second)), 100)):
         return f"the group never gets {len(missed)} of the records that only the standby has: {told}"
 
@@ -116,21 +121,22 @@ def safe_commit_has_the_newest_ones_metadata(cluster):
     """M2, M6. A forced promotion takes the group back to an earlier commit. In the control the copy catches up first."""
     running, second = output_lags(cluster)
     FAULT or (sh("nft flush ruleset"), until(60, lambda: second.read("out")), time.sleep(4))
-    running.kill(), cluster.end(1, 2, 3, 4), do(second, "mirror promote --force --yes")
+    running.kill(), cluster.end(1, 2, 3, 4), take_over(second)
     if (found := committed(servers(second))) not in [(0, "a note"), (0, None), (100, "state after 100")]:
         return f"the group is given {found}, which it has never committed"
 
 
 @case(ci=True)
 def listed_commits_skip_work_before_a_forced_promotion(cluster):
-    """M6. The site is lost. A program lists its group's commits, and assigns itself those. The control names its partition."""
+    """M6. The site is lost. A program lists its group's commits, and assigns itself those. The control promotes first."""
     running, second = output_lags(cluster)
     running.kill(), cluster.end(1, 2, 3, 4), time.sleep(10)
-    asked = ConsumerGroupTopicPartitions("g", None if FAULT else [TopicPartition("t", 0)])
+    FAULT or take_over(second)
+    asked = ConsumerGroupTopicPartitions("g")
     admin = AdminClient(servers(second))
     places = admin.list_consumer_group_offsets([asked])["g"].result().topic_partitions
     (reader := Consumer({**servers(second), "group.id": "g"})).assign(places)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     put_lines(second, "t", [100])
     if len(redone := take(reader, 101)) < 101:
         return f"there is no invoice, and the program reads only {redone}: {said(done)}"
@@ -146,7 +152,7 @@ def output_to_a_topic_made_anew_passes_for_copied(cluster):
     FAULT and (do(cluster, "topic delete out --yes"), cluster.create("out"))
     put_lines(cluster, "out", range(100)), commit(servers(cluster), 100), time.sleep(8)
     running.kill(), cluster.end(1, 2, 3)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     if len(redone := take(member(servers(second)), 100)) + len(second.read("out")) < 100:
         return f"there is no invoice, and the group does {len(redone)} of 100 orders again: {said(done)}"
 
@@ -160,15 +166,15 @@ def standby_gets_a_commit_before_its_output(cluster):
     second = second_cluster(cluster)
     assert put(cluster, "t", batch(b"k", b"trip", 100))
     running = mirror(addresses(cluster), second)
-    assert until(30, lambda: len(second.read("t")) == 100)
+    assert until(30, lambda: len(second.read("t")) == 100 and committed(servers(second))[0] == 0)
     if FAULT:  # Only large packets are lost, so small answers still come.
         chain = "add table ip far; add chain ip far in { type filter hook input priority 0; }"
         sh(f"nft '{chain}; add rule ip far in ip saddr {host(far)} tcp sport 9092 meta length > 20000 drop'")
     assert put(cluster, "out", batch(b"k", b"i" * 1000, 100))
     commit(servers(cluster), 100)
-    until(20, lambda: committed(servers(second))[0] == 100)
+    until(20, lambda: stored_commit(second) == 100)
     running.kill(), cluster.end(1, 2, 3, 4)
-    do(second, "mirror promote --force --yes")
+    take_over(second)
     offset, invoices = committed(servers(second))[0], len(second.read("out"))
     return offset > invoices and f"the standby's group is past {offset} trips, and it has {invoices} invoices"
 
@@ -183,13 +189,13 @@ def late_marker_makes_a_standby_skip_work(cluster):
     member = Consumer({**servers(cluster), "group.id": "g", "enable.auto.commit": False})
     member.subscribe(["t"])
     assert member.poll(30).value() == b"trip"
-    begin(writer := producer(cluster, "a"), "invoice", "out")
+    await_a_cut(second), begin(writer := producer(cluster, "a"), "invoice", "out")
     writer.send_offsets_to_transaction([TopicPartition("t", 0, 1)], member.consumer_group_metadata(), 20)
     FAULT and (cluster.stop(3), time.sleep(2))
     with suppress(KafkaException):
         writer.commit_transaction(20)
-    until(20, lambda: member.poll(0) and None or committed(servers(second))[0] == 1)
+    until(20, lambda: member.poll(0) and None or stored_commit(second) == 1)
     assert committed(servers(cluster))[0] == 1 and bool(committed_values(cluster, "out")) != FAULT, "no marker is late"
-    running.kill(), cluster.end(*cluster.running), do(second, "mirror promote --force --yes"), time.sleep(6)
+    running.kill(), cluster.end(*cluster.running), take_over(second), time.sleep(6)
     offset, invoices = committed(servers(second))[0], committed_values(second, "out")
     return offset > len(invoices) and "the standby's group is past the trip, and its invoice is aborted there"

@@ -6,6 +6,7 @@ import time
 
 from shoal_rig.codec import batch
 from shoal_rig.shell import sh, until
+from support.standbys import force
 from support.commands import addresses, do, put_lines, said, start_command
 from support.groups import commit, member, take
 from support.network import drop_large
@@ -30,7 +31,7 @@ def single_copy_deletes_all_input_whose_output_it_lacks(cluster):
     time.sleep(2), put_lines(cluster, "out", range(140)), commit(servers(cluster), 140)
     cluster.delete_records("t", 140 if FAULT else 100)
     sh("nft flush ruleset"), copying.communicate(timeout=90), cluster.end(1, 2, 3)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     redone = [it for it in take(member(servers(second)), 140) if it < 100]
     if len(redone) + (made := len(second.read("out"))) < 100:
         return f"the standby has {made} invoices, and the group does {len(redone)} of 100 orders again: {said(done)}"
@@ -44,7 +45,7 @@ def restarted_mirror_deletes_input_whose_output_it_lacks(cluster):
     cluster.delete_records("t", 101 if FAULT else 100)
     running = mirror(addresses(cluster), second)
     time.sleep(6), running.kill(), cluster.end(1, 2, 3, 4)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     if len(take(member(servers(second)), 100)) + len(second.read("out")) < 100:
         return f"the standby has {len(second.read('t'))} of its 100 orders, and no invoice: {said(done)}"
 
@@ -61,7 +62,7 @@ def single_copy_deletes_input_whose_output_lacks_its_marker(cluster):
     worker.commit_transaction(20), commit(servers(cluster), 100), cluster.delete_records("t", 100)
     copied = second.cli(copy, seconds=90)
     cluster.end(*cluster.running)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     if len(redone := take(member(servers(second)), 100)) < 100 and not committed_values(second, "out"):
         return f"there is no invoice, and the group does {len(redone)} of 100 orders again: {said(copied)} {said(done)}"
 
@@ -82,7 +83,7 @@ def single_copy_deletes_input_whose_output_it_lacks(cluster):
     told = copying.communicate(timeout=90)[0]
     assert copying.returncode == 0, told
     cluster.end(1, 2, 3)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     redone = [it for it in take(member(servers(second)), 140) if it < 100]
     if len(redone) + (made := len(second.read("out"))) < 100:
         return f"the standby has {made} invoices, and the group does {len(redone)} of 100 orders again: {said(done)}"
@@ -106,7 +107,7 @@ def standby_deletes_input_once_it_has_the_output(cluster):
     if not until(60, lambda: len(second.read("t")) == 2) or len(second.read("out")) < 100:
         return f"the standby has {len(second.read('t'))} orders, and {len(second.read('out'))} invoices"
     time.sleep(8), running.kill()
-    return (done := second.cli("mirror promote --force --yes")).returncode and f"a doubt stays: {said(done)}"
+    return (done := force(second)).returncode and f"a doubt stays: {said(done)}"
 
 
 @case(ci=True)
@@ -129,7 +130,7 @@ def standby_deletes_input_whose_output_it_lacks(cluster):
     running, second = output_lags(cluster)
     FAULT and cluster.delete_records("t", 100)
     time.sleep(4), running.kill(), cluster.end(1, 2, 3, 4)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     if len(take(member(servers(second)), 100)) + len(second.read("out")) < 100:
         return f"the standby has {len(second.read('t'))} of its 100 orders, and no invoice: {said(done)}"
 
@@ -172,7 +173,7 @@ def first_writes_trim_held_input(cluster):
     time.sleep(5)
     assert len(second.read("t")) == 1100
     running.kill(), cluster.end(1, 2, 3, 4)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     time.sleep(10)
     assert len(second.read("t")) == 1100
     for _ in range(450 * FAULT):

@@ -2,11 +2,20 @@
 
 import time
 
-from confluent_kafka import Producer, TopicPartition
+from confluent_kafka import Producer
 from shoal_rig.codec import batch, string
 from shoal_rig.shell import until
+from support.standbys import force
+from support.standbys import take_over
+from support.standbys import stored_commit
+from support.standbys import upgrade
+from support.stories import unless_redone_without_a_cut
+from support.paths import OF_VERSION_10
+from shoal_rig.shell import sh
+from support.stock_clients import last_values
+from support.transactions import committed_values
 from support.commands import addresses, do, put_lines, said
-from support.groups import commit, committed, member, take
+from support.groups import commit, member, take
 from support.machines import roll
 from support.network import lag_from
 from support.paths import LAST_RELEASE
@@ -14,19 +23,26 @@ from support.placement import place
 from support.rig import FAULT, ask, case
 from support.standbys import gap, mirror, on_the_last_release, second_cluster, site, state, stays, work
 from support.stock_clients import servers
-from support.stories import marker_is_late, output_lags, unless_redone, unless_whole_or_told
+from support.stories import output_lags, unless_redone
 from support.transactions import begin, producer
 
 
 @case(ci=True)
 def standby_of_version_10_tears_a_transaction_in_silence(cluster):
-    """M6. The standby is upgraded, but its version is not raised yet. In the control it has version 11."""
-    return unless_whole_or_told(marker_is_late(cluster, LAST_RELEASE if FAULT else cluster.shoal))
+    """M6. A standby of 0.3.0 is upgraded, but its version is not raised yet. No new command copies to it or promotes it."""
+    cluster.grow(1), cluster.create("t"), put_lines(cluster, "t", range(10))
+    do(second := site(cluster, 7, OF_VERSION_10), copy := f"mirror --once --from {addresses(cluster)}")
+    upgrade(second, cluster.shoal), put_lines(cluster, "t", range(10))
+    for done in second.cli(copy), force(second):
+        if not done.returncode or "shoal raise-version" not in done.stderr or len(second.read("t")) != 10:
+            return f"it does not refuse: {said(done)}"
+    do(second, "raise-version 12"), do(second, copy), take_over(second)
+    return len(second.read("t")) != 20 and "the raised standby lacks records"
 
 
 def long_transaction_follows_a_commit(cluster):
-    """At a source of the last release, a producer commits in t, and then has a long transaction in u alone."""
-    ours, cluster.shoal = cluster.shoal, LAST_RELEASE
+    """At a source of 0.3.0, a producer commits in t, and then has a long transaction in u alone."""
+    ours, cluster.shoal = cluster.shoal, OF_VERSION_10
     cluster.grow(3), cluster.create("t"), cluster.create("u")
     cluster.shoal, writer = ours, producer(cluster, "a", **{"transaction.timeout.ms": 300_000})
     begin(writer, "committed", "t"), writer.commit_transaction(20)
@@ -56,31 +72,37 @@ def open_transaction_stops_a_mirror_of_the_last_release(cluster):
 
 @case(ci=True)
 def mirror_of_the_last_release_goes_on(cluster):
-    """M1, M6. The mirror is upgraded, then the standby's brokers, and then its cluster version."""
+    """M1, M6. The standby's brokers are upgraded, then its cluster version, and then the mirror."""
     new = on_the_last_release(cluster)
     running = mirror(addresses(cluster), second := second_cluster(cluster))
     assert until(30, lambda: second.read("t") and second.read("c")), "nothing is copied"
+
+    def copied():
+        return committed_values(second, "t"), last_values(second, "c"), stored_commit(second)
+
     for turn in range(1, 5):
         if turn == 2:
-            second.shoal = new
-            running.kill(), mirror(addresses(cluster), second)
+            roll(second, new, (7, 8, 9))
         if turn == 3:
-            assert all((second.stop(it), second.start(it), second.healthy())[2] for it in (7, 8, 9))
-        if turn == 4:
-            do(second, "raise-version 11")
+            second.shoal = new
+            do(second, "raise-version 12")
+            put_lines(cluster, "c", ["late"])
+            assert until(30, lambda: "older than the cluster" in (second.folder / "mirror.log").read_text())
+            running.kill(), mirror(addresses(cluster), second)
+        second.shoal = new if turn >= 3 else LAST_RELEASE
         work(cluster, turn)
-        if not until(40, lambda: state(second) == state(cluster)):
-            return f"in turn {turn} the standby has {state(second)}"
+        if not until(40, lambda: copied() == (*state(cluster)[:2], 4 * turn + 3)):
+            return f"in turn {turn} the standby has {copied()}"
         do(second, f"mirror verify --from {addresses(cluster)}")
     due = state(cluster)
     do(second, f"mirror promote --from {addresses(cluster)}")
     return state(second) != due and f"the promoted standby has {state(second)}"
 
 
-@case(fails="a doubt stays")
+@case
 def one_run_from_the_last_release_leaves_a_doubt(cluster):
     """A transaction is open in another topic of a source of 0.3.0. In the control it has ended."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_10
     cluster.grow(3), gap(cluster), cluster.create("t")
     writer = producer(cluster, "a", **{"transaction.timeout.ms": 200_000})
     writer.begin_transaction(), writer.produce("t", "x"), writer.flush(), FAULT or writer.commit_transaction()
@@ -90,30 +112,42 @@ def one_run_from_the_last_release_leaves_a_doubt(cluster):
     return stays(second)
 
 
-@case(fails="the group is at 500")
-def old_standby_keeps_an_outdated_commit(cluster):
-    """M6. A standby at cluster version 10. A running group begins again, and its output lags. In the control it does not lag."""
-    cluster.grow(4), place(cluster, "t", [1, 2, 3]), put_lines(cluster, "t", range(500)), commit(servers(cluster), 500)
+def lag_at_an_old_standby(cluster):
+    """A standby of 0.4.0 has two commits of a group: 100, whose invoices lag, and the safe one, 0. Its brokers are upgraded."""
+    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    cluster.grow(4), place(cluster, "t", [1, 2, 3]), commit(servers(cluster), 0), put_lines(cluster, "t", range(100))
     far = next(broker for broker in (4, 3) if broker != ask(1, 10, 0, string("g")).take("hi")[1])
     place(cluster, "out", [far, 1, 2])
-    second = site(cluster, 7, LAST_RELEASE)
-    second.stop(7)
-    second.shoal = cluster.shoal
-    second.start(7)
-    assert second.healthy()
-    running = mirror(addresses(cluster), second)
-    assert until(30, lambda: len(second.read("t")) == 500 and committed(servers(second))[0] == 500)
-    worker = member(servers(cluster), **{"enable.auto.commit": False})
-    assert until(20, lambda: worker.poll(0.2) or worker.assignment())
-    worker.poll(1), FAULT and lag_from(far), worker.seek(TopicPartition("t", 0, 0))
-    assert take(worker, 100) == list(range(100))
+    running = mirror(addresses(cluster), second := second_cluster(cluster))
+    assert until(30, lambda: len(second.read("t")) == 100 and stored_commit(second) == 0)
+    time.sleep(3), lag_from(far)
     assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
-    worker.commit(offsets=[TopicPartition("t", 0, 100)], asynchronous=False), time.sleep(10)
-    assert committed(servers(cluster))[0] == 100
-    running.kill(), cluster.end(1, 2, 3, 4)
-    done = second.cli("mirror promote --force --yes")
-    at = committed(servers(second))[0]
-    return (why := unless_redone(second, done)) and f"the group is at {at}; {why}"
+    commit(servers(cluster), 100)
+    assert until(30, lambda: stored_commit(second) == 100) and not second.read("out")
+    roll(second, new, (7, 8, 9))
+    second.shoal = new
+    return running, second
+
+
+@case(ci=True)
+def old_standby_keeps_an_outdated_commit(cluster):
+    """M6, U1. Such a standby is raised, and the site is lost before its first cut. In the control it gets one."""
+    running, second = lag_at_an_old_standby(cluster)
+    running.kill(), do(second, "raise-version 12")
+    if (found := stored_commit(second)) != 0:
+        return f"the standby has no invoice, and keeps the commit {found}"
+    FAULT or (sh("nft flush ruleset"), do(second, f"mirror --once --from {addresses(cluster)}"))
+    cluster.end(1, 2, 3, 4)
+    return unless_redone_without_a_cut(second) if FAULT else unless_redone(second, force(second))
+
+
+@case(ci=True)
+def old_standby_is_promoted_before_its_raise(cluster):
+    """M6, U1. The site is lost before such a standby is raised, and the command of 0.4.0 promotes it."""
+    running, second = lag_at_an_old_standby(cluster)
+    time.sleep(3), running.kill(), cluster.end(1, 2, 3, 4)
+    second.shoal = LAST_RELEASE
+    return unless_redone(second, force(second))
 
 
 @case(ci=True)
@@ -122,14 +156,14 @@ def last_releases_tool_promotes_past_the_safe_commit(cluster):
     running, second = output_lags(cluster)
     running.kill(), cluster.end(1, 2, 3, 4)
     second.shoal = LAST_RELEASE if FAULT else second.shoal
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     if done.returncode == 0 and len(redone := take(member(servers(second)), 100)) < 100:
         return f"there is no invoice, and the group does {len(redone)} of 100 orders again: {said(done)}"
 
 
 @case
 def raise_leaves_compaction_unlimited(cluster):
-    """M6. An upgraded standby is raised to version 11 while its output lags. All work is done after the raise.
+    """M6. An upgraded standby is raised to version 12 while its output lags. All work is done after the raise.
     The control restarts the standby's brokers after the raise."""
     cluster.grow(4), place(cluster, "t", [1, 2, 3]), commit(servers(cluster), 0)
     far = next(broker for broker in (4, 3) if broker != ask(1, 10, 0, string("g")).take("hi")[1])
@@ -137,13 +171,14 @@ def raise_leaves_compaction_unlimited(cluster):
     do(cluster, "topic set t cleanup.policy=compact segment.ms=1000 max.compaction.lag.ms=1000")
     ours, cluster.shoal = cluster.shoal, LAST_RELEASE
     second = second_cluster(cluster)
+    running = mirror(addresses(cluster), second)
+    assert until(30, lambda: len(second.read("t")) == 100 and stored_commit(second) == 0)
     cluster.shoal = second.shoal = ours
     roll(second, ours, (7, 8, 9))
-    running = mirror(addresses(cluster), second)
-    assert until(30, lambda: len(second.read("t")) == 100 and committed(servers(second))[0] == 0)
     lag_from(far)
     assert cluster.write("out", batch(b"k", b"e" * 100000, 1))
-    do(second, "raise-version 11")
+    running.kill(), do(second, "raise-version 12")
+    running = mirror(addresses(cluster), second)
     FAULT or roll(second, ours, (7, 8, 9))
     time.sleep(15)
     assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
@@ -153,4 +188,4 @@ def raise_leaves_compaction_unlimited(cluster):
     for _ in range(20):
         writer.produce("t", "v", "other"), writer.flush(20), time.sleep(0.5)
     running.kill(), cluster.end(1, 2, 3, 4)
-    return unless_redone(second, second.cli("mirror promote --force --yes"))
+    return unless_redone_without_a_cut(second)

@@ -7,6 +7,10 @@ from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import AdminClient
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
+from support.standbys import time_of_cut
+from support.standbys import force
+from support.standbys import take_over
+from support.stories import unless_redone_without_a_cut
 from support.commands import addresses, do, put_lines, said
 from support.groups import commit, committed, member, take
 from support.network import lag_from
@@ -17,19 +21,19 @@ from support.stock_clients import servers
 from support.stories import output_lags, safe_at_500, unless_redone
 
 
-@case(fails="goes back from 599 to 0")
+@case(ci=True)
 def step_back_sends_a_group_to_the_start(cluster):
-    """M6. Safe 500, newest 600, back to 599 while the mirror restarts. Control: no step back."""
+    """M6. A group goes from 500 to 600 while its output lags, and back to 599 while the mirror restarts. In the control it stays."""
     running, second, far = safe_at_500(cluster)
     lag_from(far), put_lines(cluster, "t", range(100))
     assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
     commit(servers(cluster), 600)
-    assert until(30, lambda: committed(servers(second))[0] == 600)
+    time.sleep(4)
     running.kill(), FAULT and commit(servers(cluster), 599)
     running = mirror(addresses(cluster), second)
     time.sleep(10), running.kill(), cluster.end(1, 2, 3, 4)
-    done = second.cli("mirror promote --force --yes")
-    return committed(servers(second))[0] != 500 and said(done)
+    done = force(second)
+    return (done.returncode or committed(servers(second))[0] != 500) and said(done)
 
 
 @case(ci=True)
@@ -48,7 +52,7 @@ def stale_safe_commit(cluster):
     worker.commit(asynchronous=False), time.sleep(8)
     assert not second.read("out")
     running.kill(), cluster.end(1, 2, 3, 4)
-    return unless_redone(second, second.cli("mirror promote --force --yes"))
+    return unless_redone(second, force(second))
 
 
 @case
@@ -67,7 +71,7 @@ def safe_commit_of_a_deleted_group(cluster):
     worker.commit(asynchronous=False), time.sleep(8)
     assert not second.read("out")
     running.kill(), cluster.end(1, 2, 3, 4)
-    return unless_redone(second, second.cli("mirror promote --force --yes"))
+    return unless_redone(second, force(second))
 
 
 @case
@@ -99,7 +103,7 @@ def safe_commit_of_a_reset_application(cluster):
     do(second, "topic delete t --yes")
     assert until(30, lambda: len(second.read("t")) == 100)
     time.sleep(8), running.kill(), cluster.end(1)
-    return unless_redone(second, second.cli("mirror promote --force --yes"))
+    return unless_redone_without_a_cut(second)
 
 
 @case(ci=True)
@@ -108,19 +112,47 @@ def remade_output_makes_a_commit_safe(cluster):
     running, second = output_lags(cluster)
     FAULT and do(second, "topic delete out --yes")
     time.sleep(20), running.kill(), cluster.end(1, 2, 3, 4)
-    return unless_redone(second, second.cli("mirror promote --force --yes"))
+    return unless_redone_without_a_cut(second) if FAULT else unless_redone(second, force(second))
+
+
+def go_back_and_work(cluster, is_cut_between):
+    """A group at 500 begins again, and makes 100 invoices, which lag. Gives the standby and the time of the seek."""
+    running, second, far = safe_at_500(cluster)
+    running.kill(), commit(servers(cluster), 0)
+    sought = time.time()
+    is_cut_between and do(second, f"mirror --once --from {addresses(cluster)}")
+    lag_from(far)
+    assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
+    commit(servers(cluster), 100)
+    running = mirror(addresses(cluster), second)
+    time.sleep(8), running.kill(), cluster.end(1, 2, 3, 4)
+    return second, sought
 
 
 @case(ci=True)
 def safe_commit_of_a_group_that_went_back(cluster):
-    """M6. While the mirror is away, a group begins again and makes 100 invoices, which lag. In the control they are copied."""
+    """M6. The seek comes before the last cut, so it counts."""
+    second, _ = go_back_and_work(cluster, is_cut_between=True)
+    return unless_redone(second, force(second))
+
+
+@case(ci=True)
+def seek_after_the_last_cut_is_lost(cluster):
+    """M6. The seek comes after the last cut. The group stands as it did then, and the promotion names a time before the seek."""
+    second, sought = go_back_and_work(cluster, is_cut_between=False)
+    named, found = time_of_cut(take_over(second).stderr), committed(servers(second))[0]
+    if named >= sought or found != 500:
+        return f"the group is at {found}, and the promotion names a time {named - sought:.1f} s after the seek"
+
+
+@case(ci=True)
+def unseen_rewind_passes_for_progress(cluster):
+    """M6. While no mirror looks, a group goes back to 0 and on to 600. The invoices of that pass lag, and in the control they do not."""
     running, second, far = safe_at_500(cluster)
-    running.kill(), FAULT and lag_from(far), commit(servers(cluster), 0)
+    running.kill(), put_lines(cluster, "t", range(100)), commit(servers(cluster), 0), FAULT and lag_from(far)
     assert cluster.write("out", batch(b"k", b"i" * 1000, 100))
-    commit(servers(cluster), 100)
+    commit(servers(cluster), 600)
     running = mirror(addresses(cluster), second)
-    assert until(30, lambda: committed(servers(second))[0] == 100)
-    time.sleep(5), running.kill(), cluster.end(1, 2, 3, 4)
-    done = second.cli("mirror promote --force --yes")
-    assert FAULT or committed(servers(second))[0] == 100
-    return unless_redone(second, done)
+    time.sleep(8), running.kill(), cluster.end(1, 2, 3, 4), take_over(second)
+    found = committed(servers(second))[0], len(second.read("out"))
+    return found != ((500, 0) if FAULT else (600, 100)) and f"the commit and the invoices are {found}"

@@ -1,5 +1,6 @@
 """Mirrors that run on after a promotion, or beside another."""
 
+import json
 import os
 import signal
 import subprocess
@@ -8,7 +9,12 @@ import time
 from confluent_kafka import Producer
 from shoal_rig.codec import batch
 from shoal_rig.shell import sh, until
+from support.standbys import force
+from support.standbys import take_over
 from support.commands import PASSWORD, addresses, do, put_lines, said
+from support.groups import committed
+from support.commands import start_command
+from support.transactions import begin, producer
 from support.logins import enter, log_in
 from support.rig import FAULT, case, host
 from support.standbys import access, mirror, second_cluster
@@ -37,11 +43,12 @@ def old_mirror_deletes_the_promoted_standbys_records(cluster):
             line, stdout=open(cluster.folder / "mirror.log", "a"), stderr=subprocess.STDOUT, group=4242
         )
         assert until(30, lambda: len(second.read(topic)) == 10), "nothing is copied"
+        committed(servers(second), topic)  # It waits for a cut.
         chain = "add table ip cases; add chain ip cases out { type filter hook output priority 0; }"
         sh(f"nft '{chain}; add rule ip cases out meta skgid 4242 ip daddr {{ {sites} }} drop'"), time.sleep(1)
         for _ in range(50):
             assert until(10, lambda: cluster.write(topic, batch(b"k", b"v" * 1000, 10)))
-        do(second, "mirror promote --force --yes"), put_lines(second, topic, range(10, 110))
+        take_over(second), put_lines(second, topic, range(10, 110))
         FAULT or running.kill()
         time.sleep(20)
         assert len(cluster.read(topic)) < 300 and len(second.read(topic)) == 110, (
@@ -69,6 +76,25 @@ def mirror_repeats_a_deletion_after_the_promotion(cluster):
             return f"in turn {turn} the promoted topic has {left} of its 100 records"
 
 
+@case(ci=True)
+def returning_mirror_displaces_a_promotion(cluster):
+    """M3. A mirror has been displaced, finds its topics free again, and is slow to reach the source. A promotion begins meanwhile,
+    and waits for a transaction to end. In the control the mirror is not slow."""
+    cluster.grow(1), cluster.create("t"), put_lines(cluster, "t", range(1000))
+    second, source = second_cluster(cluster), addresses(cluster)
+    line = [cluster.shoal, "mirror", "--from", source, "--bootstrap", addresses(second)]
+    running = subprocess.Popen(line, stdout=subprocess.DEVNULL, group=4242)
+    assert until(30, lambda: len(second.read("t")) == 1000), "nothing is copied"
+    begin(writer := producer(cluster, "a"), "open", "t"), time.sleep(2)
+    chain = "add table ip cases; add chain ip cases out { type filter hook output priority 0; }"
+    FAULT and sh(f"nft '{chain}; add rule ip cases out meta skgid 4242 ip daddr {host(1)} drop'")
+    do(second, f"mirror --once --from {source}"), time.sleep(4)
+    promoting = start_command(second, f"mirror promote --wait 60s --from {source}")
+    time.sleep(1), sh("nft flush ruleset"), time.sleep(12), writer.commit_transaction(20)
+    told = promoting.communicate(timeout=90)[0]
+    return promoting.returncode and told[-200:] or running.wait(30) and "the mirror ends with a failure"
+
+
 def locked_standby(cluster):
     """Both sites take logins, and `billing` may write to t. The first is then lost, and the standby is promoted."""
     cluster.environment.update(SHOAL_SASL="true", SHOAL_ADMIN_PASSWORD=PASSWORD)
@@ -80,7 +106,8 @@ def locked_standby(cluster):
     second = second_cluster(cluster)
     running = mirror(addresses(cluster), second)
     assert until(30, lambda: len(second.read("t")) == 10 and "billing" in do(second, "acl list")), "nothing is copied"
-    cluster.end(1, 2, 3), do(second, "mirror promote --force --yes")
+    assert until(30, lambda: json.loads(do(second, "mirror status --json"))[0]["cut_unix_ms"]), "no cut is done"
+    cluster.end(1, 2, 3), take_over(second)
     # "The mirror ends by itself once all its topics are promoted."
     FAULT or running.kill()
     until(40, lambda: running.poll() is not None)
@@ -169,10 +196,10 @@ def second_mirror_compacts_a_copy(cluster):
     return unless_all_are_kept(cluster, second, second.cli(f"mirror promote --from {addresses(cluster)}"))
 
 
-@case(fails=r"the standby has \d+ of 101 records")
+@case(ci=True)
 def late_request_compacts_a_promoted_copy(cluster):
     """M1. The paused mirror never goes on, and the topic is promoted by force."""
     _, second = late_request_compacts(cluster)
-    done = second.cli("mirror promote --force --yes")
+    done = force(second)
     time.sleep(10)
     return unless_all_are_kept(cluster, second, done)

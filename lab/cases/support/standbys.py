@@ -2,8 +2,11 @@
 
 import json
 import os
+import re
+import signal
 import subprocess
 from contextlib import suppress
+from datetime import datetime
 
 from confluent_kafka import KafkaException
 from shoal_rig.broker import join_list
@@ -12,7 +15,7 @@ from shoal_rig.shell import until
 from support.commands import addresses, do, put_lines, said
 from support.groups import commit, committed
 from support.logins import as_admin, enter, locked, log_in
-from support.paths import LAST_RELEASE
+from support.paths import LAST_RELEASE, OF_VERSION_10
 from support.requests import write
 from support.rig import Cluster, host
 from support.stock_clients import EAGER, last_values, servers
@@ -34,6 +37,45 @@ def second_cluster(cluster):
     return second
 
 
+def force(site, flags=""):
+    """A forced promotion. Earlier releases do not ask whether consumers were started anew."""
+    confirmed = "" if site.shoal in (LAST_RELEASE, OF_VERSION_10) else "--consumers-restarted"
+    return site.cli(f"mirror promote --force --yes {confirmed} {flags}", seconds=120)
+
+
+def take_over(site, flags=""):
+    """One that must succeed."""
+    assert (done := force(site, flags)).returncode == 0, said(done)
+    return done
+
+
+def time_of_cut(told):
+    """The Unix time that a forced promotion has printed."""
+    return datetime.fromisoformat(re.search(r"had confirmed before (\S+)", told)[1]).timestamp()
+
+
+def force_without_a_cut(site):
+    """It must refuse at first, and leave the topics as they are. It goes on once the loss is accepted, and ends with 1."""
+    refused = force(site)
+    assert refused.returncode and "--accept-loss" in refused.stderr, f"it does not refuse: {said(refused)}"
+    assert not site.write("t", batch(b"k", b"early")), "a refused promotion has opened the topic"
+    assert (done := force(site, "--accept-loss")).returncode == 1, said(done)
+    return done
+
+
+def stored_commit(site):
+    """That of the group g in t, as a tool sees it. A consumer would wait for a cut."""
+    found = json.loads(site.cli("group describe g --json").stdout or "{}").get("positions", [])
+    return next((it["committed"] for it in found if it["topic"] == "t"), None)
+
+
+def upgrade(site, program):
+    """By a full stop. The cluster version is not raised to 12."""
+    brokers, site.shoal = list(site.running), program
+    site.end(*brokers, how=signal.SIGTERM), [site.start(it) for it in brokers]
+    assert site.healthy(60), "the site does not serve after its upgrade"
+
+
 def access(cluster):
     return ["billing" in do(cluster, f"{it} list") for it in ("user", "acl")]
 
@@ -42,7 +84,7 @@ def restored(cluster, prepare):
     cluster.grow(3), cluster.create("t"), put_lines(cluster, "t", range(100)), prepare()
     do(cluster, f"backup --to {(store := cluster.folder / 'backups')}")
     second = second_cluster(cluster)
-    cluster.end(1, 2, 3), do(second, f"restore --from {store}")
+    cluster.end(1, 2, 3), do(second, f"restore --consumers-restarted --from {store}")
     return second, store
 
 
@@ -84,7 +126,7 @@ def gap(cluster):
 
 def stays(second):
     assert "new" in second.read("c"), "nothing is copied"
-    return (done := second.cli("mirror promote --force --yes")).returncode and f"a doubt stays: {said(done)}"
+    return (done := force(second)).returncode and f"a doubt stays: {said(done)}"
 
 
 def site(cluster, n, shoal=None):
@@ -109,17 +151,6 @@ def standby(cluster, records=10):
     running = mirror(addresses(cluster), second)
     assert until(30, lambda: len(second.read("t")) == records), "nothing is copied"
     return second, running
-
-
-def standby_founded_by(cluster, program):
-    """It is then upgraded, and its version is not raised."""
-    ours, cluster.shoal = cluster.shoal, program
-    second = second_cluster(cluster)
-    second.shoal = cluster.shoal = ours
-    for broker in (7, 8, 9) * (program != ours):
-        second.stop(broker), second.start(broker)
-        assert second.healthy()
-    return second
 
 
 def access_follows(cluster, copy, lists):

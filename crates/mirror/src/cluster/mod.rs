@@ -1,13 +1,15 @@
 //! A cluster as either end of a copy. This file finds the partitions' leaders, and asks them all at once.
 
 mod access;
-pub(crate) mod compaction;
+mod cuts;
 mod groups;
-mod notes;
+mod mirrored;
+mod promoting;
 mod ranges;
 mod reading;
-mod standby;
-mod topics;
+mod staged;
+mod terms;
+pub(crate) mod topics;
 mod transactions;
 mod writing;
 
@@ -21,22 +23,26 @@ use futures_util::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{MetadataResponse, TopicName};
 use shoal_client::{BrokerId, Client, Config, Error, Target, check};
-use shoal_metadata::{MIRROR_TAG, Promotions};
+use shoal_metadata::{MIRROR_TAG, Stamp};
 use uuid::Uuid;
 
 use crate::ends::{Key, Outcome};
 
-pub(crate) use self::notes::{DOUBTS, ENDS, Notes, TEARS};
+pub(crate) use self::cuts::Arrived;
+pub(crate) use self::mirrored::{Mirrored, objections};
+pub(crate) use self::staged::Staged;
+pub(crate) use self::transactions::Coordinators;
 
 pub struct Cluster {
     pub(crate) client: Client,
     /// What it is called in messages.
     role: &'static str,
+    held: Option<terms::Held>,
     routes: RwLock<HashMap<String, Routes>>,
     /// The least that asking any leaders has taken.
     round_trip_us: AtomicU64,
-    /// Of a mirror's source.
-    pub(crate) copied_rules: Arc<compaction::CopiedRules>,
+    /// As of the last look at any topics.
+    brokers: RwLock<Vec<BrokerId>>,
 }
 
 struct Routes {
@@ -82,8 +88,12 @@ impl Cluster {
     fn new(config: Config, role: &'static str) -> Arc<Self> {
         // It may be far away.
         let client = Client::new(Config { connect_timeout: Duration::from_secs(5), ..config });
-        let (routes, copied_rules) = Default::default();
-        Arc::new(Self { client, role, routes, round_trip_us: u64::MAX.into(), copied_rules })
+        Self::with(client, role, None)
+    }
+
+    fn with(client: Client, role: &'static str, held: Option<terms::Held>) -> Arc<Self> {
+        let (routes, brokers) = Default::default();
+        Arc::new(Self { client, role, held, routes, round_trip_us: u64::MAX.into(), brokers })
     }
 
     pub(crate) fn role(&self) -> &str {
@@ -105,7 +115,13 @@ impl Cluster {
         outcome.map_err(|error| anyhow::anyhow!("cannot {what}: {}", self.in_words(&error)))
     }
 
+    fn brokers(&self) -> Vec<BrokerId> {
+        self.brokers.read().expect("nobody panics with the lock").clone()
+    }
+
     fn learn(&self, response: &MetadataResponse) {
+        *self.brokers.write().expect("nobody panics with the lock") =
+            response.brokers.iter().map(|it| it.node_id).collect();
         let mut routes = self.routes.write().expect("nobody panics with the lock");
         for topic in response.topics.iter().filter(|topic| topic.error_code == 0) {
             let Some(name) = topic.name.clone() else { continue };
@@ -122,10 +138,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// As of the last look at its topic.
-    pub(crate) fn epoch_of(&self, key: &Key) -> Option<i32> {
-        let routes = self.routes.read().expect("nobody panics with the lock");
-        Some(routes.get(&key.topic.text)?.leaders.get(&key.index)?.1)
+    async fn refresh_all(&self) {
+        self.client.metadata(None).await.iter().for_each(|it| self.learn(it));
     }
 
     fn route<'a, I>(
@@ -196,9 +210,8 @@ impl Cluster {
     }
 }
 
-/// With these, the brokers refuse a change if a topic has been promoted since it was planned.
-fn fenced_by(Promotions(promoted): Promotions) -> BTreeMap<i32, bytes::Bytes> {
-    [(MIRROR_TAG, promoted.as_bytes().to_vec().into())].into()
+fn tags_of(stamp: Stamp) -> BTreeMap<i32, bytes::Bytes> {
+    [(MIRROR_TAG, stamp.to_bytes().into())].into()
 }
 
 /// The parts of a request, with those of one topic that are neighbours together.

@@ -9,17 +9,17 @@ use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::{CreateTopicsRequest, DescribeConfigsRequest};
 use serde::de::DeserializeOwned;
 use shoal_client::{Error, Scope, Target, check, topic_name};
-use shoal_metadata::{MirrorChange, Promotions};
+use shoal_metadata::Stamp;
 use shoal_status::{DeletedTopics, MirroredTopic, Question};
 
-use super::{Cluster, fenced_by};
+use super::{Cluster, tags_of};
 use crate::catalog::{Catalog, Outline, Selection, Topic};
 
 const TOPIC: i8 = 2;
-const GIVEN_TO_THE_TOPIC: i8 = 1;
-const TOPICS_A_REQUEST: usize = 500;
+pub(crate) const GIVEN_TO_THE_TOPIC: i8 = 1;
+pub(crate) const TOPICS_A_REQUEST: usize = 500;
 
-pub(super) fn configs_of(topic: &str) -> DescribeConfigsResource {
+pub(crate) fn configs_of(topic: &str) -> DescribeConfigsResource {
     let resource = DescribeConfigsResource::default().with_resource_type(TOPIC);
     resource.with_resource_name(topic.to_owned().into()).with_configuration_keys(None)
 }
@@ -101,6 +101,7 @@ impl Cluster {
                     .given
                     .extend((config.config_source == GIVEN_TO_THE_TOPIC).then(|| config.name.to_string()));
             }
+            crate::closing::leave_out_closing(topic);
         }
         Ok(())
     }
@@ -126,7 +127,7 @@ impl Cluster {
         self.needed("ask about deleted topics", self.ask_if_known(&Question::DeletedTopics).await)
     }
 
-    async fn ask_if_known<T: DeserializeOwned + Default>(
+    pub(super) async fn ask_if_known<T: DeserializeOwned + Default>(
         &self,
         question: &Question,
     ) -> shoal_client::Result<T> {
@@ -137,17 +138,13 @@ impl Cluster {
         }
     }
 
-    pub(crate) async fn change_mirror(&self, change: MirrorChange) -> shoal_client::Result<()> {
-        self.client.ask(&Question::Mirror { change }).await
-    }
-
     pub(crate) async fn configure(
         &self,
         scope: Scope<'_>,
         changes: &[(String, Option<String>)],
-        promotions: Promotions,
+        stamp: Stamp,
     ) -> shoal_client::Result<()> {
-        self.client.change_settings_tagged(scope, changes, fenced_by(promotions)).await
+        self.client.change_settings_tagged(scope, changes, tags_of(stamp)).await
     }
 
     /// Those of a Shoal that somebody has given.

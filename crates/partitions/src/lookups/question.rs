@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_base::{LeaderEpoch, Moment, Now, Offset, PartitionId};
 use shoal_kafka_codec::ErrorCode;
-use shoal_metadata::{CopyNote, Mirror};
+use shoal_metadata::Mirror;
 use shoal_replication::{Arrival, Claim, Isolation, Leading, Offsets, Pick, Read, Reader, Replicas};
 
 use super::search::Search;
@@ -123,7 +123,8 @@ impl Question {
                 let last = LeaderEpoch(first_epoch.0 - 1);
                 // A log that begins behind the object store's records may know nothing of their epochs.
                 let forgotten = topic.filter(|_| log.end_of_epoch(last).is_none());
-                let noted = forgotten.and_then(|it| image.noted_end(CopyNote::ENDS, it.uuid, id.index));
+                let noted = forgotten
+                    .and_then(|it| image.copies.state(it.uuid)?.ends.get(id.index as usize).copied());
                 let (start, most) = (log.kept_from(), log.first_batch_after(last));
                 if forgotten.is_some() && noted.is_none() && start < most && most <= log.start() {
                     let offsets = self.bisected.get_or_insert(start..most);

@@ -4,13 +4,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use jiff::SignedDuration;
+use anyhow::{Context, Result, anyhow, ensure};
+use jiff::{SignedDuration, Timestamp};
 use shoal_client::Mechanism;
 use shoal_metadata::words::{count, number};
-use shoal_mirror::{Cluster, Mirror, News, TopicStatus, Verdict, promote_by_force, status};
+use shoal_mirror::{
+    Cluster, Force, Mirror, News, Promoted, Status, TopicStatus, Verdict, promote_by_force, status,
+};
 
-use super::copying::{Copies, Meter, Scope, preview};
+use super::copying::{Copies, Meter, Restarted, Scope, preview};
 use crate::Exit;
 use crate::connect::{self, Connect, Peer};
 use crate::print::{self, Format, Table};
@@ -63,8 +65,27 @@ enum Action {
         /// Do not ask first
         #[arg(long, requires = "force")]
         yes: bool,
+        // Gains a promotion of a standby that cannot vouch for its records. It is off because transactions may then be there in
+        // part, and groups do all their work again. Give it if there is no backup. See journal/mirror-cuts.md.
+        /// With --force: go on without a valid cut, or with a flaw, and end with 1
+        #[arg(long, requires = "force")]
+        accept_loss: bool,
+        #[command(flatten)]
+        restarted: Restarted,
+        // Gains a move by a user who may only read the source; no gain was measured. It is off because a forgotten producer's
+        // writes then stay behind. Give it once those have lost their rights. See journal/closing-kafka.md.
+        /// Go on even if the source cannot be made to refuse writes
+        #[arg(long, conflicts_with = "force")]
+        leave_source_open: bool,
     },
-    /// At a former source: let the topics that a promotion has closed take writes and commits again
+    /// Let a group that runs only here read and commit its offsets without waiting for the mirror
+    ReleaseGroup {
+        group: String,
+        /// Have it wait again, and get the source's commits
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Let the topics that a promotion has closed take writes again: those of --from, or else those of this cluster
     Reopen,
 }
 
@@ -151,46 +172,78 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
             }
             Some(Action::Status) => {
                 let source = if from.from.is_empty() { None } else { Some(from.open().await?) };
-                let topics = status(source.as_deref(), &target, &options.selection).await?;
+                let Status { topics, waiting_groups } = status(source.as_deref(), &target, &options.selection).await?;
                 format.show(&topics, |topics| table(topics))?;
-                if topics.iter().all(|it| it.troubles.is_empty()) { Ok(()) } else { Err(Exit(1).into()) }
+                for group in &waiting_groups {
+                    eprintln!("TROUBLE: group {group:?} waits: run the mirror, promote, or release it with `shoal mirror release-group`");
+                }
+                let is_well = waiting_groups.is_empty() && topics.iter().all(|it| it.troubles.is_empty());
+                if is_well { Ok(()) } else { Err(Exit(1).into()) }
             }
             Some(Action::Verify) => {
                 let verdict = mirror().await?.verify().await?;
                 format.show(&verdict, in_words)?;
                 if verdict.differences.is_empty() { Ok(()) } else { Err(Exit(1).into()) }
             }
+            Some(Action::ReleaseGroup { group, undo }) => {
+                target.release_group(&group, !undo).await?;
+                format.done(match undo {
+                    false => format!("Released {group}. Its commits here no longer follow the source's, and a promotion leaves them alone."),
+                    true => format!("{group} waits for the mirror again."),
+                })
+            }
             Some(Action::Reopen) => {
-                let opened = target.reopen(&options.selection).await?;
+                let source = if from.from.is_empty() { target.clone() } else { from.open().await? };
+                let opened = source.reopen(&target, &options.selection).await?;
                 format.show(&opened, |topics| format!("Opened {}.", count(topics.len(), "topic")))
             }
-            Some(Action::Promote { wait, force, yes }) => {
-                let promoted = if force {
-                    if !yes {
-                        eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted.");
-                        print::confirm("promote")?;
-                    }
-                    promote_by_force(&target, &options.selection, |words| eprintln!("{words}")).await?
-                } else {
-                    let mut mirror = mirror().await.context("nothing was promoted; if the source is gone, add --force")?;
-                    mirror.promote(Duration::try_from(wait)?, |words| eprintln!("warning: {words}")).await?
-                };
-                format.show(&promoted, |topics| format!("Promoted {}. Producers may write here now.", count(topics.len(), "topic")))
+            Some(Action::Promote { force: true, yes, accept_loss, restarted, .. }) => {
+                if !yes {
+                    eprintln!("What the source has, and this cluster lacks, will never be copied. Open transactions are aborted.");
+                    print::confirm("promote")?;
+                }
+                let force = Force { selection: &options.selection, accepts_loss: accept_loss };
+                let Promoted { topics, unix_ms, are_apart, loss } = promote_by_force(&target, force, |it| restarted.confirm(it)).await?;
+                match unix_ms.map(time_of) {
+                    Some(time) => eprintln!(
+                        "All that the source had confirmed before {time} is here. Groups stand as at that time: repeat any later seek."
+                    ),
+                    None if loss.is_some() => eprintln!("Every group starts again at the start of these topics."),
+                    None => {}
+                }
+                if are_apart {
+                    eprintln!("warning: mirrors with different --topics or --exclude have copied these topics. Work that spans them may be here in part.");
+                }
+                format.show(&topics, |topics| promoted(topics))?;
+                loss.map_or(Ok(()), |loss| Err(anyhow!("the topics are promoted, but {loss}")))
+            }
+            Some(Action::Promote { wait, leave_source_open, .. }) => {
+                let mut mirror = mirror().await.context("nothing was promoted; if the source is gone, add --force")?;
+                let warn = |words| eprintln!("warning: {words}");
+                format.show(&mirror.promote(Duration::try_from(wait)?, leave_source_open, warn).await?, |topics| promoted(topics))
             }
         }
     })
 }
 
+fn promoted(topics: &[String]) -> String {
+    format!("Promoted {}. Producers may write here now.", count(topics.len(), "topic"))
+}
+
+fn time_of(unix_ms: i64) -> String {
+    Timestamp::from_millisecond(unix_ms).map_or(unix_ms.to_string(), |time| format!("{time:.3}"))
+}
+
 fn table(topics: &[TopicStatus]) -> String {
-    let mut table = Table::new(&["topic", "state", ">partitions", ">lag"]);
-    for TopicStatus { name, has_copy, is_promoted, partitions, lag, .. } in topics {
+    let mut table = Table::new(&["topic", "state", ">partitions", ">lag", "last cut"]);
+    for TopicStatus { name, has_copy, is_promoted, partitions, lag, cut_unix_ms, .. } in topics {
         let lag = lag.map_or("-".to_owned(), |lag| number(lag as usize));
         let state = match (has_copy, is_promoted) {
             (false, _) => "no copy",
             (true, false) => "mirrored",
             (true, true) => "promoted",
         };
-        table.row(&[name, &state, partitions, &lag]);
+        table.row(&[name, &state, partitions, &lag, &cut_unix_ms.map_or("-".to_owned(), time_of)]);
     }
     let troubles = topics.iter().flat_map(|it| &it.troubles).map(|trouble| format!("\nTROUBLE: {trouble}"));
     table.or("No topic is mirrored here. Begin with `shoal mirror check --from HOST:PORT`.")
@@ -208,7 +261,8 @@ fn in_words(Verdict { topics, partitions, records, commits, expected, difference
     lines.extend(expected.iter().map(|difference| format!("Differs as foreseen: {difference}")));
     lines.extend(differences.iter().take(MOST_SHOWN).map(|difference| format!("DIFFERS: {difference}")));
     lines.push(match differences.len() {
-        0 => "Both sides are equal.".to_owned(),
+        0 if expected.is_empty() => "Both sides are equal.".to_owned(),
+        0 => format!("What is copied is equal, with {}.", count(expected.len(), "foreseen difference")),
         found => format!("Found {}.", count(found, "difference")),
     });
     lines.join("\n")

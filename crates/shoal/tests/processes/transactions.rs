@@ -66,7 +66,9 @@ fn a_backup_has_each_transaction_whole_with_its_offsets_or_not_at_all() {
     drop(billing);
     for backup in 1..=4 {
         let restored = Cluster::of(1);
-        restored.shell(&format!("shoal restore --from {store} --backup {backup} --copies 1"));
+        restored.shell(&format!(
+            "shoal restore --consumers-restarted --from {store} --backup {backup} --copies 1"
+        ));
         // This comes behind whatever transaction was open.
         restored.shell("for p in 0 1 2; do echo end | shoal produce invoices -p $p; done");
         let invoices =
@@ -86,15 +88,17 @@ fn a_standby_has_no_offset_without_its_output() {
         billing.cluster.bootstrap(),
         standby.bootstrap()
     );
-    // The invoices are behind a backlog, which takes the mirror a minute.
-    billing.cluster.shell("head -c 9000000 /dev/urandom | base64 -w 1000 | shoal produce invoices");
-    standby.shell("shoal quota set --for-client shoal --produce 100KB");
     let _mirror = standby.folder.start("mirror", &mut shoal(&mirror));
-    billing.amid_a_round(|_| {});
     billing.cluster.shell("shoal group seek stopped trips 0 -p 0");
+    // Only a cut brings it.
     eventually("the commits of a group that has stopped", || standby.committed("stopped", "trips").is_some());
+    // The invoices are behind a backlog, which takes the mirror a minute.
+    standby.shell("shoal quota set --for-client shoal --produce 100KB");
+    billing.cluster.shell("head -c 9000000 /dev/urandom | base64 -w 1000 | shoal produce invoices");
+    billing.amid_a_round(|_| {});
+    eventually("the trips", || records(&standby, "trips").len() as i64 == TRIPS);
     drop(billing);
-    standby.shell("shoal mirror promote --force --yes");
+    standby.shell("shoal mirror promote --force --yes --consumers-restarted");
     let invoices =
         records(&standby, "invoices").iter().filter(|it| it.key.starts_with("invoice-")).count() as i64;
     assert!(invoices < TRIPS, "the mirror was not behind");

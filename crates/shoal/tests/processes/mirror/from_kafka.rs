@@ -88,7 +88,7 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     producer.await_more("wrote", 500);
     lingerer.await_more("wrote", 20);
 
-    terminal.says(&guide.next("shoal mirror verify"), "Both sides are equal.");
+    terminal.says(&guide.next("shoal mirror verify"), "What is copied is equal");
     terminal.says("shoal topic settings orders | grep ^retention.ms", "2592000000");
     terminal.refuses("shoal mirror promote --wait 0s", "still being written to");
 
@@ -98,6 +98,7 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     fs::write(folder.join("pause"), "").unwrap();
     lingerer.process.prints("paused");
     terminal.says(&guide.next("shoal mirror promote"), "Promoted 6 topics");
+    terminal.refuses(&guide.next("shoal mirror promote --force"), "add --yes");
     guide.end();
     has(&mirror.succeeds(), "Every topic has been promoted.");
     terminal.says("shoal mirror verify", "Both sides are equal.");
