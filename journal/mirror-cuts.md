@@ -43,6 +43,7 @@ It waits instead until the source's copies have passed the source's bounds. The 
 **A cut names its scope.** A topic that is younger than the last cut must not make a promotion refuse, and one that a wider `--topics` has added must. Only the patterns tell them apart.
 
 **A topic that is deleted amid a cut is left out of it.** The first build began again, as for any partition that is attached anew. With five topics made and deleted each second, no cut came in 90 s.
+If its copy is known to be behind, it [gets a flaw](bugs/unread-orphan-tears-a-transaction.md) first.
 
 **A source of 0.3.0 is paused only for a moment.** Its markers have numbers, so it is enough to see in two rounds that none is under way.
 

@@ -294,6 +294,9 @@ impl Writer {
 
     /// The last [step](Self::step) has succeeded.
     pub fn handle(&mut self, answer: Answer) {
+        if let Answer::Ends(ends) = &answer {
+            offsets_of(ends).for_each(|(place, end)| self.handle_source_end(place, end));
+        }
         let mut attempt = self.attempt.take().expect("a cut has been begun");
         attempt.phase = self.advance(&mut attempt, answer);
         self.attempt = Some(attempt);
@@ -406,6 +409,10 @@ impl Writer {
         // What was made of missing records, or what has replaced them, may lie beyond the ends.
         if attempt.is_void || has_gap || attempt.restarted.iter().any(|it| attempt.outline.contains_key(it)) {
             mark!("cuts: a gap voids a cut", if has_gap);
+            return Phase::Void;
+        }
+        let is_unread = |topic| self.topics.get(topic).is_some_and(|it| it.first_unread().is_some());
+        if !self.unread.is_empty() || attempt.deleted.iter().any(is_unread) {
             return Phase::Void;
         }
         attempt.rounds.judge(&attempt.committing);

@@ -66,6 +66,8 @@ pub struct Writer {
     pub(crate) topics: BTreeMap<Uuid, Topic>,
     /// The source's topics whose copies have been promoted. No cut waits for them.
     pub(crate) promoted: BTreeSet<Uuid>,
+    /// See [`Self::unread`].
+    pub(crate) unread: BTreeMap<Uuid, u32>,
     pub(crate) last_number: u64,
     pub(crate) attempt: Option<Attempt>,
     /// The source's starts at the last cut, once that is done.
@@ -83,12 +85,21 @@ pub(crate) struct Topic {
 pub(crate) struct Log {
     /// `None` until it has been attached. A write whose answer was lost may have taken either log further.
     pub tails: Option<Tails>,
+    /// The source is known to have reached this.
+    source_end: Offset,
     /// Commit markers before this need no stage, since the first cut will cover them.
     first_copy_end: Offset,
     /// The stage's next batch is a commit marker that the last cut does not cover.
     pub is_held: bool,
     /// The epoch of each producer's last records, until its marker.
     open: BTreeMap<i64, i16>,
+}
+
+impl Topic {
+    /// The index of any partition of which the source is known to have had more than is stored.
+    pub fn first_unread(&self) -> Option<u32> {
+        self.logs.iter().position(|it| it.tails.unwrap_or_default().end() < it.source_end).map(|it| it as u32)
+    }
 }
 
 impl Tails {
@@ -131,8 +142,25 @@ impl Writer {
             topic.logs.resize_with(topic.logs.len().max(partitions as usize), Log::default);
             self.topics.insert(source, topic);
         }
+        let gone = before.iter().filter(|(source, _)| !promoted.contains(source));
+        self.unread.extend(gone.filter_map(|(_, topic)| Some((topic.copy, topic.first_unread()?))));
+        mark!("cuts: a topic is deleted before it is copied", if !self.unread.is_empty());
         self.promoted = promoted;
         self.attempt.iter_mut().for_each(|attempt| attempt.restarted.extend(before.keys()));
+    }
+
+    pub fn handle_source_end(&mut self, place: Place, end: Offset) {
+        self.log_mut(place).into_iter().for_each(|log| log.source_end = end.max(log.source_end));
+    }
+
+    /// The copies that were behind when the source deleted their topics, each with such a partition. A later cut covers the
+    /// other parts of their transactions, so none is recorded until the target has [noted these as flaws](Self::handle_noted).
+    pub fn unread(&self) -> BTreeMap<Uuid, u32> {
+        self.unread.clone()
+    }
+
+    pub fn handle_noted(&mut self, copy: Uuid) {
+        self.unread.remove(&copy);
     }
 
     /// The target has been asked where the partition ends, and its next piece begins there.

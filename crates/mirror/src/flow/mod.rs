@@ -190,6 +190,11 @@ impl Flow {
         self.board.all().into_iter().filter_map(|it| Some((it.key.clone(), it.state().joined_in?)))
     }
 
+    /// As far as the flow has seen them.
+    pub fn source_ends(&self) -> impl Iterator<Item = (Key, Offset)> {
+        self.board.all().into_iter().map(|it| (it.key.clone(), it.state().source.end))
+    }
+
     /// The bytes that partitions without a trouble have [read again](probe).
     pub fn probed(&self) -> u64 {
         let untroubled = self.board.all().into_iter().filter(|it| it.state().trouble().is_none());

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use shoal_cuts::{Copy, Place, Writer};
-use shoal_metadata::{CutScope, Purpose, Term};
+use shoal_metadata::{CutScope, Fact, Purpose, Term};
 use shoal_status::MirroredTopic;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -119,7 +119,17 @@ impl Session {
     /// Gives the copies the source's topics, configs and rights.
     pub async fn plan(&self) -> Result<Rc<Plan>> {
         let mut planning = self.planning.lock().await;
-        Ok(self.adopt(planning.follow_configs().await?).await)
+        let plan = self.adopt(planning.follow_configs().await?).await;
+        let unread = self.intake.writer().unread();
+        for (topic, index) in unread {
+            let name = plan.target.topics.values().find(|it| it.id == topic).map_or("", |it| &it.name);
+            let words = format!(
+                "the source deleted {name} before its last records were copied, so transactions may be here in part: delete that copy"
+            );
+            self.target.note_facts(vec![Fact::Flaw { topic, index, words: Some(words) }]).await?;
+            self.intake.writer().handle_noted(topic);
+        }
+        Ok(plan)
     }
 
     /// Configs, rights and new topics do not wait for a cut that is stuck.
@@ -137,6 +147,9 @@ impl Session {
             Name { text: copy.name.clone(), source_id: source, copy_id: copy.id }.keys(partitions)
         });
         self.intake.staged.learn(&plan.target);
+        for (key, end) in self.flow.source_ends() {
+            self.intake.tell(&key, |writer, place| writer.handle_source_end(place, end));
+        }
         self.intake.writer().handle_plan(copies_of(&plan), promoted_of(&plan));
         self.keys.replace(plan.held().flat_map(keys).map(|key| (place_of(&key), key)).collect());
         self.outline.replace(Outline(plan.copies.values().map(|(it, _)| (it.id, it.partitions)).collect()));

@@ -179,6 +179,13 @@ impl Session {
         if let Some(Survey { outline, .. }) = &survey {
             self.writer.borrow_mut().handle_plan(self.copies_now(outline), BTreeSet::new());
         }
+        let unread = self.writer.borrow().unread();
+        for copy in unread.into_keys() {
+            // As the flaw advises.
+            let name = self.world.get().sites[self.site].with_id(copy).map(|it| it.0);
+            name.into_iter().for_each(|name| self.world.get().sites[self.site].delete_copy(name));
+            self.writer.borrow_mut().handle_noted(copy);
+        }
         self.is_planning.set(false);
         survey
     }
