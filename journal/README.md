@@ -170,6 +170,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
+- [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
+- [connection-owner](connection-owner.md): one close, one profile of the client, and one table of delayed requests.
 - [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
 - [steady-tests](steady-tests.md): why tests failed now and then, and every run of the whole suite since.
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
@@ -177,6 +179,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [a-new-user](a-new-user.md): the map and the manual, followed by a newcomer, and the new features used by hand.
 - [older-figures](older-figures.md): neighbours, overload, stock clients and missed goals, as older builds measured them.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
+- [replaced-tests-0.5.0](replaced-tests-0.5.0/README.md): an independent verdict on each test that has changed since 0.4.0, and the demands that it put back.
 - [fault-tests](fault-tests.md): real processes, sockets and disks, harmed under load.
 - [endurance](endurance.md): hours on real processes, months in the simulator, and counters that start near their limits.
 - [fuzzing](fuzzing.md): getting bad bytes past the checksums.
