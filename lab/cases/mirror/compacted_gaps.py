@@ -161,9 +161,8 @@ def keys(of, topic):
     return [it[1].decode() for it in everything(servers(of), topic).values()]
 
 
-@case(ci=True)
-def orphan_loses_its_doubt_of_a_gap(cluster):
-    """M6. As first-copy-of-a-compacted-topic-tears-a-transaction, but c is then deleted at the source. In the control it is not."""
+def orphan_tears(cluster, is_read):
+    """As first-copy-of-a-compacted-topic-tears-a-transaction, but c is then deleted at the source. In the control it is not."""
     cluster.grow(3), place(cluster, "t", [1, 2, 3]), place(cluster, "c", [2, 3, 1])
     assert not cluster.cli(COMPACT).returncode
     second, writer = second_cluster(cluster), producer(cluster, "a")
@@ -180,11 +179,13 @@ def orphan_loses_its_doubt_of_a_gap(cluster):
     transfer("bob", "x" * 30_000), put_lines(cluster, "c", ["alice"])
     for _ in range(4):
         time.sleep(1), put_lines(cluster, "c", ["other"])
-    sh("nft delete table ip far2")
-    assert until(30, lambda: second.cli("consume c~stage --uncommitted").stdout), "nothing of c is copied"
+    if is_read:
+        sh("nft delete table ip far2")
+        assert until(30, lambda: second.cli("consume c~stage --uncommitted").stdout), "nothing of c is copied"
     assert keys(cluster, "c").count("alice") == 1, "nothing is compacted"
     if FAULT:
         assert not (done := cluster.cli("topic delete c --yes")).returncode, said(done)
+    is_read or sh("nft delete table ip far2")
     time.sleep(5), sh("nft delete table ip far1")
     assert until(40, lambda: len(second.read("t")) == 2)
     time.sleep(6), running.kill(), cluster.end(1, 2, 3)
@@ -196,6 +197,18 @@ def orphan_loses_its_doubt_of_a_gap(cluster):
         and not done.returncode
         and f"t has {t} and c has {c}, and the promotion ends with 0: {said(done)}"
     )
+
+
+@case(ci=True)
+def orphan_loses_its_doubt_of_a_gap(cluster):
+    """M6. The mirror has read the topic that is deleted."""
+    return orphan_tears(cluster, is_read=True)
+
+
+@case(ci=True)
+def unread_orphan_tears_a_transaction(cluster):
+    """M6. It has not."""
+    return orphan_tears(cluster, is_read=False)
 
 
 @case(ci=True)
