@@ -182,7 +182,7 @@ def orphan_tears(cluster, is_read):
     if is_read:
         sh("nft delete table ip far2")
         assert until(30, lambda: second.cli("consume c~stage --uncommitted").stdout), "nothing of c is copied"
-    assert keys(cluster, "c").count("alice") == 1, "nothing is compacted"
+        assert keys(cluster, "c").count("alice") == 1, "nothing is compacted"
     if FAULT:
         assert not (done := cluster.cli("topic delete c --yes")).returncode, said(done)
     is_read or sh("nft delete table ip far2")
