@@ -13,7 +13,7 @@ from support.network import drop_large, lag_from
 from support.paths import LAST_RELEASE, OF_VERSION_10
 from support.placement import move, place
 from support.rig import FAULT, case, host
-from support.standbys import mirror, second_cluster, take_over, upgrade
+from support.standbys import mirror, second_cluster, site, take_over, upgrade
 from support.stock_clients import EAGER, everything, last_values, servers
 from support.stories import lose_site_amid_a_backlog, move_and_work, output_lags, try_to_commit
 from support.transactions import backlog, begin, committed_values, producer, transact
@@ -245,3 +245,17 @@ def doubt_of_a_deleted_topic_fails_every_backup(cluster):
     made = second.cli(f"backup --to {cluster.folder}/backups", seconds=70)
     status = second.cli(f"mirror status --from {addresses(cluster)}").returncode
     return made.returncode and f"the standby has all, its status ends with {status}, and its backup says: {said(made)}"
+
+
+@case
+def old_restore_drops_the_staged_marker(cluster):
+    """M8. Only t has been given its marker. Each earlier release must refuse that standby's backup, or restore it whole, into
+    brokers of its own. In the control both topics have their markers."""
+    do(stop_between_markers(cluster, FAULT and "copy"), f"backup --to {cluster.folder}/backups")
+    for broker, release in (10, LAST_RELEASE), (11, OF_VERSION_10):
+        done = (old := site(cluster, broker, release)).cli(f"restore --from {cluster.folder}/backups", seconds=90)
+        if done.returncode:
+            if "needs a later release" not in done.stderr:
+                return said(done)
+        elif not until(20, lambda old=old: all("both" in committed_values(old, it) for it in "tu")):
+            return f"the transaction is restored in part: {said(done)}"

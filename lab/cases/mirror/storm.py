@@ -18,12 +18,12 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from confluent_kafka import Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 from shoal_rig.shell import sh, until
-from support.commands import do
+from support.commands import do, put_lines
 from support.copy_load import KEYED, PARTITIONS, TIERED, TOPICS, Load, bounds, commits, insist, read
 from support.logins import as_user, lock
 from support.machines import found_anew
 from support.rig import FAULT, HERE, case, host
-from support.standbys import time_of_cut, second_cluster
+from support.standbys import second_cluster, take_over, time_of_cut
 
 ANY = -1
 SOURCE, STANDBY = (",".join(f"{host(it)}:9092" for it in brokers) for brokers in ((1, 2, 3), (7, 8, 9)))
@@ -345,3 +345,19 @@ def copy_storm_with_a_lost_site(cluster):
 def copy_storm_with_a_move(cluster):
     """M1 to M5, M7, M8. It ends with a planned promotion."""
     return storm(cluster, 2, Storm.move)
+
+
+@case(ci=True)
+def late_deletion_of_a_mirror_reaches_a_promoted_copy(cluster):
+    """M7. A mirror is paused just before it repeats a deletion in a copy, and goes on after a forced promotion. The storm's trap
+    springs at a stage instead, and t has none. In the control the mirror is not paused, and the source deletes nothing."""
+    sh(f"cc -O2 -shared -fPIC -o {cluster.folder}/trapped.so {HERE}/programs/preload/trapped.c")
+    cluster.grow(3), cluster.create("t"), put_lines(cluster, "t", range(100))
+    do(second := second_cluster(cluster), f"mirror --once --from {SOURCE}")
+    late = Tool(cluster, MIRROR, at=DELETE_RECORDS)
+    if FAULT:
+        cluster.delete_records("t", 60)
+        assert late.await_trap(30) and not late.has_ended(), "the mirror repeats no deletion"
+    take_over(second), put_lines(second, "t", range(100, 110)), late.process.send_signal(SIGCONT)
+    until(10, late.has_ended), late.kill(), time.sleep(1)
+    return (left := len(second.read("t"))) != 110 and f"the promoted topic has {left} of its 110 records"
