@@ -7,14 +7,14 @@ The other files of this folder are the authors' own lists. The verdicts go by th
 - **Ordered:** weaker, because the design of this release drops that behaviour, and the changelog or the manual says so.
 - **Restored:** weaker with no such order. The old demand was put back, and run.
 
-Only the restored demands and the twins below were run, each once unless it says otherwise. All else was read. No planted bug was applied. Every case that CI ran at 0.4.0 and that still exists has kept that mark.
+Only the restored demands and the twins below were run, each once unless it says otherwise. All else was read. No planted bug was applied, so the restored cases that hold have not been seen to fail. Every case that CI ran at 0.4.0 and that still exists has kept that mark.
 
 ## Restored
 
 | Test | What it had lost | The old demand is now in | Outcome |
 |---|---|---|---|
 | `a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm` | It was made to raise the cluster version first. | `an_overtaken_report_of_unreadable_records_raises_no_alarm_before_cluster_version_12` | **Failed:** [a false alarm that 0.4.0 did not raise](../bugs/overtaken-report-raises-an-alarm-before-the-raise.md) |
-| `orphan-loses-its-doubt-of-a-gap` | It was made to wait until the mirror had read the topic that is then deleted. | `unread-orphan-tears-a-transaction` | **Failed.** With its old wait the case held on 0.4.0, and here a forced promotion ended with 0 and two torn transactions. If the topic is never read at all, 0.4.0 fails too. |
+| `orphan-loses-its-doubt-of-a-gap` | It was made to wait until the mirror had read the topic that is then deleted. | `unread-orphan-tears-a-transaction` | **Failed.** With its old wait the case held on 0.4.0, and here a forced promotion ended with 0 and two torn transactions. If the topic is never read at all, 0.4.0 fails too. [Fixed since](../bugs/unread-orphan-tears-a-transaction.md). |
 | `drill-of-older-backups-passes-for-the-owner`, `recovery-from-before-the-upgrade-is-told-no-deed`, `drill-before-the-raise-deletes-production-objects` | Their backups were of 0.3.0, and became those of 0.4.0. No case adopted any below version 11. | `drill-of-backups-of-version-10-passes-for-the-owner`, `drill-deletes-objects-of-a-running-version-10` | Hold |
 | `standby-of-a-standby-hides-its-flaw`, `promote-forgets-a-flaw-once-compaction-ends`, `a_copy_that_has_missed_a_tombstone_is_found_out_and_not_promoted` | No flaw arises in them any more, so nothing tested that a chain or a planned promotion refuses one. Older standbys can still have it. | The four cases whose names begin with `flaw-of-` | Hold |
 | `old-restore-drops-the-added-markers` | It gave this release's backup of a standby to an older restore, and now gives 0.4.0's. | `old-restore-drops-the-staged-marker` | Holds |
@@ -69,7 +69,7 @@ Each entry was read, with its test if that is older than this release or shows a
 
 | Entry | Finding |
 |---|---|
-| [copy-of-a-forced-tier-guesses-outcomes](../bugs/copy-of-a-forced-tier-guesses-outcomes.md), fixed | **It was not fixed for a tier that 0.4.0 had forced,** as its text admitted and no list did. In `copy-of-a-tier-that-the-last-release-forced-guesses-outcomes` a committed record was lacking, and the copy and its promotion ended with 0. |
+| [copy-of-a-forced-tier-guesses-outcomes](../bugs/copy-of-a-forced-tier-guesses-outcomes.md), fixed | **It was not fixed for a tier that 0.4.0 had forced,** as its text admitted and no list did. In `copy-of-a-tier-that-the-last-release-forced-guesses-outcomes` a committed record was lacking, and the copy and its promotion ended with 0. Both now refuse. |
 | [other-false-alarms](../bugs/other-false-alarms.md), fixed | Its cost was a new wrong answer. See the first restored test. |
 | [concurrent-kafkajs-stores-twice](../bugs/concurrent-kafkajs-stores-twice.md), client's fault | On Kafka it lost 13, 5 and 5 records in three runs, and held in a fourth. The two cases of a lost or late refusal left b, b there. |
 | [kafkajs-skips-records](../bugs/kafkajs-skips-records.md), client's fault | Its twin was another case than its test. The test itself loses records on Kafka too: 3 of 33,240. |

@@ -104,7 +104,7 @@ def tool_of_version_10_promotes_past_the_safe_commit(cluster):
         return f"there is no invoice, and the group does {len(redone)} of 100 orders again: {said(done)}"
 
 
-@case(ci=True, fails=r"has only \['later'\], and both commands end with 0")
+@case
 def copy_of_a_tier_that_the_last_release_forced_guesses_outcomes(cluster):
     """M1. A partition has lost a marker under 0.4.0. Its cluster is upgraded and raised, and it is then mirrored, and promoted.
     In the control it has lost none."""
