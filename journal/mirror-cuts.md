@@ -32,8 +32,11 @@ Only a gap or a hole asks what is open, so the mirror then reads the stage once,
 **A partition enters its stage with its first commit marker, and not a topic with its first transactional batch.** Otherwise the first partition to finish its first copy would send the backlog of all others through the stage.
 Letting a drained partition leave its stage again was dropped: a copy that had lost its tail would then look like a gap.
 
-**Only a producer with something open can be committing.** The design asks every coordinator who is committing, so one silent coordinator would stop all cuts. The mirror asks the leaders who has a transaction open,
-and the coordinators which of those are undecided. A hidden producer then needs no rule of its own. Asked in turn, this would make a round five round trips instead of three, so the partitions that have had transactions are asked at once.
+**The leaders are asked too.** A producer that its coordinator hides counts as committing while it has a transaction open. The partitions that have had transactions are asked at once with the coordinators, so a round still takes three round trips.
+The first build asked *only* about producers with something open, so that a silent coordinator would hold up fewer cuts. **That was wrong,** and [tore transactions](bugs/lagging-follower-of-kafka-tears-a-transaction.md).
+
+**A cut waits for the commits under way before it reads the groups,** [or a confirmed transaction's offset is missed](bugs/lagging-follower-of-kafka-loses-a-confirmed-offset.md). **Its second ends are the logs' ends,** [or confirmed output is](bugs/lagging-follower-of-kafka-hides-confirmed-output.md).
+Real processes found all three within minutes, since the model's source has no followers.
 
 **Bounds are all offsets.** A bound by numbers becomes the offset behind the producer's last covered marker. The first round's ends serve all producers, and another is listed only where it has a marker. So a cut's size does not grow with idle producers.
 

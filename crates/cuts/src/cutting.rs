@@ -1,7 +1,8 @@
 //! The steps of one cut. Their order is the whole argument, so keep it.
 //!
 //! 1. Note the time, and the copies' ends. Those are the next allowance for compaction.
-//! 2. Read the source's configs, commits and starts. Copy the configs.
+//! 2. Copy the source's configs. Wait until every commit that is under way has its markers, and so has moved its group's offsets.
+//!    Then read the commits and starts.
 //! 3. Run a [round](crate::rounds): read all ends, ask the coordinators who is committing, and read all ends again.
 //! 4. List the partitions. A new one counts as 0 in the first ends. Wait until the copies or their stages have the second ends.
 //! 5. Repeat from step 3 until each producer has a bound.
@@ -34,6 +35,8 @@ pub enum Step {
     ReadStarts(Vec<Place>),
     /// Gives [`Answer::Ends`].
     ReadEnds(Vec<Place>),
+    /// Likewise, but with what the leaders have yet to replicate. That may be a marker, or a write that they have confirmed.
+    ReadLogEnds(Vec<Place>),
     /// Gives [`Answer::Committing`].
     AskCoordinators(Vec<Place>),
     /// Gives [`Answer::Outline`].
@@ -81,7 +84,7 @@ pub struct Compaction {
     pub tombstone_life_ms: u64,
 }
 
-/// A high watermark, and the leader epoch in which it was read.
+/// An end, and the leader epoch in which it was read.
 #[derive(Clone, Copy, Debug)]
 pub struct End {
     pub offset: Offset,
@@ -110,6 +113,7 @@ pub enum Awaited {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     Configs,
+    Markers,
     Commits,
     Starts,
     FirstEnds,
@@ -276,11 +280,12 @@ impl Writer {
             Phase::Configs => Step::CopyConfigs,
             Phase::Commits => Step::ReadCommits,
             Phase::Starts => Step::ReadStarts(all()),
-            Phase::FirstEnds | Phase::SecondEnds => Step::ReadEnds(all()),
-            Phase::Coordinators => Step::AskCoordinators(all()),
+            Phase::FirstEnds => Step::ReadEnds(all()),
+            Phase::SecondEnds => Step::ReadLogEnds(all()),
+            Phase::Markers | Phase::Coordinators => Step::AskCoordinators(all()),
             Phase::Listing => Step::ListPartitions,
             Phase::NewProducers => Step::AskCoordinators(attempt.unread()),
-            Phase::NewEnds => Step::ReadEnds(attempt.unread()),
+            Phase::NewEnds => Step::ReadLogEnds(attempt.unread()),
             Phase::Waiting => Step::LookAtCopies,
             Phase::Recording => {
                 Step::RecordCut(Cut { id, unix_ms, scope: self.scope.clone(), parts: attempt.parts.clone() })
@@ -330,7 +335,14 @@ impl Writer {
                 attempt.surveyed = places(&attempt.outline).collect();
                 attempt.unix_ms = attempt.unix_ms.min(survey.upstream.unix_ms.unwrap_or(i64::MAX));
                 attempt.survey = survey;
-                Phase::Commits
+                Phase::Markers
+            }
+            // The source confirms a transaction before its offsets show.
+            (Phase::Markers, Answer::Committing(producers, _)) => {
+                attempt.committing =
+                    if attempt.awaited.is_some() { &attempt.committing & &producers } else { producers };
+                attempt.awaited = attempt.committing.first().copied().map(Awaited::Producer);
+                if attempt.awaited.is_some() { Phase::Markers } else { Phase::Commits }
             }
             (Phase::Commits, Answer::Done) => Phase::Starts,
             (Phase::Starts, Answer::Starts(starts)) => {
@@ -403,6 +415,9 @@ impl Writer {
             .any(|(place, &gap)| attempt.ends.get(place).is_some_and(|it| gap < it.offset));
         let behind = behind.or_else(orphan);
         attempt.awaited = behind.map(Awaited::Copy);
+        // A new leader may never reach the end that its predecessor has told.
+        attempt.is_void |= behind
+            .is_some_and(|it| attempt.ends.get(&it).is_some_and(|end| joined.get(&it) > Some(&end.epoch)));
         if behind.is_some() && !attempt.is_void {
             return Phase::Waiting;
         }

@@ -29,7 +29,9 @@ fn waiting_writer() -> Writer {
         writer.handle(match writer.step() {
             Step::CopyConfigs => Answer::Survey(Survey { outline: outline.clone(), ..Survey::default() }),
             Step::ReadStarts(_) => Answer::Starts(Offsets::new()),
-            Step::ReadEnds(_) => Answer::Ends([(PLACE, End { offset: 10, epoch: 7 })].into()),
+            Step::ReadEnds(_) | Step::ReadLogEnds(_) => {
+                Answer::Ends([(PLACE, End { offset: 10, epoch: 7 })].into())
+            }
             Step::AskCoordinators(_) => Answer::Committing(Default::default(), Upstream::default()),
             Step::ListPartitions => Answer::Outline(outline.clone()),
             Step::LookAtCopies => return writer,

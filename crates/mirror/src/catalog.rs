@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::Credential;
-use shoal_metadata::Promotions;
+use shoal_metadata::{CutScope, Promotions};
 use shoal_status::MirroredTopic;
 use uuid::Uuid;
 
@@ -204,14 +204,12 @@ impl Selection {
     }
 
     pub fn has(&self, topic: &str) -> bool {
-        let names_it = |pattern: &String| matches(pattern, topic);
-        (self.included.is_empty() || self.included.iter().any(names_it))
-            && !self.excluded.iter().any(names_it)
+        CutScope::chooses(&self.included, &self.excluded, topic)
     }
 
     /// One that is mistyped lets a topic be copied that was to stay out. It is no error, since the topic may come later.
     pub(crate) fn idle_exclusions(&self, topics: &[&str]) -> impl Iterator<Item = String> {
-        let idle = self.excluded.iter().filter(|name| !topics.iter().any(|it| matches(name, it)));
+        let idle = self.excluded.iter().filter(|name| !topics.iter().any(|it| CutScope::fits(name, it)));
         idle.map(|name| format!("--exclude {name:?} names no topic, and so leaves none out"))
     }
 
@@ -221,7 +219,7 @@ impl Selection {
         place: &str,
         topics: impl Iterator<Item = &'a String> + Clone,
     ) -> anyhow::Result<()> {
-        let is_lacking = |name: &&String| !topics.clone().any(|it| matches(name, it));
+        let is_lacking = |name: &&String| !topics.clone().any(|it| CutScope::fits(name, it));
         match self.included.iter().filter(|name| self.has(name.trim())).find(is_lacking) {
             Some(name) => {
                 anyhow::bail!(
@@ -231,10 +229,6 @@ impl Selection {
             None => Ok(()),
         }
     }
-}
-
-fn matches(pattern: &str, topic: &str) -> bool {
-    pattern.trim().strip_suffix('*').map_or(pattern.trim() == topic, |prefix| topic.starts_with(prefix))
 }
 
 #[cfg(test)]

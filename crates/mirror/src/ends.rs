@@ -42,6 +42,11 @@ pub trait Sink: Source {
     /// Whether a transaction that has batches before `end` still lacks its marker. The sink has all up to there.
     fn has_open_transaction(&self, key: &Key, end: Offset) -> impl Future<Output = Outcome<bool>> + Send;
 
+    /// The piece that is written next has a tombstone that was made up.
+    fn note_made_up(&self, _: &Piece) -> impl Future<Output = Outcome<()>> + Send {
+        std::future::ready(Ok(()))
+    }
+
     fn raise_starts(&self, starts: &[(Key, Offset)]) -> impl Future<Output = Vec<Outcome<()>>> + Send;
 }
 

@@ -131,7 +131,18 @@ pub fn void_last_cut_of(draft: &mut Draft, deleted: &Topic) {
     let state = copies.state(deleted.uuid).filter(|it| deleted.is_mirrored() && it.lost.is_none());
     let Some(cut) = state.and_then(|it| copies.cut_of(it)) else { return };
     mark!("controller: a deleted copy voids its cut");
-    for (topic, _) in copies.states().filter(|(_, it)| it.lost.is_none() && copies.cut_of(it) == Some(cut)) {
+    // An earlier mirror may have named it too, and left its other copies behind.
+    let has_named_it = |it: CutHead| {
+        it == cut
+            || it.id < cut.id && copies.scopes.get(&it.id.term).is_some_and(|scope| scope.has(&deleted.name))
+    };
+    let image = draft.image().clone();
+    let source_of = |topic: &Topic| Some(topic.mirror.as_ref()?.source.split('/').next()?.to_owned());
+    let is_sibling = |id| image.topic_with_uuid(id).and_then(source_of) == source_of(deleted);
+    let voided = copies.states().filter(|(id, it)| {
+        it.lost.is_none() && copies.cut_of(it).is_some_and(has_named_it) && is_sibling(*id)
+    });
+    for (topic, _) in voided {
         edit(draft, topic, |state| state.lost = Some(deleted.name.clone()));
     }
 }

@@ -70,6 +70,23 @@ pub struct CutScope {
     pub excluded: Vec<String>,
 }
 
+impl CutScope {
+    pub fn has(&self, topic: &str) -> bool {
+        Self::chooses(&self.included, &self.excluded, topic)
+    }
+
+    /// Without any pattern that includes topics, all are included.
+    pub fn chooses(included: &[String], excluded: &[String], topic: &str) -> bool {
+        let names_it = |pattern: &String| Self::fits(pattern, topic);
+        (included.is_empty() || included.iter().any(names_it)) && !excluded.iter().any(names_it)
+    }
+
+    /// A pattern is a name, or a prefix followed by `*`.
+    pub fn fits(pattern: &str, topic: &str) -> bool {
+        pattern.trim().strip_suffix('*').map_or(pattern.trim() == topic, |prefix| topic.starts_with(prefix))
+    }
+}
+
 /// What a cut permits in one copy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutPart {

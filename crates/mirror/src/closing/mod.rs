@@ -117,7 +117,7 @@ impl Cluster {
         Ok(closed.iter().map(|it| it.text.clone()).collect())
     }
 
-    async fn is_kafka(&self) -> bool {
+    pub(crate) async fn is_kafka(&self) -> bool {
         matches!(self.client.ask::<Vec<i32>>(&Question::Coordinators).await, Err(Error::Unsupported(_)))
     }
 }

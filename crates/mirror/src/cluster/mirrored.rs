@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use shoal_base::Offset;
 use shoal_cuts::{Candidate, Upstream, Verdict, judge};
-use shoal_metadata::{CopiesView, CopyNote, CopyView, CutScope, Fact, Tenure, Term};
+use shoal_metadata::{CopiesView, CopyNote, CopyView, Fact, Tenure, Term};
 use shoal_status::{MirroredTopic, Question};
 use uuid::Uuid;
 
@@ -40,10 +40,9 @@ impl Mirrored {
     pub fn elder_of(&self, copy: &MirroredTopic) -> Option<&CopyView> {
         let cluster_of = |copy: &MirroredTopic| copy.mirror.source.split('/').next().map(str::to_owned);
         let would_name_it = |view: &&CopyView| {
-            let scope = view.done.and_then(|done| self.view.scopes.get(&done.id.term)).cloned();
-            scope.is_some_and(|CutScope { included, excluded }| {
-                Selection { included, excluded }.has(&copy.name)
-            })
+            view.done
+                .and_then(|done| self.view.scopes.get(&done.id.term))
+                .is_some_and(|it| it.has(&copy.name))
         };
         self.of(copy).done.is_none().then_some(())?;
         let siblings =

@@ -149,6 +149,11 @@ impl Cluster {
         self.offsets_for(CONSUMER, keys, edge, only_committed).await
     }
 
+    /// Likewise. Kafka's lie beyond its high watermarks while followers lag.
+    pub(crate) async fn log_ends_now(&self, keys: &[Key]) -> Vec<Outcome<(Offset, BrokerId, i32)>> {
+        self.offsets_for(DEBUGGER, keys, Edge::End, false).await
+    }
+
     async fn offsets_for(
         &self,
         asker: BrokerId,
@@ -201,7 +206,7 @@ impl Cluster {
     pub(crate) async fn log_ends(&self, keys: &[Key]) -> Result<Vec<Offset>> {
         let ask = |keys: Vec<Key>| async move {
             _ = self.refresh(&keys).await;
-            self.offsets_for(DEBUGGER, &keys, Edge::End, false).await
+            self.log_ends_now(&keys).await
         };
         Ok(self.insist(keys, ask).await?.into_iter().map(|(end, ..)| end).collect())
     }

@@ -1,15 +1,16 @@
 //! Which of a source's producers may have a commit marker under way.
 //!
-//! Such a producer has a transaction open in some partition, and its coordinator does not say that this is undecided. So a
-//! coordinator that is silent, or hides a producer from this user, holds up only the producers that have something open.
+//! Its coordinator says so. One that no coordinator tells of, as Kafka hides those that the user may not describe, counts while it
+//! has a transaction open. A leader takes a transaction for ended before its marker is replicated, so leaders alone cannot tell.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::future::join_all;
+use kafka_protocol::ResponseError::UnsupportedVersion;
 use kafka_protocol::messages::ListTransactionsRequest;
-use shoal_client::{BrokerId, Edge, Target};
+use shoal_client::{BrokerId, Edge, Error, Target, check};
 use shoal_metadata::MIRROR_TAG;
 use shoal_status::UNLISTED_TAG;
 use tokio::time::timeout;
@@ -17,7 +18,7 @@ use tokio::time::timeout;
 use super::Cluster;
 use crate::ends::Key;
 
-/// A round with a silent broker ends, and another begins with the brokers that are left.
+/// A cut with a silent broker ends, and another begins with the brokers that are left.
 const ASKING: Duration = Duration::from_secs(2);
 
 /// What earlier rounds have learnt. With it a round's question takes one round trip, so more producers are still throughout.
@@ -33,21 +34,19 @@ impl Cluster {
         let brokers = self.brokers();
         let (suspects, others): (Vec<_>, Vec<_>) =
             keys.iter().cloned().partition(|it| known.transactional.contains(it));
-        let asking = async { if suspects.is_empty() { None } else { Some(self.undecided(&brokers).await) } };
-        let (open, unstable, undecided) =
-            tokio::join!(self.open_producers(&suspects), self.unstable(&others), asking);
-        let (mut open, unstable) = (open?, unstable?);
+        let (open, unstable, told) = tokio::join!(
+            self.open_producers(&suspects),
+            self.unstable(&others),
+            self.ask_coordinators(&brokers)
+        );
+        let (mut open, unstable, Told { committing, undecided, hides_commits }) = (open?, unstable?, told?);
         open.extend(self.open_producers(&unstable).await?);
         known.transactional.extend(unstable);
-        let Undecided { producers, hides_commits } = match undecided {
-            _ if open.is_empty() => return Ok(open),
-            Some(undecided) => undecided,
-            None => self.undecided(&brokers).await,
-        };
-        if hides_commits && self.has_stood_still(&brokers).await? {
-            return Ok(BTreeSet::new());
+        if !hides_commits {
+            return Ok(&(&open - &undecided) | &committing);
         }
-        Ok(&open - &producers)
+        let busy = &(&open | &undecided) | &committing;
+        Ok(if busy.is_empty() || self.has_stood_still(&brokers).await? { BTreeSet::new() } else { busy })
     }
 
     /// Those with an open transaction.
@@ -71,36 +70,56 @@ impl Cluster {
         Ok(producers)
     }
 
-    async fn undecided(&self, brokers: &[BrokerId]) -> Undecided {
+    /// It fails unless all of them answer.
+    async fn ask_coordinators(&self, brokers: &[BrokerId]) -> Result<Told> {
+        const BUSY: [&str; 3] = ["Ongoing", "PrepareAbort", "PrepareCommit"];
+        // Shoal's producer may be in any state while its last commit has markers under way.
+        let states = if self.is_kafka().await { BUSY.map(Into::into).into() } else { Vec::new() };
         let request = ListTransactionsRequest::default()
-            .with_state_filters(["Ongoing", "PrepareAbort", "PrepareCommit"].map(Into::into).into())
+            .with_state_filters(states)
             .with_unknown_tagged_field(MIRROR_TAG, Default::default())
             .with_unknown_tagged_field(UNLISTED_TAG, Default::default());
         let calls =
             brokers.iter().map(|&it| timeout(ASKING, self.client.call_once(Target::Broker(it), &request)));
-        let (mut undecided, mut committing) = (Undecided::default(), BTreeSet::new());
+        let (mut told, mut unlisted_shards) = (Told::default(), u64::MAX);
         for response in join_all(calls).await {
-            // It may have succeeded a coordinator that still says what it knew.
-            let Some(response) = response.ok().and_then(Result::ok).filter(|it| it.error_code == 0) else {
-                return Undecided::default();
+            let response = match response
+                .unwrap_or(Err(Error::TimedOut))
+                .and_then(|it| check(it.error_code, None).map(|()| it))
+            {
+                // Its cluster version has no transactions.
+                Err(Error::Unsupported(_)) => return Ok(Told::default()),
+                Err(error) if error.code() == Some(UnsupportedVersion) => return Ok(Told::default()),
+                response => self.needed("ask who is committing", response)?,
             };
             let tags = &response.unknown_tagged_fields;
-            let hides_commits = tags.contains_key(&UNLISTED_TAG) && !tags.contains_key(&MIRROR_TAG);
-            undecided.hides_commits |= hides_commits;
-            for it in response.transaction_states.iter().filter(|_| !hides_commits) {
+            told.hides_commits |= tags.contains_key(&UNLISTED_TAG) && !tags.contains_key(&MIRROR_TAG);
+            unlisted_shards &= tags
+                .get(&UNLISTED_TAG)
+                .and_then(|it| it.first_chunk().copied())
+                .map_or(0, u64::from_be_bytes);
+            for it in
+                response.transaction_states.iter().filter(|it| BUSY.contains(&it.transaction_state.as_str()))
+            {
                 let is_committing = it.transaction_state.as_str() == "PrepareCommit";
-                if is_committing { &mut committing } else { &mut undecided.producers }
+                if is_committing { &mut told.committing } else { &mut told.undecided }
                     .insert(it.producer_id.0);
             }
         }
-        Undecided { producers: &undecided.producers - &committing, ..undecided }
+        ensure!(
+            unlisted_shards == 0,
+            "cannot ask who is committing: {} lacks a coordinator of transactions",
+            self.role()
+        );
+        Ok(told)
     }
 }
 
 #[derive(Default)]
-struct Undecided {
-    /// They have no commit marker under way.
-    producers: BTreeSet<i64>,
+struct Told {
+    committing: BTreeSet<i64>,
+    /// They have a transaction, and no commit marker under way.
+    undecided: BTreeSet<i64>,
     /// Release 0.3.0 tells only of a producer's latest transaction, which may begin before the last has all its markers.
     hides_commits: bool,
 }

@@ -69,13 +69,16 @@ impl Tombstones {
         if self.compared.is_none_or(|(began, least)| began.elapsed() >= life.max(least)) {
             *self = Self::compare(source, sink, copied, &piece.batches).await?;
         }
+        let bytes = piece.batches.bytes().clone();
         let piece =
             self.place(piece).map_err(|error| format!("a tombstone cannot be added to a batch: {error}"))?;
-        if self.missed.is_empty() || piece.batches.end() < Some(self.end_of_gaps) {
-            Ok(piece)
-        } else {
-            Err(NO_ROOM.into())
+        if !self.missed.is_empty() && piece.batches.end() >= Some(self.end_of_gaps) {
+            return Err(NO_ROOM.into());
         }
+        if *piece.batches.bytes() != bytes {
+            sink.note_made_up(&piece).await?;
+        }
+        Ok(piece)
     }
 
     async fn compare(

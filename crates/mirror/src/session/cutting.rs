@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail};
 use shoal_base::Offset;
-use shoal_client::Edge;
+use shoal_client::{BrokerId, Edge};
 use shoal_cuts::{Answer, Awaited, Compaction, End, Place, Step, Survey};
 use shoal_metadata::Purpose;
 use tokio::time::{Instant, sleep};
@@ -49,6 +49,12 @@ struct Attempt {
     ends: BTreeMap<Place, Offset>,
 }
 
+impl Attempt {
+    async fn pause(&self) {
+        sleep((self.began.elapsed() / 10).clamp(PAUSES[0], PAUSES[1])).await;
+    }
+}
+
 impl Session {
     /// One attempt. It gives `false` if that was void.
     pub(crate) async fn take_cut(&self, cutting: &mut Cutting) -> Result<bool> {
@@ -58,9 +64,11 @@ impl Session {
         loop {
             let step = self.intake.writer().step();
             let is_read = match step {
-                Step::Done { .. } => return Ok(true),
+                Step::Done { .. } => return self.intake.settle_made_up(&attempt.ends).await.map(|()| true),
                 Step::BeginAgain => return Ok(false),
-                Step::ReadStarts(_) | Step::ReadEnds(_) | Step::AskCoordinators(_) => true,
+                Step::ReadStarts(_) | Step::ReadEnds(_) | Step::ReadLogEnds(_) | Step::AskCoordinators(_) => {
+                    true
+                }
                 _ => false,
             };
             match self.take_step(step, &mut attempt, cutting).await {
@@ -92,15 +100,24 @@ impl Session {
                 Answer::Done
             }
             Step::ReadStarts(places) => {
-                let starts = self.read_edges(&places, Edge::Start).await?;
+                let starts = self
+                    .read_edges(&places, async |keys| source.offsets(keys, Edge::Start, false).await)
+                    .await?;
                 Answer::Starts(starts.into_iter().map(|(place, start)| (place, start.offset)).collect())
             }
-            Step::ReadEnds(places) => {
-                let ends = self.read_edges(&places, Edge::End).await?;
+            Step::ReadEnds(places) => Answer::Ends(
+                self.read_edges(&places, async |keys| source.offsets(keys, Edge::End, false).await).await?,
+            ),
+            Step::ReadLogEnds(places) => {
+                let ends = self.read_edges(&places, async |keys| source.log_ends_now(keys).await).await?;
                 attempt.ends.extend(ends.iter().map(|(&place, end)| (place, end.offset)));
                 Answer::Ends(ends)
             }
             Step::AskCoordinators(places) => {
+                // A pause within a round would only keep producers from being still.
+                if self.intake.writer().awaited().is_some() && attempt.ends.is_empty() {
+                    attempt.pause().await;
+                }
                 let keys = self.keys_of(&places)?;
                 let (upstream, committing) = tokio::try_join!(
                     source.upstream(&self.selection),
@@ -118,7 +135,7 @@ impl Session {
             }
             Step::LookAtCopies => {
                 if self.intake.writer().awaited().is_some() {
-                    sleep((attempt.began.elapsed() / 10).clamp(PAUSES[0], PAUSES[1])).await;
+                    attempt.pause().await;
                 }
                 if attempt.listed.elapsed() > (attempt.began.elapsed() / 4).clamp(PAUSES[1], BETWEEN_PLANS) {
                     _ = self.leave_out_deleted().await;
@@ -155,9 +172,13 @@ impl Session {
     }
 
     /// In one round trip, by the leaders that the last list of partitions has named.
-    async fn read_edges(&self, places: &[Place], edge: Edge) -> Result<BTreeMap<Place, End>> {
+    async fn read_edges(
+        &self,
+        places: &[Place],
+        read: impl AsyncFnOnce(&[Key]) -> Vec<Outcome<(Offset, BrokerId, i32)>>,
+    ) -> Result<BTreeMap<Place, End>> {
         let keys = self.keys_of(places)?;
-        let read = keys.iter().zip(self.source.offsets(&keys, edge, false).await).map(|(key, read)| {
+        let read = keys.iter().zip(read(&keys).await).map(|(key, read)| {
             let (offset, _, epoch) = read.map_err(|words| anyhow!("{key}: {words}"))?;
             Ok((place_of(key), End { offset, epoch }))
         });
@@ -265,7 +286,9 @@ impl Session {
                  every transactional id, or abort the producer's transaction if that hangs"
             ),
             (Some(Awaited::Copy(place)), _) if let Some(key) = self.key_of(place) => {
-                format!("the copy of {key} is behind")
+                format!(
+                    "the copy of {key} is behind, or the source has records there that it does not serve yet"
+                )
             }
             (_, Some(words)) => words,
             (_, None) => "a request of the cut is not answered".into(),

@@ -1,10 +1,12 @@
 //! The target as a mirror's flow sees it. The [`Writer`] sends each piece into its copy, or into that one's stage.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
 use shoal_base::Offset;
 use shoal_cuts::{Entry, Place, Route, Tails, Writer};
+use shoal_metadata::Fact;
 use tokio::sync::Notify;
 
 use crate::cluster::Staged;
@@ -22,10 +24,22 @@ pub(crate) struct Intake {
     /// A stage has more for its copy.
     pub has_more: Notify,
     making_stage: tokio::sync::Mutex<()>,
+    /// The partitions with a made-up tombstone that no cut has passed, each with the end of its piece.
+    ///
+    /// Such a tombstone is a plain record, and may stand for a part of a transaction whose other markers no cut covers. No
+    /// forced promotion could abort it, so it is a flaw until a cut is done.
+    pub made_up: tokio::sync::Mutex<BTreeMap<Key, Offset>>,
 }
 
 pub(super) fn place_of(key: &Key) -> Place {
     Place { topic: key.topic.source_id, index: key.index }
+}
+
+pub(super) fn flaw_of(key: &Key, has_made_up: bool) -> Fact {
+    let words = format!(
+        "{key} has a tombstone that was made up since the last cut, so a transaction may be here in part"
+    );
+    Fact::Flaw { topic: key.topic.copy_id, index: key.index as u32, words: has_made_up.then_some(words) }
 }
 
 impl Intake {
@@ -35,6 +49,7 @@ impl Intake {
             writer: writer.into(),
             has_more: Notify::new(),
             making_stage: Default::default(),
+            made_up: Default::default(),
         })
     }
 
@@ -46,6 +61,16 @@ impl Intake {
     pub fn tell<T>(&self, key: &Key, news: impl FnOnce(&mut Writer, Place) -> T) -> Option<T> {
         let (mut writer, place) = (self.writer(), place_of(key));
         (writer.copy_of(place) == Some(key.topic.copy_id)).then(|| news(&mut writer, place))
+    }
+
+    /// A cut with these ends is done.
+    pub async fn settle_made_up(&self, ends: &BTreeMap<Place, Offset>) -> Result<()> {
+        let mut made_up = self.made_up.lock().await;
+        let passed = made_up.iter().filter(|&(key, end)| ends.get(&place_of(key)) >= Some(end));
+        let passed = Vec::from_iter(passed.map(|(key, _)| key.clone()));
+        self.staged.cluster.note_facts(passed.iter().map(|key| flaw_of(key, false)).collect()).await?;
+        made_up.retain(|key, _| !passed.contains(key));
+        Ok(())
     }
 
     async fn make_stage(&self, key: &Key) -> Result<()> {
@@ -135,6 +160,19 @@ impl Sink for Intake {
 
     async fn has_open_transaction(&self, key: &Key, end: Offset) -> Outcome<bool> {
         Ok(self.open_transactions(key).await?.iter().any(|it| it.offsets.start < end))
+    }
+
+    async fn note_made_up(&self, Piece { key, batches, .. }: &Piece) -> Outcome<()> {
+        let mut made_up = self.made_up.lock().await;
+        if !made_up.contains_key(key) {
+            self.staged
+                .cluster
+                .note_facts(vec![flaw_of(key, true)])
+                .await
+                .map_err(|error| format!("{error:#}"))?;
+        }
+        made_up.insert(key.clone(), batches.end().expect("a piece has a batch"));
+        Ok(())
     }
 
     /// A flow asks for this only for a copy that is empty. Its start waits for a cut, like every other.

@@ -24,7 +24,7 @@ use uuid::Uuid;
 pub(crate) use self::cutting::Cutting;
 pub(crate) use self::drain::PARTITIONS_A_MOVE;
 pub(crate) use self::intake::Intake;
-use self::intake::place_of;
+use self::intake::{flaw_of, place_of};
 use crate::catalog::{Outline, Selection};
 use crate::cluster::{Cluster, Staged};
 use crate::ends::{Key, Name, Sink};
@@ -211,9 +211,16 @@ impl Session {
         self.unaudited.borrow_mut().retain(|key| self.key_of(place_of(key)).as_ref() == Some(key));
         let mirrored = self.last_plan().mirrored();
         let mut all = self.lost_markers.lock().await.search(&self.source, &self.target, &mirrored).await?;
-        let keys =
-            Vec::from_iter(self.unaudited.borrow().iter().filter(|key| !all.contains_key(key)).cloned());
-        let Audit { flaws, postponed } = audit(&self.source, &self.target, &keys).await?;
+        // A comparison that finds nothing removes a partition's flaw, and must not remove that of a made-up tombstone.
+        let made_up = self.intake.made_up.lock().await.clone();
+        let is_due = |key: &&Key| !all.contains_key(key) && !made_up.contains_key(key);
+        let keys = Vec::from_iter(self.unaudited.borrow().iter().filter(is_due).cloned());
+        let audited = audit(&self.source, &self.target, &keys).await;
+        let made_up = self.intake.made_up.lock().await;
+        let meanwhile = keys.iter().filter(|key| made_up.contains_key(key));
+        self.target.note_facts(meanwhile.map(|key| flaw_of(key, true)).collect()).await?;
+        drop(made_up);
+        let Audit { flaws, postponed } = audited?;
         self.unaudited.borrow_mut().retain(|key| keys.binary_search(key).is_err() || postponed.contains(key));
         all.extend(flaws);
         ensure!(

@@ -44,6 +44,17 @@ fn check(World { sites, history, .. }: &World, site: &Site, time: i64) {
         }
     }
 
+    for (group, confirmed) in &history.confirmed {
+        let Some(last) = confirmed.iter().rposition(|&confirmed| confirmed < time) else { continue };
+        let made = history.commits.get(group).and_then(|made| made.get(last));
+        if made.is_none() || site.commits.get(group) < made {
+            broken!(
+                Commits,
+                "a promotion lacks the offset of a transaction that was confirmed before its cut"
+            );
+        }
+    }
+
     let served = |partition| {
         let committed = Outcomes::of(&site.log(partition).expect("it is listed").records).committed;
         (partition, BTreeMap::from_iter(committed.into_iter().map(|it| (it.offset, it))))

@@ -237,7 +237,10 @@ impl Session {
                 mark!("standby: a standby's standby has a cut", if self.site == 2);
                 return self.delete().await;
             }
-            let is_read = matches!(step, Step::ReadStarts(_) | Step::ReadEnds(_) | Step::AskCoordinators(_));
+            let is_read = matches!(
+                step,
+                Step::ReadStarts(_) | Step::ReadEnds(_) | Step::ReadLogEnds(_) | Step::AskCoordinators(_)
+            );
             let answer = async {
                 Some(match step {
                     Step::CopyConfigs => {
@@ -255,7 +258,7 @@ impl Session {
                             .collect();
                         Answer::Starts(read)
                     }
-                    Step::ReadEnds(places) => {
+                    Step::ReadEnds(places) | Step::ReadLogEnds(places) => {
                         Answer::Ends(self.read_each(places, |log| End { offset: log.end, epoch: 0 }).await?)
                     }
                     Step::AskCoordinators(places) => self.ask_coordinators(places).await?,
@@ -293,7 +296,7 @@ impl Session {
     }
 
     async fn ask_coordinators(&self, places: Vec<Place>) -> Option<Answer> {
-        let (mut open, mut undecided) = (BTreeSet::new(), BTreeSet::new());
+        let [mut open, mut undecided, mut committing] = [const { BTreeSet::new() }; 3];
         // The coordinators answer before, among or after the leaders.
         let questions = Vec::from_iter(places.into_iter().map(Some).chain([None]).filter(|_| self.site == 1));
         let questions = self.world.get().dice.several(questions.len(), questions);
@@ -301,10 +304,10 @@ impl Session {
             pause().await;
             match question.map(|place| self.at_source(place)) {
                 Some(partition) => open.extend(self.world.get().open_in(partition?)),
-                None => undecided = self.world.get().undecided(),
+                None => (committing, undecided) = self.world.get().told(),
             }
         }
-        Some(Answer::Committing(&open - &undecided, self.upstream()?))
+        Some(Answer::Committing(&(&open - &undecided) | &committing, self.upstream()?))
     }
 
     async fn delete(&self) -> Option<()> {

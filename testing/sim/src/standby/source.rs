@@ -30,6 +30,8 @@ pub struct History {
     pub works: Vec<Work>,
     /// When each group has committed. A commit vouches for all that was committed before it.
     pub commits: BTreeMap<i64, Vec<i64>>,
+    /// When each of a producer's transactions was confirmed. Its group's commit comes later, in the same order.
+    pub confirmed: BTreeMap<i64, Vec<i64>>,
     pub deleted: BTreeMap<(Partition, Offset), i64>,
     /// When the source last stopped compacting.
     pub compacted_until: i64,
@@ -68,6 +70,7 @@ async fn transact(world: Shared, id: i64) {
         let number = if id == NUMBERED { number } else { 0 };
         let kind = if commits { Kind::Commit(marked, number) } else { Kind::Abort(marked) };
         world.history.works[work].committed = commits.then_some(world.now);
+        world.history.confirmed.entry(id).or_default().extend((commits && id != HIDDEN).then_some(world.now));
         let places = Vec::from_iter(partitions.into_iter().map(Some).chain(commits.then_some(None)));
         let places = world.dice.several(places.len(), places);
         world.history.markers.entry(id).or_default().extend(places.into_iter().map(|place| (place, kind)));
@@ -104,12 +107,12 @@ impl World {
         true
     }
 
-    /// The producers of which a coordinator says that they have no commit marker under way.
-    pub fn undecided(&self) -> BTreeSet<i64> {
+    /// What the coordinators tell: the producers with a commit marker under way, and the others.
+    pub fn told(&self) -> (BTreeSet<i64>, BTreeSet<i64>) {
         let is_commit = |(_, kind): &(_, Kind)| matches!(kind, Kind::Commit(..));
         let is_committing =
             |id: &i64| self.history.markers.get(id).is_some_and(|it| it.iter().any(is_commit));
-        (0..=BUMPING).filter(|id| *id != HIDDEN && !is_committing(id)).collect()
+        (0..=BUMPING).filter(|id| *id != HIDDEN).partition(is_committing)
     }
 
     /// The producers with a transaction that is open in this partition. Its leader knows of one whose records it has deleted.
