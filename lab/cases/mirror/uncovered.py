@@ -8,7 +8,7 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from shoal_rig.shell import sh, until
 from support.commands import addresses, put_lines, said
-from support.groups import commit, committed, coordinator, member, take
+from support.groups import commit, coordinator, member, take
 from support.kafka import KafkaCluster
 from support.network import lag_from
 from support.placement import place
