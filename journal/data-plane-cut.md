@@ -60,16 +60,19 @@ The simulator now prints a fingerprint of all that its clusters send. The cut le
 `lab/yardstick/capacity` ran the old and the new build in turn, on a machine of 32 cores that did nothing else, with data in memory. The searches took 4 s a trial, and the fixed rates 8 s.
 CPU is that of all three brokers. The new builds also have that day's other fixes.
 
-| | 8b56a6fb | With the cut | 8b56a6fb | With [the connection's step](connection-owner.md) too |
-|---|---|---|---|---|
-| One-record writes a second on one core, thousands | 108, 84, 100 | 118, 108, 108 | 91, 77, 80\* | 113, 95, 28\* |
-| µs a record at 30,000 a second, one core | 46, 54, 52 | 45, 51, 48 | 48, 45, 69\* | 45, 53, 68\* |
-| µs a record at 60,000 a second, two cores | 47, 54, 48 | 44, 46, 47 | 45, 47, 59\* | 44, 53, 57\* |
-| µs a record in full batches, 400,000 a second | 4.4, 4.4, 4.1 | 4.0, 4.3, 4.7 | 4.3, 4.1, 5.2\* | 3.8, 4.7, 5.0\* |
+| Sitting | Build | One-record writes a second on one core, thousands | µs a record: 30,000 a second, one core | 60,000, two cores | Full batches, 400,000 |
+|---|---|---|---|---|---|
+| 1 | 8b56a6fb | 108, 84, 100 | 46, 54, 52 | 47, 54, 48 | 4.4, 4.4, 4.1 |
+| | With the cut | 118, 108, 108 | 45, 51, 48 | 44, 46, 47 | 4.0, 4.3, 4.7 |
+| 2 | 8b56a6fb | 91, 77, 80\* | 48, 45, 69\* | 45, 47, 59\* | 4.3, 4.1, 5.2\* |
+| | eef85d00, with [the connection's step](connection-owner.md) too | 113, 95, 28\* | 45, 53, 68\* | 44, 53, 57\* | 3.8, 4.7, 5.0\* |
+| 3 | 8b56a6fb | 113, 44, 54 | 56, 55, 51 | 47, 52, 50 | 4.2, 4.5, 4.5 |
+| | eef85d00 | 50, 77, 108 | 58, 48, 48 | 53, 47, 49 | 5.1, 3.8, 4.4 |
 
-\* The host kept the cores waiting for 260 to 270 s in all, against under 1 s in every other run.
+\* The host kept the cores waiting for 260 to 270 s in all, against under 3 s in every other run. The third sitting was made for that reason.
 
-Runs of one build differ by a fifth, so this shows no loss and no gain. A loss of a few percent would not show.
+This shows no loss and no gain. The CPU of one build differs by a fifth between runs, so a loss of a few percent would not show. The search is a poor measure with trials this short:
+one stall ends it early, and the same build gave 44 and 113.
 
 ## Who owns the order of late requests
 
