@@ -12,8 +12,7 @@ The id's record stands still, and every partition's leader says what it has open
 | Is of a known transaction: pending offsets, or a partition that is open on record and lacks that marker | The outcome of that number's marker |
 | Is of an epoch that one commit has ended (KIP-890) | That commit |
 | May be of a commit that was found, or of another transaction | An operator |
-| Has no marker anywhere, every partition has answered, and none can have lost one | An abort |
-| Has none, but a marker may have been deleted or forgotten, or have gone only to a group | An operator |
+| Has no marker anywhere | An operator. At first it was aborted if no marker could exist, [which was a guess](bugs/inquest-decides-on-a-guess.md). |
 
 The markers go on record before they are sent, and the producer is fenced. `shoal transaction resolve` decides only the parts in doubt.
 
@@ -32,4 +31,4 @@ The markers go on record before they are sent, and the producer is fenced. `shoa
 A log that has forgotten any last marker, as every compacted one with transactions may have, cannot rule a commit out. In such a cluster an open transaction without a marker needs an operator, where 0.4.0 aborted it.
 Below cluster version 12 an inquest waits, and `shoal transaction describe` says so. An operator can still abort there. At first nobody could, and seeds 38 and 1167, which stay at version 11, left readers waiting for good.
 
-The planted bugs are `inquest-passes-over-the-unheard`, `deleted-marker-passes-for-none` and `unknown-producer-is-aborted`.
+The planted bugs are `inquest-aborts-without-a-marker`, `deleted-marker-passes-for-none` and `unknown-producer-is-aborted`.

@@ -10,7 +10,7 @@
 
 **The first fix,** in 0.4.0, asked the partitions on record for their last markers. A transaction still ended in part if the log had lost some of its partitions too, or if its commit was not the producer's last marker in any partition with a leader.
 
-**The fix.** [The coordinator holds an inquest](../inquests.md). It asks every partition, completes a commit that is found, and aborts only if no commit can exist. Otherwise readers wait for `shoal transaction resolve`. This needs cluster version 12. [One limit](lost-commit-leaves-no-marker.md) remains.
+**The fix.** [The coordinator holds an inquest](../inquests.md). It asks every partition, completes a commit that is found, and likewise an abort. Otherwise readers wait for `shoal transaction resolve`. This needs cluster version 12.
 
 **The tests.** The case, `lost-decision-waits-for-an-operator`, `a_lost_commit_is_found_behind_a_later_marker`, and the others of `api/tests/api/transaction_coordinator/lost_decisions.rs`.
 

@@ -16,3 +16,5 @@
 | The two tests of an overtaken report of unreadable records | They raise the cluster version to 12 | The report's date is now a record of that version. |
 | `a_missing_or_wrong_secret` | Its cluster has two brokers | A cluster of one takes no newcomer in. |
 | The model of tiers | Its exception for a garbled upload holds only after a rollback, or beside a sound twin | [The rest is fixed](../bugs/other-false-alarms.md). |
+
+After [inquest-decides-on-a-guess](../bugs/inquest-decides-on-a-guess.md), two tests of this round that demanded an abort demand that readers wait for an operator. None of 0.4.0's changed.

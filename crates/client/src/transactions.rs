@@ -157,13 +157,14 @@ impl Client {
     }
 
     /// Chooses the outcome of what is [in doubt](Transaction::doubt), and fences its producer.
-    pub async fn resolve_transaction(&self, of: &Transaction, commits: bool) -> Result<()> {
+    pub async fn resolve_transaction(&self, of: &Transaction, commits: &[(String, i32)]) -> Result<()> {
+        let named = serde_json::to_vec(commits).expect("names and numbers encode");
         let request = EndTxnRequest::default()
             .with_transactional_id(transactional_id(&of.transactional_id))
             .with_producer_id(of.producer_id.into())
             .with_producer_epoch(of.producer_epoch)
-            .with_committed(commits)
-            .with_unknown_tagged_field(IN_DOUBT_TAG, Default::default());
+            .with_committed(!commits.is_empty())
+            .with_unknown_tagged_field(IN_DOUBT_TAG, named.into());
         let coordinator = Target::Broker(BrokerId(of.coordinator));
         self.change_at_most_once(coordinator, &request, |response| check(response.error_code, None)).await
     }

@@ -129,9 +129,7 @@ impl Parts {
             }
             Request::ReportVerified(verified) => reassignment::hear_verified(draft, from.id, &verified),
             Request::GiveUp(lost) => losses::give_up(draft, from.id, lost),
-            Request::ReportUnreadable { found, as_of } => {
-                losses::hear_unreadable(draft, from.id, found, as_of)
-            }
+            Request::ReportUnreadable { found, as_of } => self.unreadable.hear(draft, from, found, as_of),
             Request::ReportDeletions(report) => deletions.push((from.id, report)),
             Request::RecallConfigs(recalled) => admin::recall_configs(draft, from.id, recalled),
             Request::ReportMissingTopic(name) => missing_topics::hear(draft, &name),

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId, Version};
+use rustc_hash::FxHashMap;
+use shoal_base::{BrokerId, Incarnation, LeaderEpoch, PartitionId, Sender, Version};
 use shoal_metadata::{Broker, Record, SetAside, Skip, Unreadable};
 
 use crate::draft::Draft;
@@ -38,8 +39,24 @@ pub fn hear_set_aside(draft: &mut Draft, broker: BrokerId, files: SetAside) {
     draft.push(Record::SetAsideChanged(broker, Box::new(files)));
 }
 
+/// When each broker made its newest report, as far as this controller has heard. The metadata has that only from cluster
+/// version 12, and only for reports that changed something.
+#[derive(Default)]
+pub struct UnreadableReports(FxHashMap<BrokerId, (Incarnation, Duration)>);
+
+impl UnreadableReports {
+    pub fn hear(&mut self, draft: &mut Draft, from: Sender, found: Unreadable, as_of: Duration) {
+        let is_overtaken =
+            self.0.get(&from.id).is_some_and(|&(run, newest)| run == from.incarnation && as_of < newest);
+        if !is_overtaken {
+            self.0.insert(from.id, (from.incarnation, as_of));
+            hear_unreadable(draft, from.id, found, as_of);
+        }
+    }
+}
+
 /// An older report that comes late would raise alarms for what can be read again.
-pub fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable, as_of: Duration) {
+fn hear_unreadable(draft: &mut Draft, broker: BrokerId, found: Unreadable, as_of: Duration) {
     let is_news = |before: &Broker| before.unreadable != found && before.unreadable_as_of <= Some(as_of);
     if !draft.image().broker(broker).is_some_and(is_news) {
         return;

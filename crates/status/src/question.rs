@@ -113,7 +113,8 @@ pub enum Question {
 pub const UNLISTED_TAG: i32 = 0x5368;
 
 /// A tagged field for a transaction whose decision its coordinator has lost. In an answer to DescribeTransactions it says
-/// in words why the outcome is not known. In EndTxn it is empty, and makes the request an operator's choice of that outcome.
+/// in words why the outcome is not known. In EndTxn it makes the request an operator's choice of that outcome.
+/// A commit lists its partitions there, as `[["topic", 0]]`, and the others are aborted.
 pub const IN_DOUBT_TAG: i32 = 0x5364;
 
 /// See [`shoal_metadata::Refusal::DID_NOTHING`].

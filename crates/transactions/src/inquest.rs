@@ -1,8 +1,8 @@
 //! Finds out how a producer's transactions have ended, once the coordinator's log may have lost their decisions.
 //!
 //! Lost records may have added any partition, so every leader is asked what it has of the producer. A part that is still open
-//! gets the outcome of its transaction's marker. It is aborted without one only if no marker can exist. Otherwise it is
-//! *in doubt*, and its readers wait until more partitions answer or an operator chooses. Nothing is aborted on a guess.
+//! gets the outcome of its transaction's marker. Without that marker it is *in doubt*, and its readers wait until more
+//! partitions answer or an operator chooses. The lack of a marker proves nothing: a group keeps none, and a decision comes first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -117,7 +117,7 @@ impl Inquest {
                 "until `shoal raise-version 12` no partition can be asked, and it can only be aborted".into(),
             );
         }
-        let doubt = self.open.iter().find_map(|&(id, part)| match self.verdict(image, state, id, part) {
+        let doubt = self.open.iter().find_map(|&(id, part)| match self.verdict(state, id, part) {
             Verdict::Doubt(why) => Some(why),
             Verdict::Commit(_) | Verdict::Abort => None,
         });
@@ -133,8 +133,9 @@ impl Inquest {
         }
     }
 
-    /// The markers that end every open part, in the order of their numbers. `commits` is an operator's choice for those in doubt.
-    pub fn endings(&self, image: &Image, state: &State, commits: bool) -> Vec<(Marker, Partitions)> {
+    /// The markers that end every open part, in the order of their numbers. Of those in doubt, an operator has chosen which
+    /// to commit. They need not be of one transaction.
+    pub fn endings(&self, state: &State, commits: &Partitions) -> Vec<(Marker, Partitions)> {
         let (mut producer, mut last) = (state.producer(), state.number());
         for &(_, part) in &self.open {
             match part {
@@ -148,9 +149,11 @@ impl Inquest {
         let new = |number, commits| Marker { producer, number, commits, coordinator_epoch: 0 };
         let mut endings = BTreeMap::new();
         for &(id, part) in &self.open {
-            let marker = match self.verdict(image, state, id, part) {
+            let marker = match self.verdict(state, id, part) {
                 Verdict::Commit(marker) => marker,
-                Verdict::Doubt(_) if commits => new(number_of(state, id, part).unwrap_or(last + 1), true),
+                Verdict::Doubt(_) if commits.contains(&id) => {
+                    new(number_of(state, id, part).unwrap_or(last + 1), true)
+                }
                 Verdict::Doubt(_) | Verdict::Abort => new(last + 2, false),
             };
             endings.entry(marker.number).or_insert((marker, Partitions::new())).1.insert(id);
@@ -158,7 +161,7 @@ impl Inquest {
         endings.into_values().collect()
     }
 
-    fn verdict(&self, image: &Image, state: &State, partition: PartitionId, part: OpenPart) -> Verdict {
+    fn verdict(&self, state: &State, partition: PartitionId, part: OpenPart) -> Verdict {
         let number = number_of(state, partition, part);
         if let Some(number) = number {
             match self.markers.get(&number) {
@@ -170,32 +173,21 @@ impl Inquest {
             }
         } else if let OpenPart::Batches { epoch, last_number } = part {
             let later = || self.markers.range(last_number.unwrap_or(0) + 1..).map(|(_, it)| it);
-            // An epoch that its own end has raised had no other transaction.
+            // An epoch that a commit has raised had no other transaction. One that an abort has raised may have had many.
             let has_ended_epoch = |it: &&FoundMarker| it.marker.producer.epoch.checked_sub(1) == Some(epoch);
             match later().find(has_ended_epoch).filter(|it| it.has_raised_epoch).map(|it| it.marker) {
                 Some(marker) if marker.commits => return Verdict::Commit(marker),
-                Some(_) if later().all(|it| !may_commit(it, epoch)) => return Verdict::Abort,
                 _ if later().any(|it| may_commit(it, epoch)) => {
                     return Verdict::Doubt("its records may be of a committed transaction, or of another");
                 }
                 _ => {}
             }
         }
-        if !self.unheard.is_empty() || self.may_lack_markers {
+        if self.may_lack_markers {
             Verdict::Doubt("no commit was found, but a partition may have deleted or forgotten its marker")
-        } else if state.loss == Some(Loss::AllRecords) || self.may_have_reached_a_group(image, state, number)
-        {
-            Verdict::Doubt("no commit was found, but it may have reached a group, which keeps no markers")
         } else {
-            Verdict::Abort
+            Verdict::Doubt("no commit was found, but one may have reached only a group, or no partition yet")
         }
-    }
-
-    /// A group that still waits for the transaction's marker has not had it.
-    fn may_have_reached_a_group(&self, image: &Image, state: &State, number: Option<u64>) -> bool {
-        let groups = image.topic_named(Topic::OF_GROUPS).map(|topic| topic.id);
-        let waits = |id| number.is_some_and(|number| self.open.contains(&(id, OpenPart::Offsets { number })));
-        state.possible_partitions().any(|&id| Some(id.topic) == groups && !waits(id))
     }
 }
 

@@ -45,7 +45,8 @@ pub enum Question {
     /// An operator's choice for what is [in doubt](Description::doubt).
     Resolve {
         producer: ProducerEpoch,
-        commits: bool,
+        /// It is aborted in all others.
+        commits: BTreeSet<PartitionId>,
     },
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use shoal_base::PartitionId;
 use shoal_base::ProducerEpoch;
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::add_partitions_to_txn_request::AddPartitionsToTxnTopic;
@@ -181,6 +182,17 @@ fn resolve(request: &EndTxnRequest, api: &mut Api, call: Call<'_>) {
         return api.connections.respond(call.to, &response(error.code()));
     }
     let producer = producer(request.producer_id, request.producer_epoch);
-    let question = Question::Resolve { producer, commits: request.committed };
+    let named = serde_json::from_slice::<Vec<(String, u32)>>(&request.unknown_tagged_fields[&IN_DOUBT_TAG]);
+    let find = |(topic, index): (String, u32)| {
+        Some(PartitionId { topic: call.replicas.image().topic_named(&topic)?.id, index })
+    };
+    let commits = match request.committed {
+        true => named.ok().filter(|it| !it.is_empty()).and_then(|it| it.into_iter().map(find).collect()),
+        false => Some(Default::default()),
+    };
+    let Some(commits) = commits else {
+        return api.connections.respond(call.to, &response(ErrorCode::InvalidRequest.code()));
+    };
+    let question = Question::Resolve { producer, commits };
     api.ask_for_producer(call, &request.transactional_id, question, 2, move |code, _| response(code));
 }

@@ -540,7 +540,6 @@ fn a_report_of_unreadable_records_that_was_overtaken_raises_no_alarm() {
 
 /// `journal/bugs/overtaken-report-raises-an-alarm-before-the-raise.md`
 #[test]
-#[should_panic(expected = "an old report is believed")]
 fn an_overtaken_report_of_unreadable_records_raises_no_alarm_before_cluster_version_12() {
     overtake_a_report_of_unreadable_records(world());
 }

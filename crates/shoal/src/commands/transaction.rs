@@ -27,6 +27,10 @@ pub enum Action {
         transactional_id: String,
         /// What becomes of the records and offsets for which no marker was found
         outcome: Outcome,
+        /// Commit it only in these, and abort it in the others; or `all`. Needed if it is open in several, since
+        /// those may hold different transactions
+        #[arg(long = "in", value_name = "TOPIC-PARTITION,...", value_delimiter = ',')]
+        only: Vec<String>,
     },
 }
 
@@ -61,14 +65,50 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
             };
             format.done(format!("The producer of {transactional_id} is fenced, and what it had open is aborted.{until}"))
         }
-        Action::Resolve { transactional_id, outcome } => {
+        Action::Resolve { transactional_id, outcome, only } => {
             let transaction = find(&client, &transactional_id).await?;
             ensure!(transaction.doubt.is_some(), "{transactional_id} is not in doubt: it is {}", transaction.state);
-            client.resolve_transaction(&transaction, outcome == Outcome::Commit).await?;
-            let outcome = if outcome == Outcome::Commit { "committed" } else { "aborted" };
+            ensure!(outcome == Outcome::Commit || only.is_empty(), "--in goes with commit, which aborts the others");
+            let commits = if outcome == Outcome::Commit { chosen(&transaction, &only)? } else { Vec::new() };
+            client.resolve_transaction(&transaction, &commits).await?;
+            let outcome = match commits.as_slice() {
+                [] => "aborted".to_owned(),
+                some => format!("committed only in {}", print::list(some.iter().map(name))),
+            };
             format.done(format!("What was in doubt of {transactional_id} is {outcome}, and its producer is fenced."))
         }
     })
+}
+
+fn name((topic, index): &(String, i32)) -> String {
+    format!("{topic}-{index}")
+}
+
+/// The partitions in which to commit. A producer may begin its next transaction before the last one has its markers, so one
+/// word for several partitions could commit what nobody had.
+fn chosen(transaction: &Transaction, typed: &[String]) -> Result<Vec<(String, i32)>> {
+    let open = transaction
+        .partitions
+        .iter()
+        .flat_map(|(topic, all)| all.iter().map(|&index| (topic.clone(), index)));
+    let open = Vec::from_iter(open);
+    let names = print::list(open.iter().map(name));
+    ensure!(
+        !open.is_empty(),
+        "no partition has said yet that it is open there; see `shoal transaction describe`"
+    );
+    ensure!(
+        open.len() == 1 || !typed.is_empty(),
+        "it is open in {names}, which may hold different transactions; say which to commit with --in, or give --in all"
+    );
+    if typed.is_empty() || typed == ["all"] {
+        return Ok(open);
+    }
+    let find = |typed: &String| open.iter().find(|it| name(it) == typed.trim()).cloned();
+    typed
+        .iter()
+        .map(|it| find(it).with_context(|| format!("it is open in {names}, and not in {it}")))
+        .collect()
 }
 
 async fn find(client: &Client, id: &str) -> Result<Transaction> {

@@ -4,7 +4,7 @@ use shoal_base::{Marker, PartitionId, ProducerEpoch, Query, Traces, Version};
 
 use super::{Shard, World};
 use crate::entry::Entry;
-use crate::state::{Loss, State};
+use crate::state::{Loss, Partitions, State};
 use crate::{Refusal, home_of};
 
 impl Shard {
@@ -59,7 +59,7 @@ impl Shard {
             && inquest.obstacle(world.replicas, state).is_none()
         {
             // It is tried again with the next round of questions.
-            _ = self.end_inquest(world, name, false);
+            _ = self.end_inquest(world, name, &Partitions::new());
         }
     }
 
@@ -69,30 +69,30 @@ impl Shard {
         world: &mut World,
         name: &str,
         producer: ProducerEpoch,
-        commits: bool,
+        commits: &Partitions,
     ) -> Result<(), Refusal> {
         let entry = self.entries.get(name).ok_or(Refusal::UnknownId)?;
         // Below version 12 no partition is heard, so none could be sent a commit. Their leaders abort by themselves.
-        let is_possible = !commits || world.replicas.image().version >= Version::V12;
+        let is_possible = commits.is_empty() || world.replicas.image().version >= Version::V12;
         if entry.inquest.is_none() || entry.state.producer() != producer || !is_possible {
             return Err(Refusal::NotOpen);
         }
         self.end_inquest(world, name, commits)?;
         tracing::warn!(
-            "an operator has {} what was in doubt of {name:?}",
-            if commits { "committed" } else { "aborted" }
+            "an operator has resolved what was in doubt of {name:?}, and committed it in {} partitions",
+            commits.len()
         );
         Ok(())
     }
 
-    fn end_inquest(&mut self, world: &mut World, name: &str, commits: bool) -> Result<(), Refusal> {
+    fn end_inquest(&mut self, world: &mut World, name: &str, commits: &Partitions) -> Result<(), Refusal> {
         // A backup is reading the partitions' ends, and no commit may pass.
         if self.pause.deadline().is_some() {
             return Err(Refusal::Loading);
         }
         let entry = self.entries.get_mut(name).expect("an id with an inquest does not expire");
         let inquest = entry.inquest.take().expect("the caller has seen it");
-        let endings = inquest.endings(world.replicas.image(), &entry.state, commits);
+        let endings = inquest.endings(&entry.state, commits);
         let loss = entry.state.loss.take().expect("only a loss leads to an inquest");
         self.change(world, name, |entry, cx| {
             let adopted = entry.state.adopt(cx, loss, endings);

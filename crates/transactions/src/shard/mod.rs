@@ -175,7 +175,7 @@ impl Shard {
                 return Ok(Output::Answer(ticket, entry.describe(world.replicas).map(Answer::Described)));
             }
             Question::Resolve { producer, commits } => {
-                self.resolve(world, name, producer, commits)?;
+                self.resolve(world, name, producer, &commits)?;
                 return Ok(Output::Answer(ticket, Ok(Answer::Producer(producer))));
             }
         };

@@ -6,6 +6,7 @@ use shoal_replication::Waiter;
 use shoal_status::IN_DOUBT_TAG;
 
 use super::*;
+use crate::cluster::TOPIC;
 
 /// The first partition has these outcomes, of the open transaction and of those after it.
 fn after_losing(outcomes: &[bool]) -> (Cluster, Producer) {
@@ -48,13 +49,14 @@ fn doubt_about(cluster: &mut Cluster, id: &TransactionalId) -> Option<String> {
     found.unknown_tagged_fields.get(&IN_DOUBT_TAG).map(|why| String::from_utf8_lossy(why).into_owned())
 }
 
+/// A commit is for the second partition.
 fn resolve(cluster: &mut Cluster, id: &TransactionalId, producer: ProducerEpoch, commits: bool) -> Outcome {
     let request = EndTxnRequest::default()
         .with_transactional_id(id.clone())
         .with_producer_id(producer.id.into())
         .with_producer_epoch(producer.epoch)
         .with_committed(commits)
-        .with_unknown_tagged_field(IN_DOUBT_TAG, Default::default());
+        .with_unknown_tagged_field(IN_DOUBT_TAG, format!(r#"[["{TOPIC}", 1]]"#).into());
     outcome(cluster.ask(cluster.led_by(cluster.home()), 3, &request).error_code)
 }
 
@@ -126,11 +128,13 @@ fn a_commit_is_found_in_a_partition_that_the_log_has_lost_and_waited_for_while_t
 }
 
 #[test]
-fn all_is_aborted_if_every_partition_answers_and_none_has_a_commit() {
+fn all_waits_for_an_operator_if_no_partition_has_a_marker() {
     in_both_flows(|cluster, mut producer| {
         producer.write(cluster, 0).unwrap();
         producer.commit_offset(cluster, 5).unwrap();
         force_coordinator(cluster);
+        assert_eq!(readable_in_the_end(cluster)[0], (0, true), "it is aborted on a guess");
+        resolve(cluster, &id(), producer.me, false).unwrap();
         assert_eq!(readable_in_the_end(cluster), [(0, false); 2]);
         assert_eq!(cluster.stable_offset(), Ok(-1));
         assert_eq!(producer.end(cluster, true), Err(InvalidProducerIdMapping));
@@ -150,7 +154,7 @@ fn offsets_and_lost_partitions_get_a_commit_that_has_raised_the_epoch() {
     write_unrecorded(&mut cluster, 2, next, 0);
     force_coordinator(&mut cluster);
     (0..5).for_each(|_| cluster.wait(1000));
-    assert!(doubt_about(&mut cluster, &id()).unwrap().contains("may have reached a group"));
+    assert!(doubt_about(&mut cluster, &id()).unwrap().contains("may have reached only a group"));
     resolve(&mut cluster, &id(), producer.me, false).unwrap();
     assert_eq!(readable_in_the_end(&mut cluster), [(1, false); 2]);
     assert_eq!((cluster.readable(2), cluster.stable_offset()), ((0, false), Ok(5)));
@@ -225,9 +229,9 @@ fn below_version_12_an_inquest_waits_for_the_raise_and_takes_no_commit() {
     assert_eq!(readable_in_the_end(&mut cluster), [(1, false); 2]);
 }
 
-/// A limit: `journal/bugs/lost-commit-leaves-no-marker.md`.
+/// `journal/bugs/lost-commit-leaves-no-marker.md`
 #[test]
-fn a_transaction_without_any_marker_is_aborted_whether_or_not_it_had_committed() {
+fn a_transaction_without_any_marker_is_in_doubt_whether_or_not_it_had_committed() {
     for has_committed in [false, true] {
         let mut cluster = cluster();
         let mut producer = Producer::new(&mut cluster, Explicit);
@@ -245,8 +249,24 @@ fn a_transaction_without_any_marker_is_aborted_whether_or_not_it_had_committed()
             force_coordinator(&mut cluster);
         }
         cluster.hand_over(partition(0), Some(0));
-        assert_eq!(readable_in_the_end(&mut cluster), [(0, false); 2]);
+        assert_eq!(readable_in_the_end(&mut cluster)[0], (0, true), "it is aborted on a guess");
     }
+}
+
+/// `journal/bugs/inquest-decides-on-a-guess.md`
+#[test]
+fn an_abort_that_has_raised_the_epoch_says_nothing_of_an_earlier_transaction_and_each_part_has_its_own_choice()
+ {
+    let mut cluster = cluster();
+    let mut recorded = Producer::new(&mut cluster, Explicit);
+    let me = recorded.me;
+    recorded.write(&mut cluster, 2).unwrap();
+    [0, 1].into_iter().for_each(|index| write_unrecorded(&mut cluster, index, me, 0));
+    mark(&mut cluster, 0, ProducerEpoch { epoch: me.epoch + 1, ..me }, 2, false);
+    force_coordinator(&mut cluster);
+    assert_eq!(readable_in_the_end(&mut cluster)[1], (0, true), "it is aborted on a guess");
+    resolve(&mut cluster, &id(), me, true).unwrap();
+    assert_eq!((readable_in_the_end(&mut cluster)[1], cluster.readable(2)), ((1, false), (0, false)));
 }
 
 /// Seed 1581 of f258c2e1, in which the id of each inquest expired before the leader asked again.
