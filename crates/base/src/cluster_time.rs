@@ -116,8 +116,9 @@ impl Timekeeper {
         self.uptime_ms.cast_unsigned()
     }
 
+    /// True until the other brokers have had a moment to tell their clocks.
     pub fn is_pending(&self) -> bool {
-        self.date.as_ref().is_some_and(|date| date.pending)
+        self.date.as_ref().is_none_or(|date| date.pending)
     }
 
     pub fn time(&self, now: Now) -> ClusterTime {

@@ -62,3 +62,17 @@ fn objection(
         None
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `journal/bugs/first-write-is-judged-by-an-unchecked-clock.md`
+    #[test]
+    fn a_broker_that_has_no_date_yet_refuses_no_timestamp_for_good() {
+        let (config, five_days_ms) = (TopicConfig::default(), 5 * 86_400_000);
+        let ahead = five_days_ms..=five_days_ms;
+        let settled = settle(&mut NewBatch::empty(), ahead, &config, &Timekeeper::default(), Now::default());
+        assert_eq!(settled.unwrap_err().code, ErrorCode::NotEnoughReplicas);
+    }
+}
