@@ -101,8 +101,13 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [founding](founding.md): why founding a cluster is a command.
 - [mirror](mirror.md): a client that keeps no state copies batches to their offsets, under leader epochs above the source's.
 - [backup](backup.md): a backup is a mirror into a store, and a restore is one out of it.
-- [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and a mirror holds markers back.
-- [two-commits](two-commits.md): a standby keeps each group's newest commit and its last safe one, and a consumer that moves waits for the mirror.
+- [whole-transactions](whole-transactions.md): a backup pauses commits to hold each transaction whole, and until 0.4.0 a mirror held markers back in memory.
+- [mirror-cuts](mirror-cuts.md): records only go forward, and only a cut makes a commit marker, a commit or a deletion final.
+- [mirror-terms](mirror-terms.md): a copy has one writer with a term, and a group one commit, for which it waits.
+- [two-commits](two-commits.md): until 0.4.0 a standby kept each group's newest commit and its last safe one.
+- [holes-and-gaps](holes-and-gaps.md): one marker that aborts all where records were deleted, and made-up tombstones where they were compacted.
+- [backups-of-standbys](backups-of-standbys.md): a backup takes its standby's cut over, and inherits nothing from a stage.
+- [closing-kafka](closing-kafka.md): two configs make Kafka refuse every record and still take markers; the obvious one hangs transactions.
 - [overtaken-copies](overtaken-copies.md): what a mirror and a backup do where compaction has purged a marker or a tombstone.
 - [copies-and-deletions](copies-and-deletions.md): a copy repeats a deletion only once it has all that its source held by then.
 - [copy-storm](copy-storm.md): the real mirror, backup and restore are killed and paused at requests that a seed chooses.
@@ -174,6 +179,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [a-new-user](a-new-user.md): the map and the manual, followed by a newcomer, and the new features used by hand.
 - [older-figures](older-figures.md): neighbours, overload, stock clients and missed goals, as older builds measured them.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
+- [replaced-tests-0.5.0](replaced-tests-0.5.0/README.md): an independent verdict on each test that has changed since 0.4.0, and the demands that it put back.
 - [fault-tests](fault-tests.md): real processes, sockets and disks, harmed under load.
 - [endurance](endurance.md): hours on real processes, months in the simulator, and counters that start near their limits.
 - [fuzzing](fuzzing.md): getting bad bytes past the checksums.

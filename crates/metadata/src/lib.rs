@@ -59,7 +59,11 @@ pub use health::{BrokerHealth, BrokerState, Budget, Fitness, Task};
 pub use image::Image;
 pub use log_disk::{Copied, DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
-pub use mirror::{CommitCopy, CopyNote, MIRROR_TAG, Mirror, MirrorChange, Promotions};
+pub use mirror::{
+    Allowance, Bound, ClosedLimit, Closure, CommitCopy, Copies, CopiesView, CopyNote, CopyRecord, CopyState,
+    CopyView, Copying, Cut, CutHead, CutId, CutPart, CutScope, Fact, MIRROR_TAG, Mirror, MirrorChange,
+    Promotion, Promotions, Purpose, RightState, Stamp, Step, Tenure, Term, Warrant,
+};
 pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};
 pub use partitions::Partitions;
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
@@ -73,7 +77,7 @@ pub use shoal_base::Skip;
 pub use subjects::{Subjects, subject_of_config};
 pub use tiers::{
     Announced, BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierEpochs, TierProposal,
-    TierRequest, Tiers,
+    TierRequest, Tiers, Unmarked,
 };
 pub use timelines::{Ownership, Relation, StoreClaim, Timeline, TimelineId, TimelineReport};
 pub use topic::{Floor, Topic};

@@ -118,6 +118,7 @@ pub enum Record {
     CommitsCountFrom(PartitionId, LeaderEpoch),
     /// The broker's present run made its last report of unreadable records at this time of its own.
     UnreadableDated(BrokerId, Duration),
+    Copying(Box<crate::CopyRecord>),
 }
 
 impl Record {
@@ -132,6 +133,7 @@ impl Record {
             Self::Tiering(change) => change.since(),
             Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::V10,
             Self::CopyNoted(_) => crate::CopyNote::SINCE,
+            Self::Copying(_) => crate::Copies::SINCE,
             _ => Version::V9,
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::{Credential, Hash};
-use shoal_base::Moment;
+use shoal_metadata::{CutId, Stamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "ask", rename_all = "snake_case")]
@@ -66,10 +66,13 @@ pub enum Question {
     Coordinators,
     /// Gives whether this broker's metadata now has every decision from before the question. It needs no right either.
     IsCurrent,
-    /// Gives a [`MirroredTopic`](crate::MirroredTopic) for each such topic. It is refused before cluster version 10.
+    /// Gives a [`MirroredTopic`](crate::MirroredTopic) for each such topic.
     Mirrors,
     Mirror {
         change: shoal_metadata::MirrorChange,
+        /// Only a command from before cluster version 12 has none.
+        #[serde(default)]
+        stamp: Option<Stamp>,
     },
     /// Gives each user's [`Credential`]s, by name. Only a super user may ask.
     Credentials,
@@ -78,21 +81,30 @@ pub enum Question {
         user: String,
         hash: Hash,
         credential: Option<Credential>,
-        /// The [`Promotions`](shoal_metadata::Promotions) under which it was planned.
+        /// The [`Promotions`](shoal_metadata::Promotions) under which a command from before cluster version 12 has planned it.
         #[serde(default)]
         promotions: Option<uuid::Uuid>,
+        #[serde(default)]
+        stamp: Option<Stamp>,
     },
-    /// Gives every [`CopyNote`](shoal_metadata::CopyNote). It is refused before cluster version 11.
+    /// Gives every [`CopyNote`](shoal_metadata::CopyNote). Only cluster version 11 has those.
     CopyNotes,
     /// Gives the [`DeletedTopics`](crate::DeletedTopics).
     DeletedTopics,
-    /// A mirror has copied all commits that these topics' source had at an earlier answer of this broker, and will say so
-    /// again. Gives the broker's present [`Moment`].
-    CommitsCopied {
-        topics: Vec<uuid::Uuid>,
-        as_of: Moment,
-        again_within_ms: u32,
+    /// Gives the [`CopiesView`](shoal_metadata::CopiesView). It is refused before cluster version 12.
+    Copies,
+    Copying {
+        change: shoal_metadata::Copying,
     },
+    /// A mirror is about to begin a cut. Gives this broker's [`Arrivals`](crate::Arrivals).
+    BeginCut,
+    /// This cut is done, and began after this broker had given that reading.
+    CutDone {
+        cut: CutId,
+        before: crate::Turnstile,
+    },
+    /// Gives the names of some groups that have lately waited in vain for a cut at this broker.
+    WaitingGroups,
 }
 
 /// A tagged field of ListGroups, by which Shoal's own tools learn whether the brokers' lists add up to the whole. In the
@@ -101,7 +113,8 @@ pub enum Question {
 pub const UNLISTED_TAG: i32 = 0x5368;
 
 /// A tagged field for a transaction whose decision its coordinator has lost. In an answer to DescribeTransactions it says
-/// in words why the outcome is not known. In EndTxn it is empty, and makes the request an operator's choice of that outcome.
+/// in words why the outcome is not known. In EndTxn it makes the request an operator's choice of that outcome.
+/// A commit lists its partitions there, as `[["topic", 0]]`, and the others are aborted.
 pub const IN_DOUBT_TAG: i32 = 0x5364;
 
 /// See [`shoal_metadata::Refusal::DID_NOTHING`].

@@ -6,6 +6,7 @@ from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 from shoal_rig.codec import batch
 from shoal_rig.shell import until
+from support.standbys import take_over
 from support.commands import addresses, do, headline, said
 from support.kafka import KAFKA, start_kafka
 from support.logins import as_user, lock
@@ -93,7 +94,7 @@ def standby_keeps_a_deleted_key(cluster):
     if (done := second.cli(copy)).returncode:
         assert "delete the copy" in done.stderr and second.cli("mirror status").returncode == 1, done.stderr
         do(second, "topic delete t --yes"), do(second, copy)
-    cluster.end(1, 2, 3), do(second, "mirror promote --force --yes")
+    cluster.end(1, 2, 3), take_over(second)
     return values_of_a(second)[-1:] == [b"erased"] and "the mirror ended with 0, and the deleted key has its value"
 
 
@@ -145,7 +146,7 @@ def deleted_key_stays_in_a_huge_mirrored_batch(cluster):
     assert writer.flush(60) == 0
     if cluster.cli(f"mirror --once --from {KAFKA['bootstrap.servers']}").returncode:
         return not FAULT and "the mirror failed"
-    do(cluster, "mirror promote --force --yes"), do(cluster, f"topic set t {EAGER_CONFIGS}")
+    take_over(cluster), do(cluster, f"topic set t {EAGER_CONFIGS}")
     assert put(cluster, "t", batch(b"a", None))
     until(
         60,

@@ -18,12 +18,12 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from confluent_kafka import Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 from shoal_rig.shell import sh, until
-from support.commands import do
+from support.commands import do, put_lines
 from support.copy_load import KEYED, PARTITIONS, TIERED, TOPICS, Load, bounds, commits, insist, read
 from support.logins import as_user, lock
 from support.machines import found_anew
 from support.rig import FAULT, HERE, case, host
-from support.standbys import second_cluster
+from support.standbys import second_cluster, take_over, time_of_cut
 
 ANY = -1
 SOURCE, STANDBY = (",".join(f"{host(it)}:9092" for it in brokers) for brokers in ((1, 2, 3), (7, 8, 9)))
@@ -131,6 +131,7 @@ class Storm:
 
     def trim(self):
         found = bounds(client(SOURCE))
+        self.load.deletions.append((time.monotonic(), dict(self.load.floors)))
         for place in (("trimmed", index) for index in PARTITIONS):
             self.load.floors[place] = max(self.load.floors[place], found[place][1] - self.dice.choice([0, 10, 20]))
         asked = [TopicPartition("trimmed", index, self.load.floors["trimmed", index]) for index in PARTITIONS]
@@ -231,6 +232,7 @@ class Storm:
 
     def catch_up(self):
         """Copies once, and does as the command advises until it succeeds."""
+        self.caught_up = time.monotonic()
         for _ in range(6):
             is_whole = (tool := Tool(self.source, f"{MIRROR} --once")).finish()
             self.tell(f"{tool.log.name}: {tool.last_words()}")
@@ -259,7 +261,7 @@ class Storm:
             has_succeeded = (tool := Tool(self.source, words, **trap)).finish(while_paused)
             self.tell(f"{tool.log.name} ends with {tool.process.returncode}: {tool.last_words()[:150]}")
             if has_succeeded:
-                return
+                return tool
         raise Broken(f"`{words}` fails again and again: {tool.last_words()}")
 
     def wake(self, trapped):
@@ -284,9 +286,17 @@ class Storm:
         self.give_a_store(self.source.environment, "new-store"), found_anew(self.source)
         assert self.backups, "no backup has succeeded"
         for store, claim, began in self.backups:
-            self.see_through(f"restore --from {store} --bootstrap {SOURCE}", 100, lambda: self.crash(self.source))
+            self.see_through(
+                f"restore --from {store} --consumers-restarted --bootstrap {SOURCE}",
+                100,
+                lambda: self.crash(self.source),
+            )
             self.source.healthy()
-            refuse(when := f"in backup {claim['name']}", self.load.check_promoted(client(SOURCE), began, bool(began)))
+            when = f"in backup {claim['name']}"
+            if began:
+                refuse(when, self.load.check_promoted(client(SOURCE), began))
+            else:
+                refuse(when, self.check_cut(SOURCE, claim["cut_unix_ms"] / 1000))
             found = bounds(client(SOURCE))
             for it in claim["partitions"]:
                 start, end = found[it["topic"], it["partition"]]
@@ -295,11 +305,18 @@ class Storm:
             [do(self.source, f"topic delete {it} --yes") for it in TOPICS]
 
     def lose_the_site(self):
-        """The last mirror still copies commits, but no records."""
+        """The last mirror still reads commits, but copies no records."""
         lagging = Tool(self.source, MIRROR, failing=DELETE_RECORDS)
         time.sleep(3), lagging.set_trap(failing=DELETE_RECORDS | PRODUCE), time.sleep(4), lagging.kill()
-        self.back_up(STANDBY), self.see_through(f"{MIRROR} promote --force --yes", 80), self.load.stop()
-        refuse("after the forced promotion", self.load.check_promoted(client(STANDBY)))
+        self.back_up(STANDBY)
+        tool = self.see_through(f"{MIRROR} promote --force --yes --consumers-restarted", 80)
+        self.load.stop()
+        refuse("after the forced promotion", self.check_cut(STANDBY, time_of_cut(tool.log.read_text())))
+
+    def check_cut(self, addresses, unix_time):
+        if (cut_time := unix_time - time.time() + time.monotonic()) < self.caught_up:
+            return ["its cut is older than the last whole copy"]
+        return self.load.check_cut(client(addresses), cut_time, self.caught_up)
 
     def move(self):
         self.load.stop(), self.see_through(f"{MIRROR} promote", 400)
@@ -328,3 +345,19 @@ def copy_storm_with_a_lost_site(cluster):
 def copy_storm_with_a_move(cluster):
     """M1 to M5, M7, M8. It ends with a planned promotion."""
     return storm(cluster, 2, Storm.move)
+
+
+@case(ci=True)
+def late_deletion_of_a_mirror_reaches_a_promoted_copy(cluster):
+    """M7. A mirror is paused just before it repeats a deletion in a copy, and goes on after a forced promotion. The storm's trap
+    springs at a stage instead, and t has none. In the control the mirror is not paused, and the source deletes nothing."""
+    sh(f"cc -O2 -shared -fPIC -o {cluster.folder}/trapped.so {HERE}/programs/preload/trapped.c")
+    cluster.grow(3), cluster.create("t"), put_lines(cluster, "t", range(100))
+    do(second := second_cluster(cluster), f"mirror --once --from {SOURCE}")
+    late = Tool(cluster, MIRROR, at=DELETE_RECORDS)
+    if FAULT:
+        cluster.delete_records("t", 60)
+        assert late.await_trap(30) and not late.has_ended(), "the mirror repeats no deletion"
+    take_over(second), put_lines(second, "t", range(100, 110)), late.process.send_signal(SIGCONT)
+    until(10, late.has_ended), late.kill(), time.sleep(1)
+    return (left := len(second.read("t"))) != 110 and f"the promoted topic has {left} of its 110 records"

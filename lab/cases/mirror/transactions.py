@@ -1,23 +1,29 @@
 """Transactions are whole at a standby."""
 
+import json
 import os
 import random
 import re
+import socket
 import subprocess
 import threading
 import time
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from shoal_rig.codec import CONTROL, about, pack
-from shoal_rig.shell import until
+from shoal_rig.shell import sh, until
+from support.standbys import force
+from support.standbys import take_over
+from support.stories import await_a_cut
+from support.groups import committed
 from support.commands import addresses, do, put_lines, said, status
 from support.disks import push_out_of_memory
-from support.kafka import KAFKA, add_kafka_broker, start_kafka
+from support.kafka import KAFKA, PROPERTIES, add_kafka_broker, start_kafka
 from support.network import drop_large
-from support.paths import LAST_RELEASE
 from support.placement import move
 from support.requests import read_until
 from support.rig import FAULT, ask, case, host
@@ -25,8 +31,6 @@ from support.standbys import lags, mirror, second_cluster
 from support.stock_clients import EAGER, everything, last_values, servers
 from support.tiering import lose_a_marker
 from support.transactions import begin, committed_values, producer, transact
-
-GUESSED = "had found that only Kafka's clocks told a producer's last transactions apart, so one may be here in part"
 
 
 @case
@@ -96,12 +100,9 @@ def mirror_stops_at_replaced_transactions(cluster):
 
 @case(ci=True)
 def standby_aborts_a_committed_tombstone(cluster):
-    """M1. The standby, at cluster version 10, has a tombstone, and the mirror is away until its commit marker is purged. The control copies that."""
+    """M1. The standby has a tombstone, and the mirror is away until its commit marker is purged. The control copies that."""
     cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}"), put_lines(cluster, "t", ["erased"])
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
     second = second_cluster(cluster)
-    cluster.shoal = second.shoal = new
-    assert all((second.stop(it), second.start(it), second.healthy())[2] for it in (7, 8, 9))
     (writer := producer(cluster, "a")).begin_transaction(), writer.produce("t", None, "erased"), writer.flush(20)
     do(second, copy := f"mirror --once --from {addresses(cluster)}"), writer.commit_transaction(20), time.sleep(1)
     FAULT or do(second, copy)
@@ -111,13 +112,13 @@ def standby_aborts_a_committed_tombstone(cluster):
     time.sleep(8)
     status = second.cli(f"mirror status --from {addresses(cluster)}")
     running.kill(), cluster.end(1, 2, 3)
-    promoted = second.cli("mirror promote --force --yes")
+    promoted = force(second)
     if b"erased" in last_values(second, "t"):
         return f"the deleted key has its value; status ended with {status.returncode}, and the promotion with {promoted.returncode}"
 
 
-def first_marker(cluster):
-    request = pack("iiiib", -1, 500, 1, 1 << 20, 0) + about("t", pack("qi", 0, 1 << 20))
+def first_marker(cluster, start=0):
+    request = pack("iiiib", -1, 500, 1, 1 << 20, 0) + about("t", pack("qi", start, 1 << 20))
     reply = ask(cluster.leader("t"), 1, 4, request)
     reply.take("i"), reply.partition("hqqii")
     return next((it.last_offset for it in reply.batches() if it.attributes & CONTROL and it.records), None)
@@ -150,7 +151,35 @@ def standby_commits_an_aborted_record(cluster):
     return "aborted" in values and "a committed reader of the standby gets the aborted record"
 
 
-@case(fails="a transaction is torn: .* ends with 1")
+@case(ci=True)
+def standby_commits_an_aborted_record_of_its_stage(cluster):
+    """Likewise, but the record lies in the stage, since a topic that cannot be copied keeps every cut from coming."""
+    cluster.grow(1), cluster.create("t")
+    do(cluster, "topic set t cleanup.policy=compact segment.ms=1000 max.compaction.lag.ms=1000 delete.retention.ms=5s")
+    running = mirror(addresses(cluster), second := second_cluster(cluster))
+    assert until(30, lambda: last_cut(second))
+    second.create("x"), cluster.create("x"), time.sleep(3)
+    first, writer = producer(cluster, "first"), producer(cluster, "a")
+    begin(first, "first", "t"), first.commit_transaction(20), time.sleep(1), begin(writer, "aborted", "t")
+    assert until(20, lambda: "aborted" in second.cli("consume t~stage --uncommitted").stdout), "it is not staged"
+    assert "aborted" not in second.cli("consume t --uncommitted").stdout, "it is in the copy"
+    running.kill(), writer.abort_transaction(20)
+    assert until(10, lambda: first_marker(cluster, 3) == 3), "no marker came"
+
+    def is_purged():
+        begin(writer, "kept", "t"), writer.commit_transaction(20), time.sleep(1)
+        return first_marker(cluster, 3) != 3
+
+    assert until(120, is_purged), "the marker stays"
+    do(cluster, "topic set t delete.retention.ms=1d")
+    begin(writer, "kept", "t"), writer.commit_transaction(20), time.sleep(1)
+    do(second, "topic delete x --yes"), do(second, f"mirror --once --from {addresses(cluster)}")
+    values = [it[2] for it in everything(servers(second), "t").values()]
+    assert b"kept" in values, "the standby's readers are held up"
+    return b"aborted" in values and "a committed reader of the standby gets the aborted record"
+
+
+@case
 def kafkas_older_markers_are_tied_by_clocks(cluster):
     """X1, M6. The clocks of Kafka's leaders of t and u are 5 s apart. While the mirror restarts, two transactions write to
     both, a second apart. Its last write to u is slow, and the site is lost. In the control the clocks agree."""
@@ -161,19 +190,19 @@ def kafkas_older_markers_are_tied_by_clocks(cluster):
     begin(writer, "first", "t", "u"), writer.commit_transaction(20)
     running = mirror(source := KAFKA["bootstrap.servers"], cluster)
     assert until(60, lambda: all(cluster.read(it) and committed_values(cluster, it) for it in "tu"))
-    running.kill(), move(cluster, "t", [1, 2, 3]), move(cluster, "u", [2, 3, 1])
+    await_a_cut(cluster), running.kill(), move(cluster, "t", [1, 2, 3]), move(cluster, "u", [2, 3, 1])
     for size in 1, 30_000:
         begin(writer, "small", "t"), writer.produce("u", "x" * size), writer.commit_transaction(20), time.sleep(1)
     drop_large(f"ip daddr {host(2)} tcp dport 9092")
     running = mirror(source, cluster)
-    time.sleep(8), running.kill()
-    done = cluster.cli("mirror promote --force --yes")
+    time.sleep(8), running.kill(), sh("nft flush ruleset")
+    done = force(cluster)
     time.sleep(6)
     t, u = (len(committed_values(cluster, it)) for it in "tu")
-    return t != u and f"a transaction is torn: t has {t} and u has {u}, and the promotion ends with {done.returncode}"
+    return (t != u or done.returncode) and f"t has {t} and u has {u}, and the promotion says: {said(done)}"
 
 
-def unless_promoted_whole(source, second, turn, may_doubt=True):
+def unless_promoted_whole(source, second, turn):
     """In every other turn, one broker of the standby stands still while the mirror's last writes come."""
     admin, topic, stop = AdminClient(source), f"t{turn}", threading.Event()
     admin.create_topics([NewTopic(topic, 6)])[topic].result(), time.sleep(1)
@@ -182,6 +211,7 @@ def unless_promoted_whole(source, second, turn, may_doubt=True):
     [it.start() for it in writers]
     try:
         assert until(90, lambda: len(second.cli(f"consume {topic}").stdout.splitlines()) > 100), "nothing is copied"
+        committed(servers(second), topic)  # It waits for a cut.
         time.sleep(random.random())
         if turn % 2:
             second.end(victim := min(second.running)), time.sleep(0.15)
@@ -192,10 +222,7 @@ def unless_promoted_whole(source, second, turn, may_doubt=True):
     if turn % 2:
         second.start(victim), second.healthy()
     FAULT or time.sleep(5)
-    done = second.cli(f"mirror promote --force --yes --topics {topic}")
-    assert done.returncode == 0 or (FAULT and source is KAFKA and done.stderr.strip().endswith(GUESSED)), said(done)
-    if done.returncode and not may_doubt:
-        return "the promotion doubts Kafka's clocks"
+    take_over(second, f"--topics {topic}")
     running.kill(), time.sleep(6)
     read = Counter(it[2].decode() for it in everything(servers(second), topic).values())
     if torn := {name: count for name, count in read.items() if count != int(name.split()[2])}:
@@ -217,16 +244,73 @@ def busy_standby_of_kafka_has_whole_transactions(cluster):
     return next(filter(None, (unless_promoted_whole(KAFKA, cluster, turn) for turn in range(4))), None)
 
 
-@case(fails="the promotion doubts Kafka's clocks", flaky=True)
-def busy_standby_of_kafka_is_promoted_without_doubt(cluster):
-    """M6. Likewise, and each promotion must end with 0."""
-    start_kafka(cluster), cluster.grow(3)
-    return next(filter(None, (unless_promoted_whole(KAFKA, cluster, turn, False) for turn in range(4))), None)
+def serve_from_afar(port, to, delay):
+    """A proxy on Kafka's host, which holds everything back for so many seconds each way."""
+
+    def pump(ours, theirs):
+        with suppress(OSError), theirs:
+            while data := ours.recv(1 << 22):
+                time.sleep(delay), theirs.sendall(data)
+
+    def accept(listener):
+        while client := listener.accept()[0]:
+            server = socket.create_connection((host(9), to))
+            for ends in (client, server), (server, client):
+                threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    threading.Thread(target=accept, args=[socket.create_server((host(9), port))], daemon=True).start()
+
+
+def start_a_far_kafka(cluster):
+    """It has the topic t. Gives the address at which it is half a second away."""
+    near, far = f"PLAINTEXT://{host(9)}:9092", f"FAR://{host(9)}"
+    listeners = (
+        f"listeners={near},{far}:9094,CONTROLLER://{host(9)}:9093\nadvertised.listeners={near},{far}:9194\n"
+        "listener.security.protocol.map=PLAINTEXT:PLAINTEXT,FAR:PLAINTEXT,CONTROLLER:PLAINTEXT\n"
+    )
+    admin = start_kafka(cluster, PROPERTIES + listeners)
+    admin.create_topics([NewTopic("t", 6)])["t"].result(), cluster.grow(3), serve_from_afar(9194, 9094, 0.25)
+    return f"{host(9)}:9194"
+
+
+def last_cut(site):
+    return next((it["cut_unix_ms"] for it in json.loads(do(site, "mirror status --json"))), None)
+
+
+@case
+def restless_java_gets_cuts_from_afar(cluster):
+    """M6. Java commits every 50 ms at Kafka 4, with an epoch for each transaction, and the mirror is half a second away."""
+    source = start_a_far_kafka(cluster)
+    java = ["java", "-XX:-UsePerfData", "-cp", "target/java-tools/*", "org.apache.kafka.tools.ProducerPerformance"]
+    load = "--topic t --num-records 1000000 --record-size 10 --throughput 500 --transaction-duration-ms 50"
+    settings = f"--bootstrap-server {KAFKA['bootstrap.servers']} --command-property batch.size=100"
+    writer = subprocess.Popen([*java, *load.split(), *settings.split()], stdout=subprocess.DEVNULL)
+    assert until(60, lambda: len(everything(KAFKA, "t")) > 0), "nothing is written"
+    mirror(source, cluster)
+    has_cuts = (first := until(90, lambda: last_cut(cluster))) and until(90, lambda: last_cut(cluster) > first)
+    assert writer.poll() is None, "the producer has ended"
+    return not has_cuts and f"no cuts come: {(cluster.folder / 'mirror.log').read_text()[-300:]}"
+
+
+@case
+def restless_producer_of_kafka_stops_cuts(cluster):
+    """A limit. librdkafka commits without a pause, and the mirror is half a second away. A cut comes once the producer rests."""
+    source, stop = start_a_far_kafka(cluster), threading.Event()
+    (writer := threading.Thread(target=transact, args=(KAFKA, "a", "t", stop))).start()
+    is_named = lambda: "has been committing in every round" in (cluster.folder / "mirror.log").read_text()  # noqa: E731
+    try:
+        assert until(60, lambda: len(everything(KAFKA, "t")) > 0), "nothing is written"
+        mirror(source, cluster)
+        if not until(90, is_named) or last_cut(cluster):
+            return f"the last cut is {last_cut(cluster)}, and the mirror says: {(cluster.folder / 'mirror.log').read_text()[-300:]}"
+    finally:
+        stop.set(), writer.join()
+    return not until(60, lambda: last_cut(cluster)) and "no cut comes, though the producer rests"
 
 
 @case
 def move_from_a_busy_kafka_has_whole_transactions(cluster):
-    """M1. Doubts about Kafka's clocks fail neither a single copy nor an ordinary promotion. The control makes no single copy."""
+    """M1. A single copy and an ordinary promotion of a Kafka whose producers never rest. The control makes no single copy."""
     admin, source, stop = start_kafka(cluster), KAFKA["bootstrap.servers"], threading.Event()
     admin.create_topics([NewTopic("t", 6)])["t"].result(), cluster.grow(3)
     writers = [threading.Thread(target=transact, args=(KAFKA, it, "t", stop)) for it in "abcd"]
@@ -249,7 +333,7 @@ def mirrored_producer_ids_collide(cluster):
     return {it >> 32 for it in ids[0]} & {it >> 32 for it in ids[1]} and f"both clusters draw from the same ids: {ids}"
 
 
-@case(fails=r"the promoted topic has only \['later'\]")
+@case(ci=True)
 def copy_of_a_forced_tier_guesses_outcomes(cluster):
     """M1. A partition that has lost a marker is mirrored, and promoted."""
     lose_a_marker(cluster)

@@ -26,5 +26,6 @@ mod retries;
 mod rights;
 mod samples;
 mod split_sends;
+mod standby;
 mod transaction_coordinator;
 mod versions;
