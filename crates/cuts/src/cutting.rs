@@ -190,6 +190,12 @@ impl Attempt {
         places(&self.outline).filter(|place| !self.ends.contains_key(place)).collect()
     }
 
+    /// Without those that are mirrored into it, whose open transactions no coordinator there knows of.
+    fn of_the_source(&self, mut places: Vec<Place>) -> Vec<Place> {
+        places.retain(|place| !self.survey.upstream.parts.contains_key(&place.topic));
+        places
+    }
+
     /// At step 1.
     fn had_copy(&self, place: Place) -> bool {
         self.allowance.get(&place.topic).is_some_and(|ends| (place.index as usize) < ends.len())
@@ -282,9 +288,9 @@ impl Writer {
             Phase::Starts => Step::ReadStarts(all()),
             Phase::FirstEnds => Step::ReadEnds(all()),
             Phase::SecondEnds => Step::ReadLogEnds(all()),
-            Phase::Markers | Phase::Coordinators => Step::AskCoordinators(all()),
+            Phase::Markers | Phase::Coordinators => Step::AskCoordinators(attempt.of_the_source(all())),
             Phase::Listing => Step::ListPartitions,
-            Phase::NewProducers => Step::AskCoordinators(attempt.unread()),
+            Phase::NewProducers => Step::AskCoordinators(attempt.of_the_source(attempt.unread())),
             Phase::NewEnds => Step::ReadLogEnds(attempt.unread()),
             Phase::Waiting => Step::LookAtCopies,
             Phase::Recording => {

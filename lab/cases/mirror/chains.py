@@ -8,14 +8,14 @@ from confluent_kafka.admin import NewTopic
 from shoal_rig.broker import join_list
 from shoal_rig.shell import sh, until
 from support.standbys import force
-from support.commands import addresses, do, said
+from support.commands import addresses, do, put_lines, said
 from support.groups import committed
 from support.kafka import KAFKA, start_kafka
 from support.rig import FAULT, Cluster, case, host
-from support.standbys import mirror, second_cluster
+from support.standbys import mirror, second_cluster, site
 from support.stock_clients import EAGER, last_values, servers
 from support.stories import await_a_cut, output_lags
-from support.transactions import transact
+from support.transactions import begin, producer, transact
 
 
 @case
@@ -77,3 +77,15 @@ def standby_of_a_standby_hides_its_flaw(cluster):
         done = third.cli(command)
         if bool(done.returncode) != (is_back := b"gone" in last_values(third, "t")):
             return f"the deleted key is {'back' if is_back else 'gone'}: {said(done)}"
+
+
+@case(ci=True)
+def open_transaction_stops_a_second_standby(cluster):
+    """M6. One transaction stays open in u at the source. In the control it has ended."""
+    cluster.grow(1), cluster.create("t"), cluster.create("u"), put_lines(cluster, "t", range(100))
+    second, third = site(cluster, 7), site(cluster, 10)
+    begin(writer := producer(cluster, "a", **{"transaction.timeout.ms": 300_000}), "v", "u")
+    FAULT or writer.commit_transaction(20)
+    do(second, f"mirror --once --from {addresses(cluster)}"), mirror(addresses(cluster), second)
+    mirror(addresses(second), third), time.sleep(20)
+    return (done := force(third)).returncode and said(done)

@@ -117,3 +117,21 @@ def copy_of_a_tier_that_the_last_release_forced_guesses_outcomes(cluster):
     until(20, lambda: committed_values(second, "t"))
     if (read := committed_values(second, "t")) != ["kept", "later"] and not any(it.returncode for it in done):
         return f"the promoted topic has only {read}, and both commands end with 0"
+
+
+@case(ci=True)
+def first_cut_comes_before_an_old_copy_is_compared(cluster):
+    """A standby of 0.3.0 has missed a tombstone. It is upgraded, and the site is lost just after its first cut."""
+    cluster.grow(1), cluster.create("t", f"--partitions 1 {EAGER}")
+    (writer := Producer(servers(cluster))).produce("t", "v", "gone"), writer.flush(20)
+    do(second := site(cluster, 7, OF_VERSION_10), copy := f"mirror --once --from {addresses(cluster)}")
+    writer.produce("t", None, "gone"), writer.flush(20)
+    for _ in range(100):
+        writer.produce("t", "v", "other"), writer.flush(20), time.sleep(0.2)
+    second.cli(copy), upgrade(second, cluster.shoal), do(second, "raise-version 12")
+    running = mirror(addresses(cluster), second)
+    assert until(30, lambda: '"cut_unix_ms":1' in second.cli("mirror status --json").stdout.replace(" ", "")), "no cut"
+    running.kill(), cluster.end(1)
+    done = force(second)
+    assert b"gone" in last_values(second, "t"), "the old mirror has not missed the tombstone"
+    return not done.returncode and f"the deleted key is back: {said(done)}"

@@ -65,9 +65,9 @@ impl Session {
             let (mut warnings, mut pace) = (Warnings::default(), Pace::new(BETWEEN_PLANS));
             loop {
                 has_cut.notified().await;
-                pace.rest().await;
                 warnings
                     .replace(self.audit().await.unwrap_or_else(|error| vec![format!("{error:#}")]), report);
+                pace.rest().await;
             }
         };
         let reporting = async {

@@ -81,7 +81,11 @@ impl Session {
             .await?;
         let (source, selection) = (mirror.source.clone(), mirror.planner.options.selection.clone());
         let mut planning = mirror.writing_to(target.clone());
-        let plan = match planning.follow_configs().await {
+        let planned = async {
+            target.note_facts(flaws_of_earlier_releases(plan)).await?;
+            planning.follow_configs().await
+        };
+        let plan = match planned.await {
             Ok(plan) => plan,
             Err(error) => {
                 target.end_term().await;
@@ -99,8 +103,8 @@ impl Session {
         let (outline, keys, failed_drains, failed_cut) = Default::default();
         let session = Self {
             flow: Flow::start(source.clone(), intake.clone()),
-            // An earlier mirror may have ended before it had compared them.
             lost_markers: Mutex::default(),
+            // An earlier mirror may have ended before it had compared them.
             unaudited: BTreeSet::from_iter(plan.compacted()).into(),
             plan: (Rc::default(), Instant::now()).into(),
             planning: planning.into(),
@@ -248,6 +252,23 @@ impl Session {
         }
         progress
     }
+}
+
+/// They made up no tombstones, so no cut vouches for their compacted copies until an [audit](Session::audit) has removed these.
+fn flaws_of_earlier_releases(plan: &Plan) -> Vec<Fact> {
+    let keys = plan.keys(|topic, copy| {
+        let view = plan.target.of(copy);
+        topic.is_compacted()
+            && !copy.mirror.is_promoted
+            && view.cut.is_none()
+            && view.term.is_none()
+            && view.flaws.is_empty()
+    });
+    let flaws = keys.iter().map(|key| {
+        let words = format!("{key} may keep deleted keys, until the mirror has compared it with its source");
+        Fact::Flaw { topic: key.topic.copy_id, index: key.index as u32, words: Some(words) }
+    });
+    flaws.collect()
 }
 
 fn copies_of(plan: &Plan) -> Vec<Copy> {
