@@ -13,7 +13,7 @@ use crate::catalog::Selection;
 use crate::cluster::{Cluster, Staged};
 use crate::ends::Bounds;
 use crate::flow::rehearsal::stops;
-use crate::session::Intake;
+use crate::session::{Intake, MADE_UP};
 
 /// A group that has moved waits for each cut, and that is no trouble while cuts come.
 const LATE_CUT: Duration = Duration::from_secs(5);
@@ -65,6 +65,9 @@ async fn status_of_topics(
         let Some(topic) = ours.topics.get(name) else { continue };
         let verdict = mirrored.verdict(Some(copy).filter(|it| !it.mirror.is_promoted));
         let flaws = verdict.objections.iter().filter(|it| matches!(it, Objection::Flaw(_)));
+        // The next cut mends these, and until then the last one vouches for nothing.
+        let (passing, flaws): (Vec<_>, Vec<_>) =
+            flaws.map(ToString::to_string).partition(|it| it.ends_with(MADE_UP));
         let status = TopicStatus {
             name: name.clone(),
             source: copy.mirror.source.clone(),
@@ -72,8 +75,8 @@ async fn status_of_topics(
             is_promoted: copy.mirror.is_promoted,
             partitions: topic.partitions,
             lag: None,
-            cut_unix_ms: verdict.unix_ms,
-            troubles: flaws.map(ToString::to_string).collect(),
+            cut_unix_ms: verdict.unix_ms.filter(|_| passing.is_empty()),
+            troubles: flaws,
         };
         topics.insert(name.clone(), status);
     }

@@ -14,6 +14,8 @@ use crate::ends::{
     Bounds, Cursor, Fetched, Key, Limits, Located, Open, Outcome, Piece, Sink, Source, Tail, is_stand_in,
 };
 
+pub(crate) const MADE_UP: &str =
+    "has a tombstone that was made up since the last cut, so a transaction may be here in part";
 const GONE: &str = "its copy has been deleted or promoted";
 const LOST: &str =
     "the copy has lost records that its stage no longer has: delete the copy, and mirror the topic again";
@@ -36,9 +38,7 @@ pub(super) fn place_of(key: &Key) -> Place {
 }
 
 pub(super) fn flaw_of(key: &Key, has_made_up: bool) -> Fact {
-    let words = format!(
-        "{key} has a tombstone that was made up since the last cut, so a transaction may be here in part"
-    );
+    let words = format!("{key} {MADE_UP}");
     Fact::Flaw { topic: key.topic.copy_id, index: key.index as u32, words: has_made_up.then_some(words) }
 }
 

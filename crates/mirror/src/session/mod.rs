@@ -23,7 +23,7 @@ use uuid::Uuid;
 
 pub(crate) use self::cutting::Cutting;
 pub(crate) use self::drain::PARTITIONS_A_MOVE;
-pub(crate) use self::intake::Intake;
+pub(crate) use self::intake::{Intake, MADE_UP};
 use self::intake::{flaw_of, place_of};
 use crate::catalog::{Outline, Selection};
 use crate::cluster::{Cluster, Staged};
