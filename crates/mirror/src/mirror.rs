@@ -77,10 +77,7 @@ impl Mirror {
         let (looked, uncopied) = tokio::join!(self.look(), source.uncopied());
         let (catalog, mut plan) = looked?;
         self.planner.options.selection.check_names("the source", catalog.topics.keys())?;
-        let released = self.target.copies().await?.released.into_iter();
-        let released =
-            released.map(|group| format!("group {group:?}: released, so its commits are not copied"));
-        plan.preview.differences.extend(uncopied.into_iter().chain(released));
+        plan.preview.differences.extend(uncopied.into_iter().chain(self.target.released_groups().await?));
         Ok((catalog, plan))
     }
 

@@ -39,6 +39,14 @@ impl Cluster {
         [quotas, groups].concat()
     }
 
+    /// Of a target: a sentence for each group that it has released.
+    pub(crate) async fn released_groups(&self) -> anyhow::Result<Vec<String>> {
+        let released = self.copies().await?.released.into_iter();
+        Ok(released
+            .map(|group| format!("group {group:?}: released, so its commits are not copied"))
+            .collect())
+    }
+
     /// Each group's type and name. Before Kafka 3.8 the type is empty, and all are classic.
     async fn kinds_of_groups(&self) -> shoal_client::Result<BTreeSet<(String, String)>> {
         let (brokers, request) =

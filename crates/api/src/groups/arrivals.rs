@@ -95,7 +95,7 @@ struct Waiting {
 
 /// Whether the group's offsets in this topic are the source's to decide.
 pub(super) fn awaits_cuts(image: &Image, group: &str, topic: &Topic) -> bool {
-    topic.is_mirrored() && !image.copies.released.contains(group)
+    topic.is_mirrored() && !image.copies.spare(group, topic.uuid)
 }
 
 fn is_any_sealed(image: &Image, topics: &[TopicId]) -> bool {

@@ -167,6 +167,17 @@ fn promote(draft: &mut Draft, term: Term, tenure: Tenure, promotion: Promotion) 
     });
     push(draft, CopyRecord::Part(CutPart { topic, ..CutPart::default() }));
     mirrors::stage_of(&image, copy).into_iter().for_each(|stage| super::topics::remove(draft, stage));
+    // A later mirror may bring the commits of a group that has since moved away.
+    if tenure.purpose != Purpose::Restore
+        && !image.copies.released.is_empty()
+        && !draft.image().topics().any(|it| it.is_mirrored())
+    {
+        image
+            .copies
+            .released
+            .iter()
+            .for_each(|group| push(draft, CopyRecord::Released(group.clone(), false)));
+    }
     Ok(())
 }
 

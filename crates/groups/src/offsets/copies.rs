@@ -44,7 +44,9 @@ impl Offsets {
             mark!("groups: a copied commit of another term or cut is refused");
             return Err(Refusal::Displaced);
         }
-        if image.copies.released.contains(cx.group) {
+        let is_spared =
+            |id: &PartitionId| image.topic(id.topic).is_some_and(|it| image.copies.spare(cx.group, it.uuid));
+        if copies.keys().any(is_spared) {
             return Ok(());
         }
         self.check_room(cx, copies.iter())?;

@@ -157,6 +157,12 @@ impl Copies {
         self.terms.get(&state.term?)
     }
 
+    /// Whether this copy's cuts leave the group alone. A restore's never do: its commits are this cluster's own.
+    pub fn spare(&self, group: &str, copy: Uuid) -> bool {
+        let purpose = || Some(self.tenure_of(self.state(copy)?)?.purpose);
+        self.released.contains(group) && purpose() != Some(Purpose::Restore)
+    }
+
     /// The last cut that has named the copy.
     pub fn cut_of(&self, state: &CopyState) -> Option<CutHead> {
         state.named_since.and_then(|_| self.tenure_of(state)?.cut).or(state.earlier_cut)

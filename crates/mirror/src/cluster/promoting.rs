@@ -70,7 +70,8 @@ impl Cluster {
         ))
         .context("the topics take no writes yet")?;
 
-        let released = self.copies().await?.released;
+        let is_restore = self.held.as_ref().is_some_and(|it| it.purpose == Purpose::Restore);
+        let released = if is_restore { BTreeSet::new() } else { self.copies().await?.released };
         let reads_them = |group: &Group| {
             group
                 .commits

@@ -49,7 +49,12 @@ impl Mirror {
         );
         plan.preview.refuse_obstacles()?;
         self.source.upstream(&self.planner.options.selection).await.context("nothing was promoted")?;
-        self.source.uncopied().await.into_iter().for_each(&mut warn);
+        self.source
+            .uncopied()
+            .await
+            .into_iter()
+            .chain(self.target.released_groups().await?)
+            .for_each(&mut warn);
         let session = Session::begin(self, &plan, Purpose::Promotion).await?;
         let outcome = session.run(self.promote_in(&session, Instant::now() + patience, may_stay_open)).await;
         session.target.end_term().await;
