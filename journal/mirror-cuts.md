@@ -67,8 +67,7 @@ A second tombstone for that key took the only free offset from a key that needed
 
 The first version of the model proved nothing: its source was so fast, and its requests failed so often, that hardly a cut was done before the faults ended. The marks showed that.
 
-The seeds catch all 18 bugs that `testing/planted` has for `crates/cuts`, and 14 of them within the first 30 seeds. The slowest is
-`new-partition-hides-no-producer`, at seed 552.
+The seeds catch all 19 bugs that `testing/planted` has for `crates/cuts`. The slowest is `new-partition-hides-no-producer`, at seed 248.
 
 The model's brokers are its own, so the faults of terms and serials that the check planted are caught by [the brokers' tests](mirror-terms.md). Its source never loses records, and its answers are current.
 
