@@ -186,6 +186,13 @@ impl Controller {
         self.parts.inbox.add_verdict(now.at, verdict);
     }
 
+    /// The brokers in a backup may be those of a cluster that still runs, so clients must not be sent to their addresses.
+    /// Each is fenced until it registers, or says that it has outlived the voters.
+    pub fn handle_adoption(&mut self, now: Now, image: &Image) {
+        let brokers = image.brokers().map(|it| (it.id(), it.incarnation())).collect();
+        self.handle_verdict(now, Verdict { brokers, evidence: "known only from a backup".to_owned() });
+    }
+
     /// A verdict may be moments away. A survey, which passes over every partition, must not be in its way.
     pub fn expect_verdict(&mut self, now: Now) {
         self.parts.repair.give_way(now.at);

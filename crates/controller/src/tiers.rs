@@ -205,7 +205,7 @@ fn note_setting_aside(draft: &mut Draft, id: PartitionId, before: &[BadObject], 
         Some(_) if image.losses().texts().any(|open| *open == alarm) => {}
         Some(_) => draft.raise_loss(alarm),
         None => {
-            draft.note(format!("the objects that {name} was found to lack have been set aside in {folder}"))
+            draft.note(format!("the objects that {name} was found to lack have been set aside in {folder}, as far as this store has them"))
         }
     }
 }

@@ -321,10 +321,16 @@ impl Tiers {
     pub fn alarm_for_objects_of(image: &Image, topic: TopicId) -> Option<String> {
         let topic = image.topic(topic).filter(|it| !it.config.tiering.is_enabled)?;
         let text = format!(
-            "the cluster has forgotten that {} was tiered, and does not serve its records in the folder {}/{} of the object store; check its retention, and set remote.storage.enable=true",
+            "the cluster has forgotten that {} was tiered, and does not serve its records in the folder {}/{} of the object store, unless those are a drill's; check its retention, and set remote.storage.enable=true",
             topic.name, image.cluster.0, topic.uuid
         );
         image.losses().texts().all(|it| *it != text).then_some(text)
+    }
+
+    /// The partitions whose logs lack objects that have yet to be set aside.
+    pub fn awaiting_set_aside(&self) -> impl Iterator<Item = PartitionId> {
+        let waits = |bad: &[BadObject]| bad.iter().any(|it| it.set_aside_from().is_some());
+        self.bad_objects.iter().filter(move |(_, bad)| waits(bad)).map(|(&id, _)| id)
     }
 
     pub(crate) fn apply(&mut self, change: TierChange) {

@@ -163,6 +163,14 @@ impl Quorum {
         self.member().is_some_and(|member| member.were_folders_moved)
     }
 
+    /// Returns `true` once after this run has adopted backups.
+    pub fn take_adoption(&mut self) -> bool {
+        match &mut self.stage {
+            Stage::Member(member) => std::mem::take(&mut member.has_adopted),
+            _ => false,
+        }
+    }
+
     pub fn may_have_forgotten(&self) -> bool {
         self.member().is_some_and(|member| member.consensus.may_have_forgotten())
     }

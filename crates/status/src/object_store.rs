@@ -34,6 +34,9 @@ pub struct ObjectStore {
     pub is_being_claimed: bool,
     #[serde(default)]
     pub claim_failure: Option<String>,
+    /// Whether it has objects that a log lacks, and that have yet to be set aside.
+    #[serde(default)]
+    pub awaits_set_aside: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +84,7 @@ impl ObjectStore {
             is_open: tiers.ownership.is_open,
             is_being_claimed: tiers.ownership.claim.is_some(),
             claim_failure: tiers.ownership.claim_failure.clone(),
+            awaits_set_aside: tiers.awaiting_set_aside().next().is_some(),
             marker,
             tiered_topics: image.topics().filter(|it| it.config.tiering.is_enabled).count(),
             brokers_failing: Vec::new(),

@@ -74,6 +74,11 @@ impl Place<'_> {
         (ownership.relation_of(name.timeline) != Relation::Clone).then_some(name)
     }
 
+    /// Whether the object may be a drill's, which has the log's batches but its own outcomes of transactions.
+    pub fn is_unknown(&self, name: &Name) -> bool {
+        self.access.ownership.relation_of(name.timeline) == Relation::Unknown
+    }
+
     pub fn is_suspect(&self, name: &Name) -> bool {
         !self.access.suspects.is_empty() && self.access.suspects.contains(&name.key(self.folder))
     }
@@ -105,7 +110,7 @@ impl Place<'_> {
         self.unless_held(self.access.ownership.owns(name.timeline) && delete && upload)
     }
 
-    fn unless_held(&self, is_allowed: bool) -> bool {
+    pub fn unless_held(&self, is_allowed: bool) -> bool {
         if !is_allowed {
             self.sightings.borrow_mut().held = Some(self.access.generation);
         }

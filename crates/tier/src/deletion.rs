@@ -58,6 +58,11 @@ impl Place<'_> {
         let mut page = self.list(history, start, PAGE.get())?;
         // An object that cannot be read must still expire. The next sweep looks again.
         page.overhanging = self.overhanging(&page, start).unwrap_or_default();
+        for name in page.cut_by(start).filter(|it| self.is_unknown(it)) {
+            if self.must_set_aside(memory, &name)? && (self.may_set_aside(&name) || !memory.is_on_record) {
+                return Ok(Outcome::Lacking(name.base));
+            }
+        }
         let is_erasable = page.cut_by(start).all(|it| self.may_rewrite(&it));
         Ok(Outcome::Listing(Listing { is_erasable, ..page }))
     }

@@ -20,7 +20,7 @@ use crate::name::{Name, key_after};
 use crate::object::{Block, Contents, Index, open, past_in, seal};
 use crate::reads::Finding;
 use crate::set_aside::Memory;
-use crate::sharing::RollCall;
+use crate::sharing::{OldCards, RollCall};
 use crate::timelines::Register;
 use crate::{leading, reads, sharing, timelines, upkeep};
 
@@ -63,10 +63,13 @@ pub(crate) enum Work {
     Open {
         key: String,
         probe: String,
+        cards: OldCards,
     },
     End(TimelineId),
     /// Looks for the objects of the first of these offsets.
     Verify(History, Range<Offset>),
+    /// Looks for an object that begins at this offset and waits to be set aside, or for its receipt.
+    FindUnsaved(Offset),
     Upload(Box<Upload>),
     /// With a time, it may skip objects that have nothing as late, among those before `before`.
     List {
@@ -181,7 +184,9 @@ impl Job {
     pub fn kind(&self) -> &'static str {
         match self.work {
             Work::RollCall(_) => "tier: roll calls",
-            Work::Open { .. } | Work::End(_) | Work::Verify(..) => "tier: jobs for timelines",
+            Work::Open { .. } | Work::End(_) | Work::Verify(..) | Work::FindUnsaved(_) => {
+                "tier: jobs for timelines"
+            }
             Work::Scrub(..) => "tier: steps of the scrub",
             _ => "tier: jobs",
         }
@@ -215,7 +220,11 @@ impl Place<'_> {
             Work::PutMarker => self.store.put(&self.access.marker, MARKER_TEXT.into())?,
             Work::FindMarker => self.find_marker()?,
             Work::RollCall(call) => return self.call_roll(&call).map(Outcome::Authors),
-            Work::Open { key, probe } => return self.open_timeline(&key, &probe).map(Outcome::Opened),
+            Work::Open { key, probe, cards } => {
+                self.retire(&cards)?;
+                return self.open_timeline(&key, &probe).map(Outcome::Opened);
+            }
+            Work::FindUnsaved(from) => return self.find_unsaved(from),
             Work::End(timeline) => self.end_timeline(timeline)?,
             Work::Verify(history, offsets) => {
                 return self.doubting(|| self.verify(&history, offsets.clone()));
@@ -288,7 +297,10 @@ impl Place<'_> {
     /// It checks the object the way that a reader will come to it. The marker is found between two sights of the object, so
     /// the two are in one store even if a folder was unmounted or mounted meanwhile.
     pub fn upload(&self, mut name: Name, mut contents: Contents) -> Result<(), Failure> {
-        name.timeline = self.timeline();
+        // An erasure must not make a drill's object one of this cluster's.
+        if !self.is_unknown(&name) {
+            name.timeline = self.timeline();
+        }
         thin(&mut name, &mut contents.pieces);
         let object = seal(&mut name, contents);
         let key = name.key(self.folder);
@@ -327,10 +339,10 @@ impl Place<'_> {
     }
 
     /// All of a folder that has few.
-    pub fn keys(&self) -> Result<Vec<String>, Failure> {
+    pub fn keys(&self, folder: &str) -> Result<Vec<String>, Failure> {
         let mut keys = Vec::new();
         loop {
-            let found = self.store.list(self.folder, keys.last().map_or("", String::as_str), MOST_KEYS)?;
+            let found = self.store.list(folder, keys.last().map_or("", String::as_str), MOST_KEYS)?;
             let is_last = found.len() < MOST_KEYS;
             keys.extend(found.into_iter().map(|(key, _)| key));
             if is_last {
@@ -438,8 +450,9 @@ impl Place<'_> {
         let mut page = Listing { after, ..Listing::default() };
         let mut last_key = Some(key_after(self.folder, after));
         while let Some(key) = last_key.filter(|_| !page.is_enough_for(most)) {
-            last_key =
-                self.list_once(&key, most, |name, has_its_size| _ = page.push(history, name, has_its_size))?;
+            last_key = self.list_once(&key, most, |name, has_its_size| {
+                _ = page.push(history, name, has_its_size, self.is_unknown(&name))
+            })?;
             page.is_whole = last_key.is_none();
         }
         let page = page.trace(history, most, |name| self.read_past(name))?;

@@ -52,6 +52,8 @@ pub struct Listed {
     pub until: Offset,
     /// Whether its size is what its name says.
     pub has_its_size: bool,
+    /// Whether its timeline is [unknown](shoal_metadata::Relation::Unknown). It then counts only where no other object does.
+    pub is_unknown: bool,
     /// Whether it is of the log's history, and begins behind the last such object. Only these fill a page, since any number
     /// of others may sort before the object that replaces them.
     pub is_next: bool,
@@ -77,11 +79,11 @@ impl Listing {
     }
 
     /// Returns whether it [is the next](Listed::is_next).
-    pub fn push(&mut self, history: &History, name: Name, has_its_size: bool) -> bool {
+    pub fn push(&mut self, history: &History, name: Name, has_its_size: bool, is_unknown: bool) -> bool {
         let until = name.agrees_until(history);
         mark!("tier: an object holds records that its partition has lost", if until < name.end && history.remembers_before(name.end));
         let is_next = name.base < until && self.chain().next_back().is_none_or(|it| it.name.end <= name.base);
-        self.objects.push(Listed { name, until, has_its_size, is_next });
+        self.objects.push(Listed { name, until, has_its_size, is_unknown, is_next });
         is_next
     }
 
@@ -114,7 +116,7 @@ impl Listing {
         while counted < most
             && let Some(it) = rest.next()
         {
-            counted += usize::from(page.push(&history, it.name, it.has_its_size));
+            counted += usize::from(page.push(&history, it.name, it.has_its_size, it.is_unknown));
         }
         Ok(Self { is_whole: self.is_whole && rest.len() == 0, traced: Some(history), ..page })
     }
@@ -138,17 +140,18 @@ impl Listing {
 
     pub fn holder_of(&self, offset: Offset) -> Option<Listed> {
         mark!("tier: two objects hold one offset", if self.having(offset).count() > 1);
-        self.having(offset).filter(|it| offset < it.until).max_by_key(|it| it.name.rank()).copied()
+        self.having(offset)
+            .filter(|it| offset < it.until)
+            .max_by_key(|it| (!it.is_unknown, it.name.rank()))
+            .copied()
     }
 
-    /// Like [`Self::holder_of`], but an object that is known to be bad gives way to any other.
+    /// Like [`Self::holder_of`], but an object that is known to be bad gives way to another, unless only that one's timeline is unknown.
     pub fn source_of(&self, offset: Offset) -> Option<Listed> {
         let is_fit = |it: &&Listed| offset < it.until && it.has_its_size && !self.suspects.contains(&it.name);
-        self.having(offset)
-            .filter(is_fit)
-            .max_by_key(|it| it.name.rank())
-            .copied()
-            .or_else(|| self.holder_of(offset))
+        let holder = self.holder_of(offset)?;
+        let twins = self.having(offset).filter(|it| it.is_unknown == holder.is_unknown);
+        Some(twins.filter(is_fit).max_by_key(|it| it.name.rank()).map_or(holder, |it| *it))
     }
 
     /// Of any history.

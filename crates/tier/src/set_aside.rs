@@ -7,8 +7,8 @@
 use std::io;
 
 use bytes::Bytes;
-use shoal_base::{Batches, mark};
-use shoal_metadata::{Announced, TimelineId};
+use shoal_base::{Batches, Offset, mark};
+use shoal_metadata::{Announced, BadObject, TimelineId};
 use shoal_storage::{Fingerprint, History};
 
 use crate::job::{Failure, MOST_KEYS, Outcome, Place};
@@ -31,15 +31,22 @@ pub struct Memory {
 }
 
 impl Memory {
-    fn lacks(&self, name: &Name) -> bool {
+    /// An object of an unknown timeline counts as soon as the start has cut it, since the log may never have served that part.
+    fn lacks(&self, name: &Name, is_unknown: bool) -> bool {
         let is_unannounced = name.timeline != TimelineId::LEGACY && self.announced.excludes(name.end);
-        is_excluded(&self.history, name) || is_unannounced
+        is_excluded(&self.history, name)
+            || is_unannounced
+            || is_unknown && self.announced.excludes(name.base + 1)
     }
 }
 
 impl Place<'_> {
     /// Looks at the page of keys behind `after`, and copies one object at most. It passes over those that it may not copy.
     pub fn survey(&self, memory: &Memory, after: &str, may_copy: bool) -> Result<Outcome, Failure> {
+        // A stale copy of the store lacks the objects, which must not pass for their having been set aside.
+        if may_copy && !self.unless_held(self.access.rights.upload) {
+            return Ok(Outcome::Finished);
+        }
         let mut found = self.store.list(self.folder, after, PAGE.get())?;
         for name in found.iter().filter_map(|(key, _)| self.see_here(key)) {
             if !self.must_set_aside(memory, &name)? {
@@ -57,10 +64,25 @@ impl Place<'_> {
         })
     }
 
+    pub fn find_unsaved(&self, from: Offset) -> Result<Outcome, Failure> {
+        for folder in [self.folder.to_owned(), format!("{}{RECEIPTS}", self.folder)] {
+            let mut after = Some(key_after(&folder, from));
+            while let Some(key) = after {
+                let mut found = self.store.list(&folder, &key, MOST_KEYS)?;
+                if found.iter().any(|(key, _)| self.see(key).is_some_and(|it| it.base == from)) {
+                    return Ok(Outcome::Finished);
+                }
+                after = (found.len() == MOST_KEYS).then(|| found.swap_remove(MOST_KEYS - 1).0);
+            }
+        }
+        Ok(Outcome::Absent(BadObject::to_set_aside(from)))
+    }
+
     pub fn must_set_aside(&self, memory: &Memory, name: &Name) -> io::Result<bool> {
         // Without a right to copy it, a receipt matters only until one object is known to have none.
         let waits = memory.is_on_record && !self.access.ownership.owns(name.timeline);
-        Ok(memory.lacks(name) && (waits || self.get_if_there(&self.receipt_of(name), None)?.is_none()))
+        Ok(memory.lacks(name, self.is_unknown(name))
+            && (waits || self.get_if_there(&self.receipt_of(name), None)?.is_none()))
     }
 
     /// An upload looks for rivals, then has its end announced, and then puts. An announcement before the look could cover a

@@ -5,6 +5,7 @@
 //!
 //! From cluster version 12 each timeline has a folder of cards. Below it they lie in `CLUSTER/owner`, where brokers of 0.4.0
 //! write and await them too. They are then also all that keeps an adopted backup from uploading to its original's store.
+//! A clone that runs 0.4.0 deletes whatever it likes if it finds a card of its lineage there, so those are [retired](OldCards).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,6 +24,8 @@ const SPONSORS: usize = 3;
 const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(4));
 /// Then it reports trouble.
 const CARD_TIMEOUT: Duration = Duration::from_secs(12);
+const OLD_FOLDER: &str = "owner";
+const NOBODY: Lineage = Lineage { leaps: u32::MAX, unix_ms: 0 };
 const CARD_TEXT: &str = "This folder shows that a Shoal cluster's brokers share this store.\n";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,6 +45,23 @@ pub struct RollCall {
     folder: Arc<str>,
     /// Each broker's newest incarnation, with its ordinal, and whether to give it a card.
     runs: Vec<(BrokerId, u32, Incarnation, bool)>,
+}
+
+/// The cards from before cluster version 12, which give way to one of a lineage that no cluster has. To 0.4.0 the store is
+/// then another cluster's.
+pub struct OldCards {
+    folder: String,
+    /// Whose cards go, or `None` for all. A drill that rehearses the upgrade must leave its original's.
+    lineage: Option<Lineage>,
+}
+
+impl OldCards {
+    pub fn of(image: &Image, is_claim: bool) -> Self {
+        Self {
+            folder: format!("{}/{OLD_FOLDER}", image.cluster.0),
+            lineage: (!is_claim).then(|| image.lineage()),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -101,7 +121,7 @@ impl Sharing {
 
         let gets_card = |it: &Broker| it.id() == me.id || it.is_live() && sponsors.contains(&me.id);
         let runs = image.brokers().map(|it| (it.id(), it.ordinal, it.incarnation(), gets_card(it)));
-        let folder = timeline.map_or("owner".to_owned(), |it| format!("cards-{it}"));
+        let folder = timeline.map_or(OLD_FOLDER.to_owned(), |it| format!("cards-{it}"));
         let folder = format!("{}/{folder}", image.cluster.0).into();
         let call = RollCall { me, lineage: image.lineage(), folder, runs: runs.collect() };
         let is_awaited = sponsors.contains(&me.id) && is_in_dispute(image);
@@ -160,10 +180,21 @@ impl Card {
 }
 
 impl Place<'_> {
+    pub fn retire(&self, OldCards { folder, lineage }: &OldCards) -> Result<(), Failure> {
+        let is_due = |it: &Card| it.lineage != NOBODY && lineage.is_none_or(|ours| it.lineage == ours);
+        let keys = self.keys(folder)?;
+        let due = Vec::from_iter(keys.iter().filter_map(|key| Card::parse(folder, key)).filter(is_due));
+        let Some(&first) = due.first() else { return Ok(()) };
+        // This comes first, since 0.4.0 takes a store without cards for its own.
+        self.store.put(&Card { lineage: NOBODY, ..first }.key(folder), CARD_TEXT.into())?;
+        let keys = Vec::from_iter(due.iter().map(|it| it.key(folder)));
+        Ok(keys.chunks(MOST_KEYS).try_for_each(|keys| self.store.delete(keys))?)
+    }
+
     /// Returns the authors of this incarnation's cards, or `None` if the store may be another cluster's.
     pub fn call_roll(&self, call: &RollCall) -> Result<Option<BTreeSet<BrokerId>>, Failure> {
         let &RollCall { me, lineage, .. } = call;
-        let keys = self.with_marker(|| self.keys())?;
+        let keys = self.with_marker(|| self.keys(self.folder))?;
         let mut cards = BTreeSet::from_iter(keys.iter().filter_map(|key| Card::parse(self.folder, key)));
         let has_timeline = self.access.ownership.current().is_some();
         let is_first = cards.is_empty() && !lineage.has_branched();

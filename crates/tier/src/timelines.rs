@@ -20,6 +20,7 @@ use crate::lanes::{Lane, Lanes};
 use crate::leading::recorded_history;
 use crate::listing::PAGE;
 use crate::name::partition_folder;
+use crate::sharing::OldCards;
 
 pub const MOST_JOBS: usize = 16;
 /// A claim fails once its jobs have done nothing else for so long.
@@ -68,6 +69,8 @@ enum Task {
     Open(TimelineId),
     /// From this offset on, and with what its objects have shown of its history.
     Verify(PartitionId, Offset, Option<History>),
+    /// The first object that waits to be set aside. No record says how many follow it.
+    FindUnsaved(PartitionId),
     End(TimelineId),
 }
 
@@ -142,7 +145,10 @@ impl Timelines {
         match stage {
             Stage::Opening if ownership.is_moving() => {
                 let tiers = image.topics().flat_map(|it| image.tiers.of_topic(it.id));
-                (Stage::Verifying, tiers.map(|(id, _)| Task::Verify(id, 0, None)).collect())
+                let recorded = tiers.map(|(id, _)| Task::Verify(id, 0, None));
+                // An operator whose old store is gone gives those up by acknowledging the alarm.
+                let unsaved = image.tiers.awaiting_set_aside().filter(|_| image.losses().open() > 0);
+                (Stage::Verifying, recorded.chain(unsaved.map(Task::FindUnsaved)).collect())
             }
             // Only those on record, since a listing that ran late could show this cluster's own next timeline.
             Stage::Opening | Stage::Verifying => {
@@ -171,7 +177,8 @@ impl Timelines {
                 let began = image.tiers.ownership.timelines[id].began_unix_ms.unwrap_or_default();
                 // Each broker has keys of its own, since some stores take only one write a second to a key.
                 let probe = format!("{}/probe-{me}", image.cluster.0);
-                Work::Open { key: format!("{folder}/{id}.{began}.{me}"), probe }
+                let cards = OldCards::of(image, claim.is_some());
+                Work::Open { key: format!("{folder}/{id}.{began}.{me}"), probe, cards }
             }
             Task::Verify(id, from, traced) => {
                 let Some((topic, tier)) = image.topic(id.topic).zip(image.tiers.get(*id)) else { return };
@@ -180,6 +187,12 @@ impl Timelines {
                 };
                 folder = partition_folder(image.cluster, topic.uuid, id.index).into();
                 Work::Verify(traced.clone().unwrap_or_else(|| recorded_history(&image.tiers, *id)), offsets)
+            }
+            Task::FindUnsaved(id) => {
+                let from = image.tiers.bad_objects_of(*id).iter().find_map(BadObject::set_aside_from);
+                let Some((topic, from)) = image.topic(id.topic).zip(from) else { return };
+                folder = partition_folder(image.cluster, topic.uuid, id.index).into();
+                Work::FindUnsaved(from)
             }
             Task::End(id) => Work::End(*id),
         };
@@ -206,6 +219,12 @@ impl Timelines {
                 let name = words::partitions(image, &[id]);
                 claim.stage = Stage::Over(Some(format!(
                     "in the new store, {bad} in {name}; copy the old one again, or give those records up with DeleteRecords"
+                )));
+            }
+            (Task::FindUnsaved(id), Ok(Outcome::Absent(_)), Some(claim)) => {
+                let name = words::partitions(image, &[id]);
+                claim.stage = Stage::Over(Some(format!(
+                    "the new store lacks objects of {name} that wait to be set aside; copy the old one again, or give those records up by acknowledging the loss alarms"
                 )));
             }
             (task, Err(failure), Some(claim)) => {
@@ -255,7 +274,7 @@ impl Place<'_> {
         self.probe_order(probe)?;
         self.store.put(key, BEGAN_TEXT.into())?;
         let mut found = Register::default();
-        for key in self.keys()? {
+        for key in self.keys(self.folder)? {
             let mut parts = key[self.folder.len()..].trim_start_matches('/').split('.');
             match (parts.next().and_then(|it| it.parse().ok()), parts.next()) {
                 (Some(id), Some("ended")) => _ = found.ended.insert(id),

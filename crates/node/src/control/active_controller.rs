@@ -107,6 +107,9 @@ impl ActiveController {
         let mut due = std::mem::take(&mut self.undelivered);
         self.chronicle.handle_commit(now.at, quorum.image());
         self.controller.handle_witnesses(quorum.may_have_gone_back(), quorum.heard_witnesses());
+        if quorum.take_adoption() {
+            self.controller.handle_adoption(now, quorum.image());
+        }
         let mut decision = self.controller.decide(now, quorum.image());
         self.deleted_acls.append(&mut decision.deleted_acls);
         let records = self.chronicle.annotate(now.at, quorum.image(), decision.records);

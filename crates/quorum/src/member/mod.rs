@@ -54,6 +54,8 @@ pub struct Member {
     take_over: Option<TakeOver>,
     /// An operator has told this run that the cluster's copied folders were only moved.
     pub were_folders_moved: bool,
+    /// This run has adopted backups, and its controller has yet to hear of that.
+    pub has_adopted: bool,
     witness: Witness,
     /// Until an operator has checked the settings.
     pub lost_history: Option<LostHistory>,
@@ -86,6 +88,7 @@ impl Member {
             unresolved: Vec::new(),
             take_over: config.take_over.map(|term| TakeOver::new(now, term)),
             were_folders_moved: false,
+            has_adopted: false,
             witness: Witness::default(),
             lost_history: None,
             outbox: Vec::new(),

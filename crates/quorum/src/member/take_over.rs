@@ -140,7 +140,7 @@ impl Member {
         state.seat(vec![VoterAddress { id: self.me.id, address: self.me.address }]);
         state.anchors = Anchors::None;
         state.term_ends.clear();
-        self.is_restart = false;
+        (self.is_restart, self.has_adopted) = (false, term.is_none());
         self.heartbeats.expire(now);
         self.consensus.give_up_forgotten();
         self.consensus.take_for_original();

@@ -49,8 +49,11 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
             }
             carry_out(&client, &claim).await?;
             format.done(match (store.other_location, store.location) {
+                (Some(new), Some(old)) if store.awaits_set_aside => format!(
+                    "The store is claimed. {new} has every recorded object. Keep {old} until you have copied all of it: it has objects that were yet to be set aside, and no record lists those."
+                ),
                 (Some(new), Some(old)) => {
-                    format!("The store is claimed. {new} has every recorded object, and this cluster no longer needs {old}.")
+                    format!("The store is claimed. {new} has every recorded object, and this cluster no longer needs {old}. Nothing in a folder set-aside there was checked.")
                 }
                 (new, old) => format!("The store is claimed. It has not moved, and is {}.", old.or(new).unwrap_or_default()),
             })

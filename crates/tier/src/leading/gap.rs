@@ -12,7 +12,7 @@ use shoal_storage::{Certainty, History, Log, PastProducers, Reign, Store};
 
 use super::Led;
 use super::uploads::tier_up_to;
-use crate::listing::Listing;
+use crate::listing::{Listed, Listing};
 use crate::name::Name;
 use crate::reads::Finding;
 
@@ -23,8 +23,11 @@ impl Led {
             let Tier { end: offset, local_before, .. } = self.wanted;
             let next = listing.next_boundary(offset).min(local_start).min(listing.reach());
             let is_deleted = self.wanted.is_empty() || offset < local_before;
+            // A drill may have tiered the topic first, and its objects would bring deleted records back. They are set aside.
+            let is_first_tier = self.wanted.is_empty() && log.is_newly_tiered();
+            let is_foreign = |it: &Listed| it.is_unknown && is_first_tier;
+            let holder = listing.holder_of(offset).filter(|it| !is_foreign(it));
             // No local copy has gone for such an upload, so the records that the log lacks were deleted.
-            let holder = listing.holder_of(offset);
             let is_garbled = is_deleted && holder.is_some_and(|it| listing.garbled.contains(&it.name));
             if let Some(holder) = holder.filter(|_| !is_garbled) {
                 mark!("tier: an object that the metadata has forgotten is found again");
@@ -32,7 +35,7 @@ impl Led {
                 let (name, end) = (holder.name, holder.until.min(local_start));
                 let last = if end == name.end { name.last } else { log.reign_at(end - 1) };
                 self.extend(log, tier_up_to(&Name { end, last, ..name }));
-            } else if is_garbled || is_deleted && listing.having(offset).next().is_none() {
+            } else if is_garbled || is_deleted && listing.having(offset).all(is_foreign) {
                 mark!("tier: a tier begins behind what was deleted earlier");
                 self.wanted = self.wanted.starting_at(if self.wanted.is_empty() {
                     next
