@@ -51,6 +51,11 @@ Only the last was built, so the others have no numbers.
 - A 403 for one object, or Azure's 409, counts as a corrupt object once the marker can be read. It had been called an outage, with no offsets.
 - The cards and the probe first lay as deep as the objects. Two cases that count `*/*/*/*` then counted them too, as an operator's script would.
 
+## What an independent check found
+
+An *unknown* timeline had counted as the cluster's own past, although it may be a drill's. Its objects [hid a commit](bugs/drills-abort-hides-productions-commit.md) and [brought deleted records back](bugs/drills-objects-bring-deleted-records-back.md).
+[A move's claim](bugs/claim-of-a-moved-store-forgets-what-is-to-be-set-aside.md) overlooked objects that wait to be set aside, and [a clone that runs 0.4.0](bugs/clone-from-before-the-upgrade-deletes-production-objects.md) took the end of the pulse for its original's.
+
 ## What it costs
 
 An idle cluster asks the store nothing, where the pulse made 32,400 gets and as many puts a day. Each upload and each deletion makes one more get, and each sweep one more listing.

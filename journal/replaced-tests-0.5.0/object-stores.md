@@ -27,3 +27,10 @@ The reasons are in [timelines](../timelines.md) and [announced-uploads](../annou
 | The seeds' check of a deleted object, amid a move | It looks for the object's stand-in in the store in which it was deleted. | In seed 1769 of f258c2e1 an erasure in the old store was judged by the new one. |
 | The planted bug `unsent-objects-are-swept` | Replaced by `unannounced-objects-are-swept` | Its rule has been replaced. |
 | `what_the_last_release_stores_and_sends_only_grows_at_its_end` | It excepts the pulse's type. | Nothing reads or writes it. |
+
+## After the independent check on real processes
+
+Nobody else has checked these yet.
+
+- The simulator's `check_owner_of` and `check_deleted_object` now let the cards in `CLUSTER/owner` go from version 12, without a claim: [that is a fix](../bugs/clone-from-before-the-upgrade-deletes-production-objects.md), and cards hold no records. In return a seed fails if the folder is ever left empty.
+- `claim-of-a-moved-store-forgets-what-is-to-be-set-aside` first took the claim's success for granted. If the claim names the missing objects, it now copies them, as it is told to. It counts only the records in `set-aside`, where it had counted the whole store.

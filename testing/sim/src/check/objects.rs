@@ -107,7 +107,12 @@ impl World {
     /// A cluster that may be a clone deletes nothing from before it began, until an operator has claimed the store for it.
     pub fn check_owner_of(&self, key: &str, deleter: Option<Era>) {
         let Some(era) = deleter else { broken!(Ownership, "{key} is deleted before cluster version 12") };
-        if self.bucket.eras.get(key) != Some(&era) && !self.bucket.claimed_in.contains(&era) {
+        if let Some((cluster, _)) = key.split_once("/owner/") {
+            let cards = format!("{cluster}/owner/");
+            if !self.bucket.objects.keys().any(|it| it.starts_with(&cards)) {
+                broken!(Ownership, "{key} was the last card, so a clone that runs 0.4.0 would own the store");
+            }
+        } else if self.bucket.eras.get(key) != Some(&era) && !self.bucket.claimed_in.contains(&era) {
             broken!(
                 Ownership,
                 "{key} is from before a blackout, a take-over or the upgrade, and is deleted without a claim"
@@ -119,6 +124,7 @@ impl World {
         // A rival goes early, once its copy is there.
         if key.contains(".copied/")
             || key.contains("/cards-")
+            || key.contains("/owner/")
             || self.bucket.has_rivals
                 && self.bucket.objects.contains_key(&key.replacen('/', "/set-aside/", 1))
         {
