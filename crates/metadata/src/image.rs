@@ -23,7 +23,7 @@ use crate::{
 
 const DELETED_TOPICS_KEPT: usize = 1000;
 /// Past lost decisions. It is ten times the leap of a forced election, which may be among them.
-const LEAP: u32 = 100_000;
+pub const LEAP: u32 = 100_000;
 
 /// A clone costs a few pointers and shares all that does not change afterwards, so threads pass images
 /// to each other, and the controller tries its decisions on a copy.
