@@ -56,7 +56,7 @@ pub use fencing_token::{Caller, Fenced, FencingToken, Issued};
 pub use first_epochs::FirstEpochs;
 pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, BrokerState, Budget, Fitness, Task};
-pub use image::Image;
+pub use image::{Image, LEAP};
 pub use log_disk::{Copied, DiskMark, LogDisk};
 pub use loss::{Losses, SetAside, Unreadable};
 pub use mirror::{

@@ -7,7 +7,7 @@
 //! are not lost, so the log goes on behind them.
 
 use shoal_base::{Offset, PartitionId, mark};
-use shoal_metadata::{BadObject, Tier, Tiers};
+use shoal_metadata::{BadObject, LEAP, Tier, Tiers};
 use shoal_storage::{Certainty, History, Log, PastProducers, Reign, Store};
 
 use super::Led;
@@ -24,8 +24,10 @@ impl Led {
             let next = listing.next_boundary(offset).min(local_start).min(listing.reach());
             let is_deleted = self.wanted.is_empty() || offset < local_before;
             // A drill may have tiered the topic first, and its objects would bring deleted records back. They are set aside.
+            // Only its adoption, by which the epochs leap, tells it from a past that the metadata has forgotten.
+            let has_leapt = |it: &Name| it.upload.0.0.saturating_sub(self.epoch.0) > LEAP.cast_signed() / 2;
             let is_first_tier = self.wanted.is_empty() && log.is_newly_tiered();
-            let is_foreign = |it: &Listed| it.is_unknown && is_first_tier;
+            let is_foreign = |it: &Listed| it.is_unknown && is_first_tier && has_leapt(&it.name);
             let holder = listing.holder_of(offset).filter(|it| !is_foreign(it));
             // No local copy has gone for such an upload, so the records that the log lacks were deleted.
             let is_garbled = is_deleted && holder.is_some_and(|it| listing.garbled.contains(&it.name));
