@@ -11,6 +11,6 @@ For about 3 s after `shoal adopt`, a drill gave its clients production's address
 **Fix.** The controller's first decision after an adoption fences every broker. One that was restored then registers, and one that has outlived the voters returns.
 Hiding each broker until it registers would have hidden such a survivor for good.
 
-**The tests.** `drills-clients-write-to-production` and `drills-clients-delete-productions-records`.
+**The tests.** `drills-clients-write-to-production` and `drills-clients-delete-productions-records`. `survivor-serves-after-an-adoption` checks the return.
 
 A copy that starts without a plain adoption cannot know that it is one, and still names the addresses on record until it finds those brokers silent.

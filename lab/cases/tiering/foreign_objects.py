@@ -236,3 +236,14 @@ def claim_of_a_moved_store_forgets_what_is_to_be_set_aside(cluster):
     return (
         lost := sum(it.encode() not in kept for it in later)
     ) and f"{lost} acknowledged records are nowhere: {said} {events}"
+
+
+@case
+def survivor_serves_after_an_adoption(cluster):
+    """All voters are restored from backups. The adoption fences the one other broker, which has run throughout."""
+    cluster.grow(3), cluster.grow(4), place(cluster, "t", [4]), put_lines(cluster, "t", ["before"]), snapshot(cluster)
+    cluster.end(1, 2, 3), [cluster.wipe(it) for it in (1, 2, 3)], adopt_backups(cluster, 1)
+    assert until(20, lambda: "known only from a backup" in cluster.events()), cluster.events()
+    assert until(30, lambda: cluster.leader("t") == 4), cluster.cli("status").stdout
+    put_lines(cluster, "t", ["after"])
+    return (read := committed_values(cluster, "t")) != ["before", "after"] and f"t reads {read}"
