@@ -64,6 +64,8 @@ impl Mirror {
             "--from now names another cluster than it did, of which nothing is copied"
         );
         let plan = self.planner.plan(&catalog).await?;
+        let copies = plan.held().map(|(copy, ..)| copy.name.clone());
+        self.source.refuse_hidden(copies.filter(|name| !catalog.topics.contains_key(name))).await?;
         Ok((catalog, plan))
     }
 

@@ -3,6 +3,7 @@
 mod access;
 mod cuts;
 mod groups;
+mod listing;
 mod mirrored;
 mod promoting;
 mod ranges;
@@ -76,9 +77,11 @@ impl<T> Answer<T> {
     }
 }
 
+const SOURCE: &str = "the source";
+
 impl Cluster {
     pub fn source(config: Config) -> Arc<Self> {
-        Self::new(config, "the source")
+        Self::new(config, SOURCE)
     }
 
     pub fn target(config: Config) -> Arc<Self> {

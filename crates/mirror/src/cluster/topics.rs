@@ -16,6 +16,7 @@ use super::{Cluster, tags_of};
 use crate::catalog::{Catalog, Outline, Selection, Topic};
 
 const TOPIC: i8 = 2;
+const DESCRIBE_ATTEMPTS: u32 = 5;
 pub(crate) const GIVEN_TO_THE_TOPIC: i8 = 1;
 pub(crate) const TOPICS_A_REQUEST: usize = 500;
 
@@ -26,8 +27,7 @@ pub(crate) fn configs_of(topic: &str) -> DescribeConfigsResource {
 
 impl Cluster {
     pub(crate) async fn catalog(&self, selection: &Selection, with_access: bool) -> Result<Catalog> {
-        let metadata = self.needed("list the topics", self.client.metadata(None).await)?;
-        self.learn(&metadata);
+        let metadata = self.list_topics(selection).await?;
         let mut topics = BTreeMap::new();
         for topic in metadata.topics.iter().filter(|topic| !topic.is_internal) {
             let Some(name) = topic.name.as_ref().filter(|name| selection.has(name)) else { continue };
@@ -44,9 +44,7 @@ impl Cluster {
             };
             topics.insert(name.to_string(), described);
         }
-        for names in Vec::from_iter(topics.keys().cloned()).chunks(TOPICS_A_REQUEST) {
-            self.needed("read the topics' configs", self.add_configs(names, &mut topics).await)?;
-        }
+        let topics = self.with_configs(topics, selection).await?;
         Ok(Catalog {
             cluster: metadata.cluster_id.as_deref().unwrap_or_default().to_owned(),
             brokers: metadata.brokers.len(),
@@ -56,10 +54,35 @@ impl Cluster {
         })
     }
 
+    /// Leaves out those that have just been deleted. A broker that is behind says the same of a new topic, so a list must agree.
+    async fn with_configs(
+        &self,
+        mut lacking: BTreeMap<String, Topic>,
+        selection: &Selection,
+    ) -> Result<BTreeMap<String, Topic>> {
+        let mut described = BTreeMap::new();
+        for attempt in 0..DESCRIBE_ATTEMPTS {
+            let mut found = lacking.clone();
+            for names in Vec::from_iter(lacking.keys().cloned()).chunks(TOPICS_A_REQUEST) {
+                self.needed("read the topics' configs", self.add_configs(names, &mut found).await)?;
+            }
+            lacking.retain(|name, _| !found.contains_key(name));
+            described.extend(found);
+            if !lacking.is_empty() {
+                tokio::time::sleep(self.client.config().retry_backoff * attempt).await;
+                let listed = self.outline(selection).await?;
+                lacking.retain(|_, topic| listed.0.contains_key(&topic.id));
+            }
+            if lacking.is_empty() {
+                return Ok(described);
+            }
+        }
+        bail!("the brokers of {} disagree on whether they have {:?}", self.role, lacking.keys())
+    }
+
     /// A cheaper look than [`Self::catalog`].
     pub(crate) async fn outline(&self, selection: &Selection) -> Result<Outline> {
-        let metadata = self.needed("list the topics", self.client.metadata(None).await)?;
-        self.learn(&metadata);
+        let metadata = self.list_topics(selection).await?;
         let chosen = metadata
             .topics
             .iter()

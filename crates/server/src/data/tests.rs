@@ -174,8 +174,10 @@ impl Broker {
         (socket, id)
     }
 
+    /// An empty one stands for silence.
     fn reply(&mut self, id: ConnectionId, reply: impl Into<Bytes>) {
-        self.clients.reply(clock::moment(), id, reply.into().into(), &mut self.threads);
+        let frame = Some(reply.into()).filter(|it| !it.is_empty()).map(Into::into).unwrap_or_default();
+        self.clients.reply(clock::moment(), id, frame, &mut self.threads);
     }
 }
 
