@@ -199,7 +199,7 @@ fn without_passwords_only_a_certificate_of_the_authority_gets_in() {
 fn a_stranger_is_cut_off_for_any_real_request_for_a_large_one_and_for_silence() {
     let mut cluster = Cluster::locked(1, Folder::new(), with_passwords(Locks::default()));
     let metadata = [0, 0, 0, 14, 0, 3, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0];
-    for (words, why) in [(&metadata[..], "not logged in"), (&[0, 1, 0, 0], ""), (&[], "log in in time")] {
+    for (words, why) in [(&metadata[..], "not logged in"), (&[0, 1, 0, 0], ""), (&[], "LoginTimedOut")] {
         let mut socket = TcpStream::connect(cluster.layout().address(0)).unwrap();
         // Sooner than silence would end it.
         socket.set_read_timeout(Some(if words.is_empty() { PATIENCE } else { PATIENCE / 15 })).unwrap();
