@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (662)
+## Fixed (727)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -13,6 +13,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [backup-of-a-standby-takes-the-unsafe-commit](backup-of-a-standby-takes-the-unsafe-commit.md),
   [backup-overlooks-a-compacted-topics-loss](backup-overlooks-a-compacted-topics-loss.md),
   [backup-overlooks-a-lost-partition](backup-overlooks-a-lost-partition.md), [backup-overlooks-a-lost-topic](backup-overlooks-a-lost-topic.md),
+  [bare-retention-deletes-without-a-question](bare-retention-deletes-without-a-question.md),
   [batch-behind-a-reused-sequence-confirms-it](batch-behind-a-reused-sequence-confirms-it.md), [clock-set-back-and-forth](clock-set-back-and-forth.md),
   [clocks-reset-apart](clocks-reset-apart.md), [clocks-wrong-together](clocks-wrong-together.md),
   [closed-file-hides-a-failed-write](closed-file-hides-a-failed-write.md),
@@ -29,6 +30,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [damage-outlives-its-record](damage-outlives-its-record.md), [damaged-single-copy](damaged-single-copy.md),
   [deposed-controller-says-yes](deposed-controller-says-yes.md), [dispute-and-restart-end-doubt-of-leap](dispute-and-restart-end-doubt-of-leap.md),
   [draining-frees-a-name-that-still-takes-writes](draining-frees-a-name-that-still-takes-writes.md),
+  [drill-deletes-production-objects](drill-deletes-production-objects.md),
   [drill-in-containers-deletes-production-objects](drill-in-containers-deletes-production-objects.md), [drill-joins-production](drill-joins-production.md),
   [drill-of-backups-without-a-store-passes-for-the-owner](drill-of-backups-without-a-store-passes-for-the-owner.md),
   [drill-of-older-backups-passes-for-the-owner](drill-of-older-backups-passes-for-the-owner.md),
@@ -41,35 +43,45 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [force-takes-the-shorter](force-takes-the-shorter.md),
   [forced-promotion-leaves-a-moved-group-past-the-end](forced-promotion-leaves-a-moved-group-past-the-end.md),
   [forgotten-fence-lets-a-request-through](forgotten-fence-lets-a-request-through.md),
-  [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md), [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
+  [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [forgotten-retention-destroys-records](forgotten-retention-destroys-records.md),
+  [franz-go-deletes-two-topics](franz-go-deletes-two-topics.md),
   [full-follower-lets-retention-tear-a-transaction](full-follower-lets-retention-tear-a-transaction.md),
   [given-up-change-behind-a-backlog](given-up-change-behind-a-backlog.md),
   [given-up-deletion-beside-a-held-creation](given-up-deletion-beside-a-held-creation.md), [given-up-group-deletion](given-up-group-deletion.md),
-  [healthy-from-the-past](healthy-from-the-past.md), [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md),
-  [killed-in-recovery](killed-in-recovery.md), [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md),
-  [last-decision-goes-unseen](last-decision-goes-unseen.md),
+  [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md), [healthy-from-the-past](healthy-from-the-past.md),
+  [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md),
+  [keep-deletes-the-newer-of-two-backups](keep-deletes-the-newer-of-two-backups.md), [killed-in-recovery](killed-in-recovery.md),
+  [lagging-follower-of-kafka-hides-confirmed-output](lagging-follower-of-kafka-hides-confirmed-output.md),
+  [last-count-of-frames-is-lost](last-count-of-frames-is-lost.md), [last-decision-goes-unseen](last-decision-goes-unseen.md),
   [last-releases-tool-promotes-past-the-safe-commit](last-releases-tool-promotes-past-the-safe-commit.md),
   [last-second-cut-without-alarm](last-second-cut-without-alarm.md), [last-write-damaged](last-write-damaged.md), [late-mount](late-mount.md),
-  [late-mount-hides-records](late-mount-hides-records.md), [later-promotion-undoes-a-forced-ones-take-back](later-promotion-undoes-a-forced-ones-take-back.md),
+  [late-mount-hides-records](late-mount-hides-records.md), [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md),
+  [later-promotion-undoes-a-forced-ones-take-back](later-promotion-undoes-a-forced-ones-take-back.md),
   [librdkafkas-redone-transaction-is-lost](librdkafkas-redone-transaction-is-lost.md), [lingering-candidate](lingering-candidate.md),
   [listed-commits-skip-work-before-a-forced-promotion](listed-commits-skip-work-before-a-forced-promotion.md),
-  [live-copy-is-not-asked](live-copy-is-not-asked.md), [lone-take-over](lone-take-over.md), [lone-voter-passes-damage](lone-voter-passes-damage.md),
+  [live-copy-is-not-asked](live-copy-is-not-asked.md), [lone-take-over](lone-take-over.md), [lone-voter-forks](lone-voter-forks.md),
+  [lone-voter-passes-damage](lone-voter-passes-damage.md), [lost-commit-leaves-no-marker](lost-commit-leaves-no-marker.md),
   [lost-object-is-called-healthy](lost-object-is-called-healthy.md), [lost-segments-unreadable](lost-segments-unreadable.md),
   [lost-topic-passes-for-a-deleted-one](lost-topic-passes-for-a-deleted-one.md), [mending-destroys-the-good-copy](mending-destroys-the-good-copy.md),
   [metadata-goes-back](metadata-goes-back.md), [mirror-copies-another-clusters-commits](mirror-copies-another-clusters-commits.md),
   [mirror-copies-commits-of-a-partition-that-has-parted](mirror-copies-commits-of-a-partition-that-has-parted.md),
   [mirror-overwrites-a-commit-of-a-group-that-has-moved](mirror-overwrites-a-commit-of-a-group-that-has-moved.md), [missing-journal](missing-journal.md),
   [monitor-hides-a-moved-transactional-group](monitor-hides-a-moved-transactional-group.md),
-  [monitor-makes-a-moved-group-skip-work](monitor-makes-a-moved-group-skip-work.md),
+  [monitor-makes-a-moved-group-skip-work](monitor-makes-a-moved-group-skip-work.md), [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
   [moved-group-is-forgotten-in-a-failover](moved-group-is-forgotten-in-a-failover.md), [moved-group-outruns-its-output](moved-group-outruns-its-output.md),
+  [moved-groups-later-output-is-lost](moved-groups-later-output-is-lost.md),
   [needless-refusal-tears-a-transaction-of-kafkajs](needless-refusal-tears-a-transaction-of-kafkajs.md),
+  [old-broker-expires-while-the-alarm-says-that-nothing-does](old-broker-expires-while-the-alarm-says-that-nothing-does.md),
   [old-mirror-deletes-the-promoted-standbys-records](old-mirror-deletes-the-promoted-standbys-records.md),
   [old-mirror-strips-the-promoted-standby](old-mirror-strips-the-promoted-standby.md),
-  [old-place-passes-in-a-transaction](old-place-passes-in-a-transaction.md), [old-replica-after-take-over](old-replica-after-take-over.md),
-  [old-start-after-force](old-start-after-force.md), [old-voters-come-back](old-voters-come-back.md),
-  [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md), [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md),
-  [one-delete-takes-two-topics](one-delete-takes-two-topics.md), [one-logs-folder-for-two](one-logs-folder-for-two.md),
-  [one-machines-clock](one-machines-clock.md), [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
+  [old-place-passes-in-a-transaction](old-place-passes-in-a-transaction.md),
+  [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md), [old-replica-after-take-over](old-replica-after-take-over.md),
+  [old-standby-keeps-an-outdated-commit](old-standby-keeps-an-outdated-commit.md), [old-start-after-force](old-start-after-force.md),
+  [old-voters-come-back](old-voters-come-back.md), [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md),
+  [older-cut-vouches-for-a-copy-that-is-made-again](older-cut-vouches-for-a-copy-that-is-made-again.md),
+  [one-broker-keeps-the-old-store](one-broker-keeps-the-old-store.md), [one-delete-takes-two-topics](one-delete-takes-two-topics.md),
+  [one-logs-folder-for-two](one-logs-folder-for-two.md), [one-machines-clock](one-machines-clock.md),
+  [other-contents-pass-for-a-retry](other-contents-pass-for-a-retry.md),
   [output-to-a-topic-made-anew-passes-for-copied](output-to-a-topic-made-anew-passes-for-copied.md),
   [override-prefers-a-tail-that-nobody-acknowledged](override-prefers-a-tail-that-nobody-acknowledged.md),
   [override-trusts-another-history](override-trusts-another-history.md), [planned-promotion-trims-held-input](planned-promotion-trims-held-input.md),
@@ -84,16 +96,23 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [remade-output-makes-a-commit-safe](remade-output-makes-a-commit-safe.md), [reminder-makes-kafkajs-lose-records](reminder-makes-kafkajs-lose-records.md),
   [repeated-command-shortens-a-later-retention](repeated-command-shortens-a-later-retention.md),
   [replaced-copy-serves-an-aborted-record](replaced-copy-serves-an-aborted-record.md),
-  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md), [restore-drops-held-input](restore-drops-held-input.md),
+  [restart-ends-doubt-of-leap-forward](restart-ends-doubt-of-leap-forward.md),
+  [restore-drops-a-released-groups-commit](restore-drops-a-released-groups-commit.md), [restore-drops-held-input](restore-drops-held-input.md),
   [restore-in-place-keeps-a-commit-past-the-end](restore-in-place-keeps-a-commit-past-the-end.md),
   [restore-in-place-makes-a-running-group-miss-records](restore-in-place-makes-a-running-group-miss-records.md),
-  [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [safe-commit-falls-behind-the-start](safe-commit-falls-behind-the-start.md),
+  [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md),
+  [reverted-leader-cuts-the-last-writes](reverted-leader-cuts-the-last-writes.md), [revived-record-tears-a-transaction](revived-record-tears-a-transaction.md),
+  [safe-commit-falls-behind-the-start](safe-commit-falls-behind-the-start.md),
+  [safe-commit-outlives-its-outputs-copy](safe-commit-outlives-its-outputs-copy.md),
   [scrub-and-move-read-only-the-cache](scrub-and-move-read-only-the-cache.md), [seal-can-be-forged](seal-can-be-forged.md),
-  [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md),
+  [seal-of-a-known-file-can-be-forged](seal-of-a-known-file-can-be-forged.md), [second-mirror-compacts-a-copy](second-mirror-compacts-a-copy.md),
   [send-after-a-refusal-commits-half-a-transaction](send-after-a-refusal-commits-half-a-transaction.md),
   [set-aside-stops-at-damage](set-aside-stops-at-damage.md), [short-disk-forgets-it](short-disk-forgets-it.md),
+  [short-retention-is-held-behind-a-read](short-retention-is-held-behind-a-read.md),
   [single-copy-deletes-input-whose-output-it-lacks](single-copy-deletes-input-whose-output-it-lacks.md), [single-copy-unmounted](single-copy-unmounted.md),
-  [stale-compaction](stale-compaction.md), [stale-compaction-lag](stale-compaction-lag.md), [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md),
+  [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
+  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md), [stale-compaction](stale-compaction.md),
+  [stale-compaction-lag](stale-compaction-lag.md), [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md),
   [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stale-safe-commit](stale-safe-commit.md),
   [stand-in-expires-early](stand-in-expires-early.md), [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),
   [standby-compacts-what-the-source-keeps](standby-compacts-what-the-source-keeps.md),
@@ -111,15 +130,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [torn-backup-takes-the-place-of-the-whole-one](torn-backup-takes-the-place-of-the-whole-one.md), [trimmed-log-is-not-heard](trimmed-log-is-not-heard.md),
   [twin-unseats-live-broker](twin-unseats-live-broker.md), [twins-of-every-replica-free-a-name](twins-of-every-replica-free-a-name.md),
   [two-flipped-bits](two-flipped-bits.md), [two-histories-one-epoch](two-histories-one-epoch.md), [two-old-disks-outvote](two-old-disks-outvote.md),
-  [undated-beside-old](undated-beside-old.md), [uploaded-records-are-given-up](uploaded-records-are-given-up.md),
-  [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
-- **Wrong answers:** [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
-  [alarm-before-the-next-read](alarm-before-the-next-read.md),
+  [undated-beside-old](undated-beside-old.md), [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md),
+  [uploaded-records-are-given-up](uploaded-records-are-given-up.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
+- **Wrong answers:** [abort-of-a-committed-transaction-succeeds](abort-of-a-committed-transaction-succeeds.md),
+  [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md), [alarm-before-the-next-read](alarm-before-the-next-read.md),
   [another-brokers-fast-clock-refuses-certificates](another-brokers-fast-clock-refuses-certificates.md),
   [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
-  [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
-  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md),
-  [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
+  [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md),
+  [backup-of-an-unsure-standby-only-warns](backup-of-an-unsure-standby-only-warns.md), [bad-certificate-yet-healthy](bad-certificate-yet-healthy.md),
+  [cancel-keeps-a-copy](cancel-keeps-a-copy.md), [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
+  [clone-uploads-into-productions-store](clone-uploads-into-productions-store.md), [closed-pipe-hides-a-failing-status](closed-pipe-hides-a-failing-status.md),
   [closed-source-commits-a-transactions-offsets](closed-source-commits-a-transactions-offsets.md),
   [committed-transaction-is-called-fenced-after-a-failover](committed-transaction-is-called-fenced-after-a-failover.md),
   [compact-and-delete](compact-and-delete.md), [compacted-value-returns](compacted-value-returns.md),
@@ -127,9 +147,11 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [consume-stale-end](consume-stale-end.md), [consumer-at-the-end-is-called-stuck](consumer-at-the-end-is-called-stuck.md),
   [controller-that-commits-nothing-is-healthy](controller-that-commits-nothing-is-healthy.md),
   [coordinator-has-not-heard-of-a-closing](coordinator-has-not-heard-of-a-closing.md),
-  [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
+  [copy-lacks-a-marker-that-was-given-up](copy-lacks-a-marker-that-was-given-up.md),
+  [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md), [delete-all-at-old-leader](delete-all-at-old-leader.md),
   [deleted-acls-misreported](deleted-acls-misreported.md), [deleted-commits-stay-in-the-copy](deleted-commits-stay-in-the-copy.md),
   [deleted-records-return-after-two-overrides](deleted-records-return-after-two-overrides.md), [deleted-yet-confirmed](deleted-yet-confirmed.md),
+  [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
   [deposed-leader-answers-a-session-with-no-news](deposed-leader-answers-a-session-with-no-news.md),
   [deposed-leader-describes-no-transaction](deposed-leader-describes-no-transaction.md), [deposed-leader-knows-no-epoch](deposed-leader-knows-no-epoch.md),
   [deposed-leader-takes-a-commit-back](deposed-leader-takes-a-commit-back.md), [deposed-leader-tells-an-old-end](deposed-leader-tells-an-old-end.md),
@@ -138,28 +160,35 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [empty-disk-is-listed-in-sync](empty-disk-is-listed-in-sync.md), [empty-last-batch](empty-last-batch.md), [epoch-ends-too-early](epoch-ends-too-early.md),
   [evicted-retry-stored-twice](evicted-retry-stored-twice.md), [eviction-without-evicting](eviction-without-evicting.md),
   [expired-records-return](expired-records-return.md), [false-loss-alarms](false-loss-alarms.md), [false-truncation](false-truncation.md),
-  [first-copy-of-a-compacted-topic-tears-a-transaction](first-copy-of-a-compacted-topic-tears-a-transaction.md), [floor-in-a-gap](floor-in-a-gap.md),
+  [first-copy-of-a-compacted-topic-tears-a-transaction](first-copy-of-a-compacted-topic-tears-a-transaction.md),
+  [first-write-is-judged-by-an-unchecked-clock](first-write-is-judged-by-an-unchecked-clock.md), [floor-in-a-gap](floor-in-a-gap.md),
   [follow-from-too-early](follow-from-too-early.md), [follow-new-partition](follow-new-partition.md),
   [follower-keeps-a-commit-that-it-has-cut-off](follower-keeps-a-commit-that-it-has-cut-off.md),
   [follower-that-leads-strands-consumers](follower-that-leads-strands-consumers.md), [force-acts-on-old-risk](force-acts-on-old-risk.md),
-  [force-understates-loss](force-understates-loss.md),
+  [force-understates-loss](force-understates-loss.md), [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md),
   [forced-tier-tells-a-wrong-end-of-the-sources-epoch](forced-tier-tells-a-wrong-end-of-the-sources-epoch.md),
   [gateway-page-passes-for-an-empty-store](gateway-page-passes-for-an-empty-store.md), [given-up-record-returns](given-up-record-returns.md),
-  [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md), [greatest-time-gone](greatest-time-gone.md),
-  [greatest-time-names-a-record-with-another-time](greatest-time-names-a-record-with-another-time.md), [group-hides-refusal](group-hides-refusal.md),
-  [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md), [groups-vanish-while-moving](groups-vanish-while-moving.md),
-  [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
+  [given-up-transaction-state](given-up-transaction-state.md), [given-up-twin-is-served-for-a-lost-object](given-up-twin-is-served-for-a-lost-object.md),
+  [greatest-time-gone](greatest-time-gone.md), [greatest-time-names-a-record-with-another-time](greatest-time-names-a-record-with-another-time.md),
+  [group-hides-refusal](group-hides-refusal.md), [group-stuck-before-its-first-commit](group-stuck-before-its-first-commit.md),
+  [groups-vanish-while-moving](groups-vanish-while-moving.md), [healthy-while-no-write-is-taken](healthy-while-no-write-is-taken.md),
   [held-commit-drops-a-later-transactions-offsets](held-commit-drops-a-later-transactions-offsets.md), [hidden-topic-expels](hidden-topic-expels.md),
-  [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
+  [inquest-decides-on-a-guess](inquest-decides-on-a-guess.md), [joins-another-cluster](joins-another-cluster.md), [json-mangles-bytes](json-mangles-bytes.md),
   [kafka-go-lists-some-groups-without-an-error](kafka-go-lists-some-groups-without-an-error.md),
-  [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md), [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
+  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md), [keyless-kafkajs-stores-twice](keyless-kafkajs-stores-twice.md),
+  [lagging-follower-of-kafka-loses-a-confirmed-offset](lagging-follower-of-kafka-loses-a-confirmed-offset.md),
+  [lagging-follower-of-kafka-tears-a-transaction](lagging-follower-of-kafka-tears-a-transaction.md),
+  [last-records-are-counted-as-offsets](last-records-are-counted-as-offsets.md),
   [last-records-are-counted-from-an-open-transaction](last-records-are-counted-from-an-open-transaction.md),
+  [late-garbled-upload-hides-its-sound-twin](late-garbled-upload-hides-its-sound-twin.md),
   [late-offsets-join-the-next-transaction](late-offsets-join-the-next-transaction.md),
   [late-offsets-undo-later-ones-of-their-transaction](late-offsets-undo-later-ones-of-their-transaction.md),
   [late-writes-outlast-their-leader](late-writes-outlast-their-leader.md),
   [leader-without-the-listener-is-described](leader-without-the-listener-is-described.md), [lease-outlasts-a-suspension](lease-outlasts-a-suspension.md),
   [librdkafkas-aborted-write-joins-the-next-transaction](librdkafkas-aborted-write-joins-the-next-transaction.md), [long-key-refused](long-key-refused.md),
   [loss-alarm-comes-after-the-disk-is-well](loss-alarm-comes-after-the-disk-is-well.md), [lost-assignment](lost-assignment.md),
+  [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md), [made-up-tombstone-tears-a-transaction](made-up-tombstone-tears-a-transaction.md),
+  [mirror-drops-share-groups-in-silence](mirror-drops-share-groups-in-silence.md),
   [mirror-joins-two-histories-of-a-compacted-topic](mirror-joins-two-histories-of-a-compacted-topic.md),
   [mirror-status-overlooks-a-source-that-has-regrown](mirror-status-overlooks-a-source-that-has-regrown.md),
   [mirror-status-shows-no-lag-where-the-mirror-has-stopped](mirror-status-shows-no-lag-where-the-mirror-has-stopped.md),
@@ -170,19 +199,23 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [new-term-forgets-the-connection-that-kafkajs-has-left](new-term-forgets-the-connection-that-kafkajs-has-left.md),
   [new-topic-inherits-forgotten-offsets](new-topic-inherits-forgotten-offsets.md), [no-such-group](no-such-group.md),
   [offset-of-old-topic](offset-of-old-topic.md), [old-disk-forgets-its-promise](old-disk-forgets-its-promise.md),
-  [old-folder-restamped](old-folder-restamped.md), [old-restore-drops-the-added-markers](old-restore-drops-the-added-markers.md),
-  [old-standby-backed-up-in-silence](old-standby-backed-up-in-silence.md), [orphan-loses-its-doubt-of-a-gap](orphan-loses-its-doubt-of-a-gap.md),
+  [old-folder-restamped](old-folder-restamped.md), [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
+  [old-restore-drops-the-added-markers](old-restore-drops-the-added-markers.md), [old-standby-backed-up-in-silence](old-standby-backed-up-in-silence.md),
+  [orphan-loses-its-doubt-of-a-gap](orphan-loses-its-doubt-of-a-gap.md), [other-false-alarms](other-false-alarms.md),
   [overdue-write-blames-replicas](overdue-write-blames-replicas.md), [override-brings-deleted-keys-back](override-brings-deleted-keys-back.md),
+  [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md),
+  [overtaken-report-raises-an-alarm-before-the-raise](overtaken-report-raises-an-alarm-before-the-raise.md),
   [own-epoch-ends-too-late](own-epoch-ends-too-late.md), [pattern-then-acl](pattern-then-acl.md), [policy-change](policy-change.md),
-  [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md),
+  [policy-change-brings-a-deleted-key-back](policy-change-brings-a-deleted-key-back.md), [positions-are-misread](positions-are-misread.md),
+  [private-authority-shows-false-zeros](private-authority-shows-false-zeros.md),
   [promote-forgets-a-flaw-once-compaction-ends](promote-forgets-a-flaw-once-compaction-ends.md),
   [promote-keeps-a-commit-that-the-source-has-deleted](promote-keeps-a-commit-that-the-source-has-deleted.md),
   [promotion-overlooks-a-first-commit-at-kafka](promotion-overlooks-a-first-commit-at-kafka.md),
   [queued-commit-undoes-a-later-transaction](queued-commit-undoes-a-later-transaction.md), [quota-refuses-writes](quota-refuses-writes.md),
   [ready-though-out-of-sync](ready-though-out-of-sync.md), [ready-while-leaving-copy-is-empty](ready-while-leaving-copy-is-empty.md),
-  [recreated-for-producer](recreated-for-producer.md), [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md),
-  [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md), [removed-file-raises-alarm](removed-file-raises-alarm.md),
-  [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
+  [real-stores-differ](real-stores-differ.md), [recreated-for-producer](recreated-for-producer.md),
+  [redone-write-lets-an-aborted-one-in](redone-write-lets-an-aborted-one-in.md), [regrown-partition-inherits-a-commit](regrown-partition-inherits-a-commit.md),
+  [removed-file-raises-alarm](removed-file-raises-alarm.md), [repeated-forced-promotion-forgets-its-doubts](repeated-forced-promotion-forgets-its-doubts.md),
   [replay-revives-aborted-records](replay-revives-aborted-records.md), [restart-forgets-damage](restart-forgets-damage.md),
   [restore-claims-an-earlier-backups-commits](restore-claims-an-earlier-backups-commits.md),
   [restore-claims-records-that-it-has-not-restored](restore-claims-records-that-it-has-not-restored.md),
@@ -195,15 +228,18 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [stale-descriptions](stale-descriptions.md), [stale-leader-resets-consumer](stale-leader-resets-consumer.md), [stale-losses](stale-losses.md),
   [standby-aborts-a-committed-tombstone](standby-aborts-a-committed-tombstone.md), [standby-commits-an-aborted-record](standby-commits-an-aborted-record.md),
   [standby-of-version-10-tears-a-transaction-in-silence](standby-of-version-10-tears-a-transaction-in-silence.md),
-  [static-member-stays](static-member-stays.md), [status-hides-a-name-that-a-drained-broker-holds](status-hides-a-name-that-a-drained-broker-holds.md),
-  [status-misjudges-damage](status-misjudges-damage.md), [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
+  [static-member-stays](static-member-stays.md), [status-advises-a-reboot-that-stops-writes](status-advises-a-reboot-that-stops-writes.md),
+  [status-hides-a-name-that-a-drained-broker-holds](status-hides-a-name-that-a-drained-broker-holds.md), [status-misjudges-damage](status-misjudges-damage.md),
+  [step-back-sends-a-group-to-the-start](step-back-sends-a-group-to-the-start.md),
+  [stock-list-misses-groups-in-a-clean-restart](stock-list-misses-groups-in-a-clean-restart.md),
   [trimmed-standby-tells-a-wrong-end-of-the-sources-epoch](trimmed-standby-tells-a-wrong-end-of-the-sources-epoch.md),
   [two-minutes-are-promised-for-an-old-broker](two-minutes-are-promised-for-an-old-broker.md), [two-survivors-take-over](two-survivors-take-over.md),
-  [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md), [unreadable-batches](unreadable-batches.md),
+  [unawaited-write-dropped](unawaited-write-dropped.md), [uncertain-alarm-is-false](uncertain-alarm-is-false.md),
+  [unread-orphan-tears-a-transaction](unread-orphan-tears-a-transaction.md), [unreadable-batches](unreadable-batches.md),
   [unreadable-coordinator-is-not-told](unreadable-coordinator-is-not-told.md), [unset-unknown-name](unset-unknown-name.md),
   [verify-misses-a-forgotten-producer](verify-misses-a-forgotten-producer.md),
   [verify-passes-a-group-that-went-back-to-the-source](verify-passes-a-group-that-went-back-to-the-source.md),
-  [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md),
+  [verify-passes-without-users-and-acls](verify-passes-without-users-and-acls.md), [very-old-log-raises-a-false-alarm](very-old-log-raises-a-false-alarm.md),
   [whole-restore-after-one-topic-drops-access](whole-restore-after-one-topic-drops-access.md), [wide-sarama-stores-twice](wide-sarama-stores-twice.md),
   [wiped-seeds-found-again](wiped-seeds-found-again.md).
 - **Crashes and hangs:** [a-damaged-count-ends-a-range](a-damaged-count-ends-a-range.md),
@@ -223,8 +259,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [dead-member-outlives-moves](dead-member-outlives-moves.md), [delay-finer-than-the-clock](delay-finer-than-the-clock.md),
   [deletion-on-full-disk-hangs](deletion-on-full-disk-hangs.md), [demoted-while-moving](demoted-while-moving.md),
   [deposed-leader-awaits-an-answer](deposed-leader-awaits-an-answer.md), [drain-of-a-live-broker-never-ends](drain-of-a-live-broker-never-ends.md),
-  [drain-waits-for-ever](drain-waits-for-ever.md), [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md),
-  [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md), [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
+  [drain-waits-for-ever](drain-waits-for-ever.md), [emptied-batch-makes-old-kafka-python-throw](emptied-batch-makes-old-kafka-python-throw.md),
+  [far-admin-row-times-out](far-admin-row-times-out.md), [few-files](few-files.md), [folder-object-stops-all-emptying](folder-object-stops-all-emptying.md),
+  [follow-after-grow](follow-after-grow.md), [follow-recreated](follow-recreated.md),
   [follower-strands-a-consumer-of-uploaded-records](follower-strands-a-consumer-of-uploaded-records.md),
   [full-follower-takes-the-overhang](full-follower-takes-the-overhang.md), [full-reads](full-reads.md),
   [full-store-is-never-emptied-after-a-restart](full-store-is-never-emptied-after-a-restart.md), [full-then-retention](full-then-retention.md),
@@ -270,6 +307,7 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [rebuild-fills-all](rebuild-fills-all.md), [recompression-takes-gigabytes](recompression-takes-gigabytes.md),
   [refused-metadata-ends-a-transactional-kafkajs](refused-metadata-ends-a-transactional-kafkajs.md),
   [reopened-transaction-stops-every-reader](reopened-transaction-stops-every-reader.md), [reset-handshake](reset-handshake.md),
+  [restart-fails-the-transaction-after-an-abort](restart-fails-the-transaction-after-an-abort.md),
   [retention-starves-compaction](retention-starves-compaction.md), [retry-after-an-earlier-abort-is-refused](retry-after-an-earlier-abort-is-refused.md),
   [returning-leader-refuses-every-batch](returning-leader-refuses-every-batch.md), [routers-address](routers-address.md),
   [seek-of-last-records-fails-beside-retention](seek-of-last-records-fails-beside-retention.md),
@@ -311,7 +349,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [second-whole-restore-brings-a-deleted-user-back](second-whole-restore-brings-a-deleted-user-back.md),
   [standby-keeps-a-deleted-user](standby-keeps-a-deleted-user.md), [stranger-demotes](stranger-demotes.md),
   [super-user-by-kafkas-name-is-bound](super-user-by-kafkas-name-is-bound.md), [withdrawn-last-key-goes-on-working](withdrawn-last-key-goes-on-working.md).
-- **Other broken promises:** [added-partitions-fail-a-send-of-kafkajs](added-partitions-fail-a-send-of-kafkajs.md), [anchors-window](anchors-window.md),
+- **Other broken promises:** [added-partitions-fail-a-send-of-kafkajs](added-partitions-fail-a-send-of-kafkajs.md),
+  [advice-after-a-failed-login-leads-nowhere](advice-after-a-failed-login-leads-nowhere.md), [anchors-window](anchors-window.md),
   [backup-fails-if-a-topic-is-deleted](backup-fails-if-a-topic-is-deleted.md), [bad-lz4-block-stops-consumers](bad-lz4-block-stops-consumers.md),
   [blind-witness](blind-witness.md), [broker-without-authorities-cannot-use-s3](broker-without-authorities-cannot-use-s3.md),
   [busy-controller-is-deposed](busy-controller-is-deposed.md), [busy-log-starves-scrub](busy-log-starves-scrub.md),
@@ -320,18 +359,19 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [closed-window-resets](closed-window-resets.md), [commit-stays-torn-below-the-minimum](commit-stays-torn-below-the-minimum.md),
   [compaction-never-fits](compaction-never-fits.md), [compaction-of-default-segments-never-fits](compaction-of-default-segments-never-fits.md),
   [copy-of-a-standby-of-kafka-fails](copy-of-a-standby-of-kafka-fails.md), [crash-beside-silent-voter](crash-beside-silent-voter.md),
-  [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [damage-not-read-again](damage-not-read-again.md),
-  [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md), [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md),
-  [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md), [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
+  [crash-while-starting-costs-trust](crash-while-starting-costs-trust.md), [cut-off-broker-holds-up-deletions](cut-off-broker-holds-up-deletions.md),
+  [damage-not-read-again](damage-not-read-again.md), [damaged-copy-cannot-lead](damaged-copy-cannot-lead.md),
+  [damaged-log-holds-shared-files](damaged-log-holds-shared-files.md), [dashboard-keeps-old-authority](dashboard-keeps-old-authority.md),
+  [data-dir-list-makes-one-folder](data-dir-list-makes-one-folder.md),
   [deleted-batches-fail-new-sends-of-kafkajs](deleted-batches-fail-new-sends-of-kafkajs.md), [deleted-value-never-compacted](deleted-value-never-compacted.md),
   [deletion-calls-a-sound-store-away](deletion-calls-a-sound-store-away.md), [demoted-broker-holds-its-clients](demoted-broker-holds-its-clients.md),
   [demoted-leader-comes-back](demoted-leader-comes-back.md), [demoted-leader-keeps-it](demoted-leader-keeps-it.md),
   [dismissed-producer-never-hears-of-the-new-leader](dismissed-producer-never-hears-of-the-new-leader.md),
-  [doubt-of-a-deleted-topic-fails-every-backup](doubt-of-a-deleted-topic-fails-every-backup.md), [drained-broker-rejoins](drained-broker-rejoins.md),
-  [drought-is-called-healthy](drought-is-called-healthy.md), [election-waits-twice](election-waits-twice.md),
-  [emptied-log-stays-cramped](emptied-log-stays-cramped.md), [empty-policy-refuses-delete-records](empty-policy-refuses-delete-records.md),
-  [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md), [erasure-skips-objects](erasure-skips-objects.md),
-  [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
+  [doubt-of-a-deleted-topic-fails-every-backup](doubt-of-a-deleted-topic-fails-every-backup.md), [doubt-stays-on-a-whole-copy](doubt-stays-on-a-whole-copy.md),
+  [drained-broker-rejoins](drained-broker-rejoins.md), [drought-is-called-healthy](drought-is-called-healthy.md),
+  [election-waits-twice](election-waits-twice.md), [emptied-log-stays-cramped](emptied-log-stays-cramped.md),
+  [empty-policy-refuses-delete-records](empty-policy-refuses-delete-records.md), [erasure-misses-a-shared-file](erasure-misses-a-shared-file.md),
+  [erasure-skips-objects](erasure-skips-objects.md), [erasure-that-cannot-delete-copies-without-end](erasure-that-cannot-delete-copies-without-end.md),
   [evicted-transactional-id-is-refused-at-every-start](evicted-transactional-id-is-refused-at-every-start.md),
   [failed-unawaited-write-drops-those-behind-it](failed-unawaited-write-drops-those-behind-it.md), [far-zone](far-zone.md),
   [fatal-error-is-no-json](fatal-error-is-no-json.md), [finished-backlog-fails-backups](finished-backlog-fails-backups.md),
@@ -341,7 +381,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [frequent-pauses-count-as-none](frequent-pauses-count-as-none.md), [frozen-machine-loses-leaders](frozen-machine-loses-leaders.md),
   [greatest-time-waits-for-an-open-transaction](greatest-time-waits-for-an-open-transaction.md),
   [half-hung-link-passes-its-trial](half-hung-link-passes-its-trial.md), [hangs-up-without-controller](hangs-up-without-controller.md),
-  [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
+  [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md),
+  [hierarchical-namespace-stops-emptying](hierarchical-namespace-stops-emptying.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
   [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-consumers-wake-each-other](idle-consumers-wake-each-other.md),
   [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md), [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
   [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
@@ -354,23 +395,28 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md), [late-start-fences-a-standby](late-start-fences-a-standby.md),
   [later-promotion-closes-a-topic-in-use](later-promotion-closes-a-topic-in-use.md),
   [lease-uses-up-the-wait-for-the-disk](lease-uses-up-the-wait-for-the-disk.md), [limping-leader](limping-leader.md),
-  [locked-status-after-blackout](locked-status-after-blackout.md), [login-test-is-weaker](login-test-is-weaker.md),
-  [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
+  [lists-fail-in-a-clean-restart](lists-fail-in-a-clean-restart.md), [locked-status-after-blackout](locked-status-after-blackout.md),
+  [login-test-is-weaker](login-test-is-weaker.md), [lone-replica-hides-the-tail](lone-replica-hides-the-tail.md), [long-probation](long-probation.md),
   [long-silent-voter-cannot-stand-in](long-silent-voter-cannot-stand-in.md), [long-visits-in-a-row](long-visits-in-a-row.md),
   [mended-damage-goes-untold](mended-damage-goes-untold.md), [mended-damage-is-not-shown](mended-damage-is-not-shown.md),
   [mirrored-gap-outdates-a-copy](mirrored-gap-outdates-a-copy.md), [mirrored-producer-ids-collide](mirrored-producer-ids-collide.md),
-  [move-ends-below-minimum](move-ends-below-minimum.md), [narrow-link-is-found-late](narrow-link-is-found-late.md),
-  [needed-follower-yet-healthy](needed-follower-yet-healthy.md), [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md),
-  [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md), [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md),
+  [missed-raise-refuses-transactions](missed-raise-refuses-transactions.md), [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md),
+  [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md), [move-ends-below-minimum](move-ends-below-minimum.md),
+  [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
+  [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md),
+  [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md),
   [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md), [overloaded-proxy](overloaded-proxy.md),
-  [pattern-dialect](pattern-dialect.md), [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md),
-  [placement-leaves-a-gap](placement-leaves-a-gap.md), [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md),
-  [proxy-reload](proxy-reload.md), [quick-guessing](quick-guessing.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
-  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md), [rare-hiccups](rare-hiccups.md), [reassignment-undone](reassignment-undone.md),
-  [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
+  [oversized-record-stalls-its-producer](oversized-record-stalls-its-producer.md), [pattern-dialect](pattern-dialect.md),
+  [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md),
+  [promise-beyond-the-end](promise-beyond-the-end.md), [proxy-needs-dns](proxy-needs-dns.md), [proxy-reload](proxy-reload.md),
+  [quick-guessing](quick-guessing.md), [quiet-batches-pin-whole-frames](quiet-batches-pin-whole-frames.md),
+  [quiet-topic-outstays-segment-ms](quiet-topic-outstays-segment-ms.md),
+  [quota-of-a-crowd-holds-back-another-client](quota-of-a-crowd-holds-back-another-client.md), [rare-hiccups](rare-hiccups.md),
+  [reassignment-undone](reassignment-undone.md), [record-deleted-before-its-upload-is-never-erased](record-deleted-before-its-upload-is-never-erased.md),
   [recovery-from-before-the-upgrade-is-told-no-deed](recovery-from-before-the-upgrade-is-told-no-deed.md),
-  [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md), [repeated-damage-voids-election](repeated-damage-voids-election.md),
-  [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md), [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
+  [refused-object-is-called-an-outage](refused-object-is-called-an-outage.md), [removed-copy-is-only-set-aside](removed-copy-is-only-set-aside.md),
+  [repeated-damage-voids-election](repeated-damage-voids-election.md), [repeated-markers-crowd-a-link](repeated-markers-crowd-a-link.md),
+  [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
   [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [retired-address-admitted](retired-address-admitted.md),
@@ -394,23 +440,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [user-stops-restarts](user-stops-restarts.md), [voter-killed-amid-a-rewrite-is-a-suspect](voter-killed-amid-a-rewrite-is-a-suspect.md),
   [woken-broker-says-ready](woken-broker-says-ready.md), [wrong-advice](wrong-advice.md), [young-gap](young-gap.md).
 
-## Partly fixed (52)
+## Partly fixed (31)
 
-- **Lost data:** [drill-deletes-production-objects](drill-deletes-production-objects.md),
-  [forgotten-history-serves-leftovers](forgotten-history-serves-leftovers.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
-  [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md),
-  [old-broker-expires-while-the-alarm-says-that-nothing-does](old-broker-expires-while-the-alarm-says-that-nothing-does.md),
-  [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md),
-  [reverted-cluster-misses-its-objects](reverted-cluster-misses-its-objects.md), [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md),
-  [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
-  [forced-promotion-serves-half-a-transaction](forced-promotion-serves-half-a-transaction.md), [given-up-transaction-state](given-up-transaction-state.md),
-  [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md),
-  [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md),
-  [old-metadata-serves-deleted-records-from-the-store](old-metadata-serves-deleted-records-from-the-store.md),
-  [second-given-up-offsets-count](second-given-up-offsets-count.md),
-  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md).
 - **Crashes and hangs:** [client-of-a-whole-minority-stays](client-of-a-whole-minority-stays.md),
   [full-cluster-cannot-end-a-transaction](full-cluster-cannot-end-a-transaction.md), [full-cluster-stays-full](full-cluster-stays-full.md),
   [full-restart-hides-the-tail](full-restart-hides-the-tail.md), [leader-dies-just-after-a-blackout](leader-dies-just-after-a-blackout.md),
@@ -429,17 +460,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (15)
+## Tried without success (5)
 
-- **Lost data:** [group-that-moves-without-a-mirror-loses-its-place](group-that-moves-without-a-mirror-loses-its-place.md),
-  [seal-of-a-known-file-can-be-forged](seal-of-a-known-file-can-be-forged.md), [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
-  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md),
-  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md).
-- **Wrong answers:** [backup-of-an-unsure-standby-only-warns](backup-of-an-unsure-standby-only-warns.md),
-  [clone-at-the-same-addresses-uploads-at-first](clone-at-the-same-addresses-uploads-at-first.md),
-  [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md),
-  [kafkas-older-markers-are-tied-by-clocks](kafkas-older-markers-are-tied-by-clocks.md),
-  [step-back-sends-a-group-to-the-start](step-back-sends-a-group-to-the-start.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
@@ -452,48 +474,59 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (36)
+## There was no time for these (22)
 
-- **Lost data:** [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md),
-  [late-request-compacts-a-promoted-copy](late-request-compacts-a-promoted-copy.md),
-  [old-standby-keeps-an-outdated-commit](old-standby-keeps-an-outdated-commit.md),
-  [safe-commit-outlives-its-outputs-copy](safe-commit-outlives-its-outputs-copy.md).
-- **Wrong answers:** [copy-of-a-forced-tier-guesses-outcomes](copy-of-a-forced-tier-guesses-outcomes.md),
-  [deletion-that-no-replica-reports-is-forgotten](deletion-that-no-replica-reports-is-forgotten.md),
-  [half-keyed-kafkajs-stores-twice](half-keyed-kafkajs-stores-twice.md), [lost-file-shows-a-hidden-batch](lost-file-shows-a-hidden-batch.md),
-  [other-false-alarms](other-false-alarms.md), [overtaken-mirror-must-be-made-again](overtaken-mirror-must-be-made-again.md),
-  [very-old-log-raises-a-false-alarm](very-old-log-raises-a-false-alarm.md).
+- **Lost data:** [output-after-a-transactions-offsets-is-lost](output-after-a-transactions-offsets-is-lost.md).
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
+  [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md),
   [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
   [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
-  [cut-off-broker-holds-up-deletions](cut-off-broker-holds-up-deletions.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
-  [doubt-stays-on-a-whole-copy](doubt-stays-on-a-whole-copy.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
-  [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
-  [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md), [missed-raise-refuses-transactions](missed-raise-refuses-transactions.md),
-  [monitor-makes-a-promotion-refuse](monitor-makes-a-promotion-refuse.md), [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md),
+  [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
+  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
   [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md),
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (7)
+## No test shows these yet (6)
 
-- **Lost data:** [unseen-rewind-passes-for-progress](unseen-rewind-passes-for-progress.md).
 - **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [starved-writes-expire](starved-writes-expire.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
 - **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [rare-seeds-stall](rare-seeds-stall.md).
 
-## Limits that no broker can lift (8)
+## Faults of client libraries (11)
 
-- **Lost data:** [lone-voter-forks](lone-voter-forks.md), [rollback-unseen](rollback-unseen.md),
-  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [librdkafka-rereads](librdkafka-rereads.md), [new-epoch-stores-twice](new-epoch-stores-twice.md).
+- **Lost data:** [kafkajs-loses-records-in-a-rolling-restart](kafkajs-loses-records-in-a-rolling-restart.md), [kafkajs-skips-records](kafkajs-skips-records.md),
+  [keyless-kafkajs-loses-records](keyless-kafkajs-loses-records.md), [wide-split-sends-still-lose-records](wide-split-sends-still-lose-records.md).
+- **Wrong answers:** [concurrent-kafkajs-stores-twice](concurrent-kafkajs-stores-twice.md),
+  [half-keyed-kafkajs-stores-twice](half-keyed-kafkajs-stores-twice.md), [kafka-go-reads-markers-as-records](kafka-go-reads-markers-as-records.md),
+  [librdkafka-rereads](librdkafka-rereads.md), [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md).
 - **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md).
-- **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md).
+
+## Limits that no broker can lift (23)
+
+- **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
+  [cluster-of-one-returns-with-its-flags](cluster-of-one-returns-with-its-flags.md),
+  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
+  [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
+  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
+  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
+  [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
+  [unseen-rewind-passes-for-progress](unseen-rewind-passes-for-progress.md), [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
+  [history-lost-before-version-12](history-lost-before-version-12.md),
+  [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
+  [second-given-up-offsets-count](second-given-up-offsets-count.md),
+  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
+  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
+- **Crashes and hangs:** [abort-after-a-commit-ends-librdkafka](abort-after-a-commit-ends-librdkafka.md),
+  [first-retry-after-an-abort-is-refused](first-retry-after-an-abort-is-refused.md).
+- **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md),
+  [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md).
 
 ## Not bugs (3)
 
