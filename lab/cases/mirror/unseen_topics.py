@@ -6,7 +6,7 @@ import time
 from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 from shoal_rig.shell import sh, until
-from support.commands import addresses, do, put_lines, said
+from support.commands import addresses, do, said
 from support.groups import commit
 from support.kafka import KafkaCluster
 from support.logins import as_admin, lock
