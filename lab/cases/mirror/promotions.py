@@ -14,10 +14,9 @@ from support.standbys import take_over
 from support.standbys import upgrade
 from support.paths import OF_VERSION_10
 from support.commands import addresses, do, put_lines, said, start_command
-from support.copy_load import insist
-from support.groups import commit, committed, member, take
+from support.groups import commit, committed, find_coordinator, member, take
 from support.kafka import KAFKA, add_kafka_broker, start_kafka
-from support.rig import FAULT, case
+from support.rig import FAULT, case, connect
 from support.standbys import mirror, second_cluster, site, standby
 from support.stock_clients import everything, servers
 from support.stories import output_lags, promote_beside, trimmed_by_size, unless_redone, unless_work_is_redone
@@ -154,7 +153,7 @@ def early_promotion_has_no_noted_end(cluster):
 def promotion_leaves_what_kafka_does_not_serve_yet(cluster):
     """M3. Kafka takes a write with acks=1 while its follower is paused. In the control it is not."""
     admin = start_kafka(cluster)
-    cluster.grow(1), insist(lambda: committed(KAFKA))  # So the first broker coordinates all groups.
+    cluster.grow(1), find_coordinator(connect(9), "g")  # So the first broker coordinates all groups.
     follower = add_kafka_broker(cluster, admin, 0)
     topic = NewTopic("t", 1, replica_assignment=[[1, 2]], config={"min.insync.replicas": "2"})
     admin.create_topics([topic])["t"].result()
