@@ -22,10 +22,7 @@ static ALLOCATOR: MiMalloc = MiMalloc;
 const RARE: u64 = 125;
 
 /// About one seed in 2,000 reaches these, so a test asserts that it does.
-const LEFT_TO_TESTS: &[&str] = &[
-    "api: a permit comes after its transaction's marker",
-    "api: a commit from before a restore or a forced promotion is refused",
-];
+const LEFT_TO_TESTS: &[&str] = &["api: a permit comes after its transaction's marker"];
 
 /// Runs simulated clusters through faults, and checks every promise.
 #[derive(Parser)]

@@ -284,8 +284,6 @@ fn a_commit_beyond_the_copied_end_is_refused_if_its_epoch_is_of_the_lost_history
     let cluster = &mut regrown();
     assert_eq!(commit_in_epoch(cluster, 2, 3), (None, 2));
     assert_eq!(commit_in_epoch(cluster, 4, 3), (Some(PolicyViolation), 2));
-    let refused = "api: a commit from before a restore or a forced promotion is refused";
-    assert_eq!(shoal_base::marks::times_reached(refused), 1);
     assert_eq!(commit_in_epoch(cluster, 3, 50), (None, 3));
     assert_eq!(commit_in_epoch(cluster, 4, 49), (Some(PolicyViolation), 3));
 }
