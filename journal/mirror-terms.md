@@ -73,6 +73,4 @@ The storm held on six seeds with the check of a cut. Java, librdkafka, franz-go,
 
 A moved group's commit takes one or two cuts. Without a mirror, no group reads or commits offsets of a mirrored topic until it is released. That includes the time between an upgrade and the raise of the cluster version.
 
-## What is left
-
-A transaction's offsets wait for a cut when they are sent, and [not again at its commit](bugs/output-after-a-transactions-offsets-is-lost.md).
+A transaction's offsets wait for a cut when they are sent, and [again at its commit](bugs/output-after-a-transactions-offsets-is-lost.md).

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_base::Now;
+use shoal_base::{Now, ProducerEpoch};
 use shoal_metadata::Image;
 use shoal_partitions::{Prefetch, ReplicaHandle};
 
@@ -53,6 +53,11 @@ pub(crate) trait Handler: Guarded + Send {
 
     /// Gives each group and topic whose offsets a client reads or commits by it. No topic stands for all of the group's.
     fn name_offsets(&self, _visit: &mut dyn FnMut(&str, Option<&str>)) {}
+
+    /// The transactional id and the producer, if it commits a transaction, and with that the transaction's offsets.
+    fn committed_transaction(&self) -> Option<(&str, ProducerEpoch)> {
+        None
+    }
 
     fn as_produce(&mut self) -> Option<&mut Produce> {
         None

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaderEpoch, Offset, PartitionId};
+use crate::{LeaderEpoch, Offset, PartitionId, TopicId};
 
 /// The partitions of the coordinators' topic. A transactional producer's id modulo this is its coordinator's partition.
 pub const TRANSACTION_PARTITIONS: u32 = 50;
@@ -163,6 +163,8 @@ pub enum About {
     Add(String),
     /// The transaction has been open for long.
     Overdue,
+    /// In place of `Verify` or `Add`, before a group's offsets in mirrored topics are kept. Those need a cut, which needs cluster version 12.
+    MirroredOffsets { id: String, adds: bool, group: String, topics: Vec<TopicId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

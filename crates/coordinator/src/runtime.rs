@@ -73,6 +73,11 @@ impl<S: Shard> Runtime<S> {
         self.led.get(&index).map(|led| &led.shard)
     }
 
+    /// One that is still loading may show what is long over.
+    pub fn loaded_shard(&self, index: u32) -> Option<&S> {
+        self.led.get(&index).filter(|led| led.stage == Stage::Serving).map(|led| &led.shard)
+    }
+
     pub fn shards(&self) -> impl Iterator<Item = &S> {
         self.led.values().map(|led| &led.shard)
     }

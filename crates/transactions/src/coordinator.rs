@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{
-    About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Query, Ruling, Traces,
-    TransactionMessage,
+    About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Query, Ruling, TopicId,
+    Traces, TransactionMessage,
 };
 use shoal_coordinator::{Doubt, Readiness, Runtime, Sender, Tick, Ticket};
 use shoal_metadata::Image;
@@ -121,6 +121,17 @@ impl Coordinator {
         for (_, shard) in self.runtime.shards_mut(replicas).filter(|it| it.0 == Readiness::Serving) {
             shard.pause(now.at, length, take_ticket());
         }
+    }
+
+    /// The groups and mirrored topics of which the producer's open transaction has offsets, if this broker coordinates it.
+    pub fn mirrored_offsets(
+        &self,
+        image: &Image,
+        transactional_id: &str,
+        producer: ProducerEpoch,
+    ) -> impl Iterator<Item = (&str, TopicId)> {
+        let shard = home_of(image, transactional_id).and_then(|id| self.runtime.loaded_shard(id.index));
+        shard.into_iter().flat_map(move |shard| shard.mirrored_offsets(transactional_id, producer))
     }
 
     /// Roughly what the id's partitions take in memory here.

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, Marker, PartitionId, ProducerEpoch, ProducerOwner, mark, or_default};
+use shoal_base::{Account, Marker, PartitionId, ProducerEpoch, ProducerOwner, TopicId, mark, or_default};
 
 use crate::limits::{FEW_USUAL, LAST_EPOCH, MOST_ENDINGS, MOST_FORMER_COMMITS, MOST_PARTITIONS};
 use crate::{Description, Fingerprint, Flow, Phase, Refusal, Summary};
@@ -13,6 +13,10 @@ pub type Partitions = BTreeSet<PartitionId>;
 
 /// What a partition costs in a set.
 const PARTITION_BYTES: usize = 16;
+
+fn offsets_bytes(group: &str) -> usize {
+    2 * PARTITION_BYTES + group.len()
+}
 
 pub struct State {
     pub account: Account,
@@ -49,6 +53,8 @@ pub struct State {
     pub may_be_outdated: bool,
     /// The record does not change until an [inquest](crate::inquest) has made up for this.
     pub loss: Option<Loss>,
+    /// The groups and mirrored topics of which the open transaction has offsets. Its commit waits for a cut of those.
+    mirrored_offsets: BTreeSet<(String, TopicId)>,
 }
 
 shoal_base::stored_form! {
@@ -70,6 +76,8 @@ shoal_base::stored_form! {
         former_commits: Vec<End>,
         #[serde(deserialize_with = "or_default")]
         loss: Option<Loss>,
+        #[serde(deserialize_with = "or_default")]
+        mirrored_offsets: BTreeSet<(String, TopicId)>,
     }
     without used_lately, is_unsure, unheard, may_be_outdated
 }
@@ -160,6 +168,7 @@ impl State {
             unheard: Partitions::new(),
             may_be_outdated: false,
             loss: None,
+            mirrored_offsets: BTreeSet::new(),
         }
     }
 
@@ -240,7 +249,8 @@ impl State {
     /// Roughly what it takes in memory. An open partition will be both ending and usual.
     pub fn bytes(&self) -> usize {
         let ending = self.endings.iter().map(|ending| 8 + ending.partitions.len()).sum::<usize>();
-        PARTITION_BYTES * (2 * self.open.len() + self.usual.len() + ending)
+        let offsets = self.mirrored_offsets().map(|(group, _)| offsets_bytes(group)).sum::<usize>();
+        PARTITION_BYTES * (2 * self.open.len() + self.usual.len() + ending) + offsets
     }
 
     pub fn init(
@@ -333,6 +343,30 @@ impl State {
         if self.is_open() && self.may_have(partition) { Ok(()) } else { Err(Refusal::NotOpen) }
     }
 
+    pub fn mirrored_offsets(&self) -> impl Iterator<Item = (&str, TopicId)> {
+        self.mirrored_offsets.iter().map(|(group, topic)| (group.as_str(), *topic))
+    }
+
+    /// It is written before the offsets are permitted, so that a later coordinator makes the commit wait too.
+    pub fn add_mirrored_offsets(
+        &mut self,
+        cx: &mut Context,
+        group: &str,
+        topics: &[TopicId],
+    ) -> Result<(), Refusal> {
+        assert!(self.is_open());
+        let named = topics.iter().map(|&topic| (group.to_owned(), topic));
+        let new = Vec::from_iter(named.filter(|it| !self.mirrored_offsets.contains(it)));
+        if self.mirrored_offsets.len() + new.len() > MOST_PARTITIONS
+            || new.len() * offsets_bytes(group) > cx.room
+        {
+            return Err(Refusal::Full);
+        }
+        cx.must_sync |= !new.is_empty();
+        self.mirrored_offsets.extend(new);
+        Ok(())
+    }
+
     /// Whether a marker will come for what the producer has open in the partition.
     pub fn take_up_overdue(&mut self, cx: &mut Context, producer: i64, partition: PartitionId) -> bool {
         if self.markers_for(partition).any(|marker| marker.producer.id == producer) {
@@ -406,6 +440,7 @@ impl State {
             self.endings.push_back(Ending { marker, partitions });
         }
         self.open.clear();
+        self.mirrored_offsets.clear();
         (self.usual, self.used_lately, self.unheard) = Default::default();
         (self.predecessor, self.last_end) = (None, None);
         (self.may_begin_unsynced, self.is_unsure, self.may_be_outdated) = (false, false, false);
@@ -432,6 +467,7 @@ impl State {
             self.usual.extend(written);
         }
         self.unheard.clear();
+        self.mirrored_offsets.clear();
         self.number += 1;
         if !partitions.is_empty() {
             let fence =

@@ -130,7 +130,7 @@ def made_up_tombstone_tears_a_transaction(cluster):
     )
 
 
-@case(fails="there are 0 invoices, and the group does 0 of 100 orders again")
+@case(ci=True)
 def output_after_a_transactions_offsets_is_lost(cluster):
     """M6. A moved group sends its offsets to a transaction at the standby, flushes its invoices to the source, and then commits.
     The invoices lag, and the site is lost. In the control it flushes first."""

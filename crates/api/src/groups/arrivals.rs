@@ -2,7 +2,7 @@
 //!
 //! A consumer that moves here may be quicker than its last commit at the source, and that cut has the commit. A group that
 //! has moved may still write its output to the source, and that cut has the output. Without such a cut the client is told to
-//! ask again. See journal/mirror-terms.md.
+//! ask again. A transaction's offsets wait when they are sent, and again when it commits. See journal/mirror-terms.md.
 //!
 //! No clock orders a request and a cut. Before a mirror begins a cut it takes a [`Turnstile`] reading from every broker, and
 //! it gives that back once the cut is done.
@@ -94,7 +94,7 @@ struct Waiting {
 }
 
 /// Whether the group's offsets in this topic are the source's to decide.
-pub(super) fn awaits_cuts(image: &Image, group: &str, topic: &Topic) -> bool {
+pub(crate) fn awaits_cuts(image: &Image, group: &str, topic: &Topic) -> bool {
     topic.is_mirrored() && !image.copies.spare(group, topic.uuid)
 }
 
@@ -199,7 +199,7 @@ impl Api {
             return Some((handler, to));
         }
         let (mut topics, mut groups, mut is_list) = (Vec::new(), Vec::<String>::new(), true);
-        handler.name_offsets(&mut |group, name| {
+        let mut visit = |group: &str, name: Option<&str>| {
             let named = name.and_then(|name| image.topic_named(name));
             let committed = name.is_none().then(|| self.groups.coordinator.topics_of(image, group));
             let all =
@@ -211,7 +211,15 @@ impl Api {
                     groups.push(group.to_owned());
                 }
             }
-        });
+        };
+        handler.name_offsets(&mut visit);
+        let transaction = handler.committed_transaction();
+        if let Some((id, producer)) = transaction {
+            let offsets = self.transactions.coordinator.mirrored_offsets(image, id, producer);
+            offsets
+                .filter_map(|(group, id)| Some((group, image.topic(id)?)))
+                .for_each(|(group, topic)| visit(group, Some(&topic.name)));
+        }
         // Another broker refuses it at once, so that the client finds its coordinator.
         let coordinates = |group: &String| {
             shoal_groups::home_of(image, group).and_then(|home| image.partition(home)?.leader)
@@ -223,7 +231,7 @@ impl Api {
         let arrivals = &self.arrivals;
         let is_full =
             arrivals.waiting.values().map(|it| it.to.memory).sum::<usize>() + to.memory > MOST_MEMORY;
-        if is_full || !groups.iter().any(coordinates) {
+        if is_full || transaction.is_none() && !groups.iter().any(coordinates) {
             to.cut_wait = if is_full { CutWait::InVain } else { CutWait::Elsewhere };
             return Some((handler, to));
         }
@@ -257,8 +265,11 @@ impl Api {
                 continue;
             };
             if let Some(fence) = self.connections.fence(connection) {
-                // Otherwise whatever has touched the offset meanwhile would seem to have overtaken the commit.
-                fence.arrive_anew(self.groups.coordinator.tick());
+                // Otherwise whatever has touched the offset meanwhile would seem to have overtaken the commit. The end of a
+                // transaction keeps its place, since one that its client has given up must not end the next.
+                if waiting.handler.committed_transaction().is_none() {
+                    fence.arrive_anew(self.groups.coordinator.tick());
+                }
                 self.groups.sender = fence.sender(connection);
                 self.run(waiting.handler, Call { now, replicas, to: waiting.to });
             }

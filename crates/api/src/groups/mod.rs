@@ -31,7 +31,7 @@ use crate::inquiries::LEFT_CONNECTION;
 use crate::security::Rights;
 use crate::topics::by_topic;
 
-pub(crate) use arrivals::{Arrivals, CutWait};
+pub(crate) use arrivals::{Arrivals, CutWait, awaits_cuts};
 pub(crate) use offset_commit::{check_commit, position};
 pub(crate) use past_ends::{Held, PastEnds};
 pub(crate) use questions::{Groups, partition_code};

@@ -91,7 +91,7 @@ impl Api {
                 self.transactions.hang_ups.handle_search(now.at, &id);
             }
             TransactionMessage::Ask { serial, producer, partition, about } => {
-                if let About::Verify(id) = &about {
+                if let About::Verify(id) | About::MirroredOffsets { id, adds: false, .. } = &about {
                     self.transactions.hang_ups.handle_arrival(replicas.image(), id, partition);
                 }
                 self.transactions.coordinator.handle_question(

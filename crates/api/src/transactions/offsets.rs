@@ -24,7 +24,7 @@ use super::{Step, producer};
 use crate::Api;
 use crate::connections::{Connections, Responder};
 use crate::failure::Outcome;
-use crate::groups::{Held, caller, check_commit, partition_code, position};
+use crate::groups::{Held, awaits_cuts, caller, check_commit, partition_code, position};
 use crate::handler::{Call, Handler};
 
 /// From this version on, the request adds the group to the transaction (KIP-890).
@@ -152,8 +152,15 @@ impl Handler for TxnOffsetCommitRequest {
             Ok(led) => led,
             Err(error) => return api.connections.respond(to, &named.response(error.code())),
         };
-        let id = self.transactional_id.to_string();
-        let about = if to.header.version >= ADDS_SINCE { About::Add(id) } else { About::Verify(id) };
+        let (id, adds) = (self.transactional_id.to_string(), to.header.version >= ADDS_SINCE);
+        let mut topics = Vec::from_iter(positions.keys().map(|id| id.topic));
+        topics.dedup();
+        topics.retain(|&id| image.topic(id).is_some_and(|it| awaits_cuts(image, &group, it)));
+        let about = match adds {
+            _ if !topics.is_empty() => About::MirroredOffsets { id, adds, group: group.to_string(), topics },
+            true => About::Add(id),
+            false => About::Verify(id),
+        };
         let caller = caller(&self.member_id, &self.group_instance_id, self.generation_id_or_member_epoch);
         let commit =
             Purpose::Commit(Box::new(Commit { to, group, caller, positions, named, epoch, marked: 0 }));

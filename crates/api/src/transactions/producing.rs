@@ -144,6 +144,11 @@ impl Handler for EndTxnRequest {
             .then_some(Step::Explicit { id: &self.transactional_id })
     }
 
+    fn committed_transaction(&self) -> Option<(&str, ProducerEpoch)> {
+        (self.committed && !self.unknown_tagged_fields.contains_key(&IN_DOUBT_TAG))
+            .then(|| (self.transactional_id.as_str(), producer(self.producer_id, self.producer_epoch)))
+    }
+
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         if self.unknown_tagged_fields.contains_key(&IN_DOUBT_TAG) {
             return resolve(&self, api, call);
@@ -158,6 +163,15 @@ impl Handler for EndTxnRequest {
             && coordinator.may_be_left_over(image, &self.transactional_id, api.groups.sender)
         {
             return api.connections.close(call.to.connection, Reason::LateRequest);
+        }
+        let offsets = self.committed_transaction().into_iter();
+        let cut = offsets
+            .flat_map(|(id, producer)| coordinator.mirrored_offsets(image, id, producer))
+            .try_for_each(|(group, topic)| call.to.check_cut(image, group, image.topic(topic).into_iter()));
+        if let Err(error) = cut {
+            return api
+                .connections
+                .respond(call.to, &EndTxnResponse::default().with_error_code(error.code()));
         }
         let question = Question::End {
             producer: producer(self.producer_id, self.producer_epoch),

@@ -26,7 +26,7 @@ fn tenure_after(cluster: &Cluster, change: impl FnOnce(&mut Tenure)) -> Record {
     Record::Copying(CopyRecord::Tenure(TERM, Some(tenure)).into())
 }
 
-fn record_cut(cluster: &mut Cluster, number: u64) {
+pub fn record_cut(cluster: &mut Cluster, number: u64) {
     let head = CutHead { id: CutId { term: TERM, number }, unix_ms: 0 };
     cluster.commit([tenure_after(cluster, |it| it.cut = Some(head))]);
     edit_state(cluster, |it| it.named_since = it.named_since.or(Some(number)));
@@ -39,11 +39,11 @@ fn put<T: DeserializeOwned>(cluster: &mut Cluster, question: &Question) -> T {
     serde_json::from_slice(&response.response_data.unwrap()).unwrap()
 }
 
-fn begin_cut(cluster: &mut Cluster) -> Turnstile {
+pub fn begin_cut(cluster: &mut Cluster) -> Turnstile {
     put::<Arrivals>(cluster, &Question::BeginCut).turnstile
 }
 
-fn finish_cut(cluster: &mut Cluster, before: Turnstile) {
+pub fn finish_cut(cluster: &mut Cluster, before: Turnstile) {
     cluster.commit([tenure_after(cluster, |it| it.done = it.cut)]);
     let cut = cluster.image.copies.terms[&TERM].cut.unwrap().id;
     put::<()>(cluster, &Question::CutDone { cut, before });
@@ -90,7 +90,7 @@ fn committed(cluster: &mut Cluster, consumer: Client) -> Option<Option<ErrorCode
     cluster.receive::<OffsetCommitRequest>(consumer, 9).map(error_of)
 }
 
-fn promote(cluster: &mut Cluster, first_epoch: i32) {
+pub fn promote(cluster: &mut Cluster, first_epoch: i32) {
     let mirror =
         Mirror { source: "elsewhere".into(), first_epoch: LeaderEpoch(first_epoch), is_promoted: true };
     cluster.commit([Record::TopicMirrored(partition(0).topic, mirror.into())]);

@@ -4,6 +4,7 @@ mod failovers;
 mod hang_ups;
 mod late;
 mod lost_decisions;
+mod mirrored;
 
 use shoal_base::{Batch, BrokerId, LeaderEpoch, PartitionId, ProducerEpoch, Sequence};
 use shoal_kafka_codec::ErrorCode::{self, *};

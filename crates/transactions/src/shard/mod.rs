@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use shoal_base::{
     About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Query, Ruling, Threshold,
-    TransactionMessage, decode, earliest, encode, mark, threshold,
+    TopicId, TransactionMessage, decode, earliest, encode, mark, threshold,
 };
 use shoal_coordinator::{Doubt, Sender, Term, Tick, Ticket, Turn, read_key};
-use shoal_metadata::Topic;
+use shoal_metadata::{Image, Topic};
 use shoal_partitions::{Owner, ReplicaHandle};
 use shoal_status::Standstill;
 
@@ -158,6 +158,11 @@ impl Shard {
                 Some(partitions)
             }
             Question::End { producer, commits, flow, may_abort_nothing } => {
+                let image = world.replicas.image();
+                // The output of that work may be lost with the source, and no cut will bring it.
+                if commits && self.mirrored_offsets(name, producer).any(|it| has_lost_source(image, it.1)) {
+                    return Err(Refusal::Fenced);
+                }
                 let successor = self.change(world, name, |entry, cx| {
                     if flow == Flow::Explicit {
                         check_connection(entry, producer, connected)?;
@@ -226,10 +231,20 @@ impl Shard {
     ) {
         let (ruling, is_durable) = match about {
             About::Overdue => (self.rule_on_overdue(world, producer, partition), false),
-            About::Verify(name) | About::Add(name) => {
-                let permitted = self.change(world, name, |entry, cx| match about {
-                    About::Add(_) => entry.state.add(cx, producer, &[partition].into(), Flow::Implicit),
-                    _ => entry.state.verify(producer, partition),
+            About::Verify(name) | About::Add(name) | About::MirroredOffsets { id: name, .. } => {
+                let permitted = self.change(world, name, |Entry { state, .. }, cx| {
+                    match about {
+                        About::Add(_) | About::MirroredOffsets { adds: true, .. } => {
+                            state.add(cx, producer, &[partition].into(), Flow::Implicit)?
+                        }
+                        _ => state.verify(producer, partition)?,
+                    }
+                    match about {
+                        About::MirroredOffsets { group, topics, .. } => {
+                            state.add_mirrored_offsets(cx, group, topics)
+                        }
+                        _ => Ok(()),
+                    }
                 });
                 match permitted.map(|()| &self.entries[name.as_str()]) {
                     Ok(Entry { state, changed, synced, .. }) => {
@@ -290,6 +305,16 @@ impl Shard {
 
     pub fn bytes_of(&self, name: &str) -> usize {
         self.entries.get(name).map_or(0, |entry| entry.state.bytes())
+    }
+
+    /// Of the transaction that this producer has open.
+    pub fn mirrored_offsets(
+        &self,
+        name: &str,
+        producer: ProducerEpoch,
+    ) -> impl Iterator<Item = (&str, TopicId)> {
+        let state = self.entries.get(name).map(|entry| &entry.state);
+        state.filter(|it| it.producer() == producer).into_iter().flat_map(State::mirrored_offsets)
     }
 
     pub fn ids(&self) -> usize {
@@ -485,6 +510,11 @@ fn check_connection(entry: &mut Entry, producer: ProducerEpoch, connected: Tick)
         entry.connected = connected;
     }
     Ok(())
+}
+
+/// Whether the topic was promoted by force, or restored.
+fn has_lost_source(image: &Image, topic: TopicId) -> bool {
+    image.topic(topic).and_then(|it| image.copies.state(it.uuid)).is_some_and(|it| !it.reused.is_empty())
 }
 
 fn ruling_of(refusal: Refusal) -> Ruling {
