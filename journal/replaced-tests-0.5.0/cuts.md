@@ -13,3 +13,5 @@ See [the mirror's side](../mirror-cuts.md). The cases are listed in [standbys.md
 | `copy-of-a-standby-of-kafka-fails`, `old-mirror-deletes-the-promoted-standbys-records`, and the two cases of `locked_standby` | They wait for the first cut, and not only for the first records. | A standby without a cut is refused. |
 | `orphan-loses-its-doubt-of-a-gap` | It waits for c's first records itself, before it deletes c. | It had waited for a commit marker in t, which 0.4.0 held back until c was read. A first copy holds nothing back. |
 | The seeds' mirrored topic (`testing/sim/src/chaos/mirrored`) | From cluster version 12 its requests name terms. Stricter: stale terms, serials, cuts and commits must be refused. | The brokers refuse a request without a term there. |
+
+`output-after-a-transactions-offsets-is-lost` took for granted that the commit is confirmed while its output lags, which was the bug. It now lets that commit go unanswered, tries it again after the promotion, and restarts the producer. Its verdict is the same, and its control must still be confirmed.

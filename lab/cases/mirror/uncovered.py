@@ -3,8 +3,9 @@
 import random
 import threading
 import time
+from contextlib import suppress
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from shoal_rig.shell import sh, until
 from support.commands import addresses, put_lines, said
@@ -133,7 +134,7 @@ def made_up_tombstone_tears_a_transaction(cluster):
 @case(ci=True)
 def output_after_a_transactions_offsets_is_lost(cluster):
     """M6. A moved group sends its offsets to a transaction at the standby, flushes its invoices to the source, and then commits.
-    The invoices lag, and the site is lost. In the control it flushes first."""
+    The invoices lag, and the site is lost. After the promotion it tries its commit again, and is restarted. In the control it flushes first."""
     (
         cluster.grow(3),
         place(cluster, "t", [1, 2, 3]),
@@ -149,12 +150,19 @@ def output_after_a_transactions_offsets_is_lost(cluster):
         [plain.produce("out", "i" * 1000) for _ in range(100)]
         assert plain.flush(20) == 0
 
+    def commits():
+        with suppress(KafkaException):
+            writer.commit_transaction(10)
+            return True
+
     writer.begin_transaction(), FAULT or write_invoices()
     writer.send_offsets_to_transaction([TopicPartition("t", 0, 100)], worker.consumer_group_metadata(), 30)
     lag_from(2), FAULT and write_invoices()
-    writer.commit_transaction(20), worker.close()
-    time.sleep(2), running.kill(), cluster.end(1, 2, 3)
-    return unless_redone(second, force(second))
+    assert commits() or FAULT, "a commit whose output is copied is not confirmed"
+    worker.close(), time.sleep(2), running.kill(), cluster.end(1, 2, 3)
+    done = force(second)
+    commits(), producer(second, "a")
+    return unless_redone(second, done)
 
 
 @case(ci=True)
