@@ -1,6 +1,6 @@
 //! OffsetCommit. It is answered once the offsets are synced on every in-sync replica, like any write.
 
-use shoal_base::PartitionId;
+use shoal_base::{PartitionId, mark};
 use shoal_groups::{Committed, LONGEST_NOTE, Position, Question, Sender};
 use shoal_kafka_codec::messages::offset_commit_request::OffsetCommitRequestPartition;
 use shoal_kafka_codec::messages::offset_commit_response::{
@@ -132,6 +132,7 @@ pub(crate) fn check_commit(
     // No cut will come, and a consumer that was started anew has no position before the promotion.
     let is_sealed = topic.and_then(|it| image.copies.state(it.uuid)).is_some_and(|it| it.is_sealed);
     if is_sealed || past_ends::is_of_lost_history(image, id, position) {
+        mark!("api: a commit from before a restore or a forced promotion is refused");
         return Err(ErrorCode::PolicyViolation);
     }
     Ok(())

@@ -56,15 +56,27 @@ impl Sim {
 
     /// Asks once.
     pub async fn copy_commit(&self, partition: &TopicPartition, warrant: Warrant) -> Result<(), Trouble> {
-        let commit = OffsetCommitRequestPartition::default().with_partition_index(partition.index);
-        let topic = OffsetCommitRequestTopic::default()
-            .with_name(partition.topic_name())
-            .with_partitions(vec![commit]);
-        let request = OffsetCommitRequest::default()
-            .with_group_id(GroupId(text(GROUP)))
-            .with_topics(vec![topic])
-            .with_unknown_tagged_field(MIRROR_TAG, warrant.to_bytes().into());
-        let answer = self.coordinator_of_copies(partition).await.call(&request, 9, secs(3)).await?;
+        let request =
+            commit(partition, 0, -1).with_unknown_tagged_field(MIRROR_TAG, warrant.to_bytes().into());
+        self.send_commit(partition, &request).await
+    }
+
+    /// Commits once, as a consumer that has read up to this offset at the source.
+    pub async fn commit_as_moved(
+        &self,
+        partition: &TopicPartition,
+        offset: Offset,
+        epoch: i32,
+    ) -> Result<(), Trouble> {
+        self.send_commit(partition, &commit(partition, offset, epoch)).await
+    }
+
+    async fn send_commit(
+        &self,
+        partition: &TopicPartition,
+        request: &OffsetCommitRequest,
+    ) -> Result<(), Trouble> {
+        let answer = self.coordinator_of_copies(partition).await.call(request, 9, secs(3)).await?;
         outcome(answer.topics[0].partitions[0].error_code)
     }
 
@@ -79,6 +91,16 @@ impl Sim {
         outcome(answer.error_code)?;
         outcome(answer.topics[0].partitions[0].error_code)
     }
+}
+
+fn commit(partition: &TopicPartition, offset: Offset, epoch: i32) -> OffsetCommitRequest {
+    let commit = OffsetCommitRequestPartition::default()
+        .with_partition_index(partition.index)
+        .with_committed_offset(offset)
+        .with_committed_leader_epoch(epoch);
+    let topic =
+        OffsetCommitRequestTopic::default().with_name(partition.topic_name()).with_partitions(vec![commit]);
+    OffsetCommitRequest::default().with_group_id(GroupId(text(GROUP))).with_topics(vec![topic])
 }
 
 impl Connection {

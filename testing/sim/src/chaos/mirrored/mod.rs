@@ -90,6 +90,7 @@ impl Mirroring {
         tasks.drain(..).for_each(|task| sim.cancel(task));
         sim.settle().await;
         sim.within(TIME_TO_REPAIR, "the promoted topic is read to its end", story.audit(sim)).await;
+        story.commit_in_the_lost_history(sim).await;
     }
 }
 
@@ -184,7 +185,7 @@ impl Story {
                 false => sim.change_mirror(promote.clone(), None).await,
             };
             if outcome.is_ok() || self.mirror(sim).is_promoted {
-                return;
+                return self.commit_in_the_lost_history(sim).await;
             }
             sim.sleep(ms(100)).await;
         }

@@ -2,8 +2,8 @@
 //! later one has made stale, and the brokers must refuse it.
 
 use shoal_metadata::{
-    Copies, Copying, Cut, CutId, CutPart, MirrorChange, Promotion, Promotions, Purpose, Stamp, Step, Term,
-    Warrant,
+    Copies, Copying, Cut, CutId, CutPart, Mirror, MirrorChange, Promotion, Promotions, Purpose, Stamp, Step,
+    Term, Warrant,
 };
 use uuid::Uuid;
 
@@ -117,6 +117,17 @@ impl Story {
             broken!(Commits, "a group is given its commit in a mirrored topic without a cut");
         }
         Ok(())
+    }
+
+    /// After a forced promotion, a consumer that had read further at the source commits its old place.
+    pub(super) async fn commit_in_the_lost_history(&self, sim: &Sim) {
+        let topic = sim.image().topic_named(TOPIC).expect("it has been created").uuid;
+        let end = sim.image().copies.state(topic).and_then(|it| it.reused.first().copied());
+        let epoch = self.mirror(sim).first_epoch.0 - 1;
+        if let Some(end) = end.filter(|_| epoch > Mirror::COPIED_COMMIT) {
+            let outcome = sim.commit_as_moved(&self.partition, end + 1, epoch).await;
+            expect_refusal(sim, "a commit from before a forced promotion", outcome);
+        }
     }
 
     /// One attempt, by force or as planned.
