@@ -154,6 +154,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [listeners](listeners.md): an inside and an outside, and a gradual move to TLS.
 - [tokens-and-audit](tokens-and-audit.md): OAUTHBEARER, and who changed or was denied what.
 - [daily-work](daily-work.md): units, Kafka's flags, a stuck group, and two small faults of stock consumers.
+- [maintenance](maintenance.md): the controller's leave to stop, and a third replica by a move.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.

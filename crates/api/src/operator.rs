@@ -121,6 +121,20 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Drain { broker, cancel }) => {
                 return change(api, call, vec![Admin::Drain { broker: BrokerId(broker), cancel }]);
             }
+            // An older controller could not even read the request.
+            Ok(Question::Maintenance { .. }) if image.version < Version::V12 => refuse(Failure::new(
+                ErrorCode::InvalidRequest,
+                "Maintenance needs cluster version 12. Until `shoal raise-version 12`, ask `shoal status --can-stop ID`.",
+            )),
+            Ok(Question::Maintenance { broker, begins }) => {
+                return change(api, call, vec![Admin::Maintenance { broker: BrokerId(broker), begins }]);
+            }
+            Ok(Question::Obstacles { broker }) if image.broker(BrokerId(broker)).is_none() => refuse(
+                Failure::new(ErrorCode::InvalidRequest, format!("The cluster has no broker {broker}.")),
+            ),
+            Ok(Question::Obstacles { broker }) => answer(
+                &image.obstacles_to_stopping(BrokerId(broker), &api.quorum.voter_ids()).in_words(Some(image)),
+            ),
             Ok(Question::Gone { broker, since_unix_ms }) => {
                 let broker = BrokerId(broker);
                 let health = image.broker(broker).map(|it| &it.health);

@@ -15,13 +15,22 @@ pub struct History {
     pub term_began: Moment,
     pub clock: AgeClock,
     pub owed_compactions: OwedCompactions,
+    /// As the quorum last told them. They are not in the image.
+    pub voters: Vec<BrokerId>,
     /// A controller that is elected before it has registered its restart has come out of a blackout.
     blackout_ended: Option<Moment>,
 }
 
 impl History {
     pub fn new(me: BrokerId, term_began: Moment, clock: AgeClock) -> Self {
-        Self { me, term_began, clock, owed_compactions: OwedCompactions::default(), blackout_ended: None }
+        Self {
+            me,
+            term_began,
+            clock,
+            owed_compactions: OwedCompactions::default(),
+            voters: Vec::new(),
+            blackout_ended: None,
+        }
     }
 
     /// A controller may take office before it has applied its predecessor's last records.

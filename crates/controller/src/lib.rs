@@ -203,6 +203,7 @@ impl Controller {
     /// The voters that the metadata quorum should move to, in order of id.
     pub fn choose_voters(&mut self, now: Now, image: &Image, current: &[BrokerId]) -> Vec<BrokerId> {
         self.history.catch_up(now.at, image);
+        current.clone_into(&mut self.history.voters);
         let wanted = voters::choose(now.at, image, &self.history, current);
         if wanted != self.parts.wanted_voters
             && let Some(note) = voters::describe(image, current, &wanted)

@@ -106,6 +106,10 @@ impl Site {
                 Some(why) => say(StatusCode::SERVICE_UNAVAILABLE, &why),
                 None => say(StatusCode::OK, "ready"),
             },
+            "/can-stop" => match snapshot.sample.obstacles_to_stopping() {
+                obstacles if obstacles.is_empty() => say(StatusCode::OK, "it can stop"),
+                obstacles => say(StatusCode::SERVICE_UNAVAILABLE, &obstacles.join("; ")),
+            },
             "/metrics" => {
                 let certificate_expires = self.tls.as_ref().map(|tls| tls.served().expires);
                 respond(
@@ -145,7 +149,10 @@ impl Site {
         }
         let (image, me) = (&snapshot.sample.image, BrokerId(snapshot.sample.me.0));
         let Some(subject) = Subject::of(request.uri()) else {
-            return say(StatusCode::NOT_FOUND, "try /, /metrics, /metrics/named, /livez or /readyz");
+            return say(
+                StatusCode::NOT_FOUND,
+                "try /, /metrics, /metrics/named, /livez, /readyz or /can-stop",
+            );
         };
         if let Some((login, right)) = login.as_ref().zip(subject.right())
             && !self.door.allows(login.user(), address, right, image)

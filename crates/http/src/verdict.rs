@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hyper::StatusCode;
-use shoal_base::{BrokerId, Work};
+use shoal_base::BrokerId;
 use shoal_metadata::BrokerState;
 use shoal_status::Sample;
 
@@ -19,9 +19,7 @@ pub fn subject(path: &str) -> Option<BrokerId> {
 }
 
 pub fn answer(sample: &Sample, subject: BrokerId) -> (StatusCode, &'static str) {
-    let lacks_metadata =
-        sample.stall.is_some_and(|stall| matches!(stall.work, Work::Metadata | Work::MetadataDisk));
-    if !sample.registered || sample.quorum.controller.is_none() || lacks_metadata {
+    if !sample.is_informed() {
         return (StatusCode::SERVICE_UNAVAILABLE, "this broker's metadata may be out of date; ask another");
     }
     match sample.image.broker(subject).map(|broker| broker.health.broker_state) {

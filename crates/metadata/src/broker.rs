@@ -101,6 +101,8 @@ pub struct Broker {
     pub health: BrokerHealth,
     /// An operator wants it emptied for good. This outlasts restarts.
     pub draining: bool,
+    /// It has the controller's leave to stop. This outlasts restarts.
+    pub in_maintenance: bool,
     /// As it last reported. This outlasts restarts.
     pub set_aside: SetAside,
     /// Likewise.
@@ -131,7 +133,7 @@ shoal_base::stored_form! {
         refusals: Refusals,
         is_irreplaceable: bool,
     }
-    without versions, listeners, unreadable_as_of
+    without versions, listeners, unreadable_as_of, in_maintenance
 }
 
 impl Broker {

@@ -156,6 +156,7 @@ pub enum Fitness {
     Full,
     Slow,
     Lagging,
+    /// Or in maintenance.
     Draining,
     HeldDown,
     Fit,
@@ -196,7 +197,7 @@ impl Broker {
             BrokerState::Full => Fitness::Full,
             BrokerState::Slow(_) => Fitness::Slow,
             BrokerState::Lagging(_) => Fitness::Lagging,
-            BrokerState::Serving if self.draining => Fitness::Draining,
+            BrokerState::Serving if self.draining || self.in_maintenance => Fitness::Draining,
             BrokerState::Serving if !self.health.hold_down.is_zero() => Fitness::HeldDown,
             BrokerState::Serving => Fitness::Fit,
         }

@@ -118,6 +118,9 @@ impl Image {
         records.extend(
             self.brokers().filter_map(|it| Some(Record::UnreadableDated(it.id(), it.unreadable_as_of?))),
         );
+        records.extend(
+            self.brokers().filter(|it| it.in_maintenance).map(|it| Record::MaintenanceChanged(it.id(), true)),
+        );
         records.extend(self.gone.iter().copied().map(Record::BrokerGone));
         if !self.unheard.is_empty() {
             records.push(Record::UnheardChanged(self.unheard.iter().copied().collect()));
@@ -391,6 +394,7 @@ impl Image {
                     ordinal,
                     health: BrokerHealth { since: self.age, ..BrokerHealth::default() },
                     draining,
+                    in_maintenance: self.broker(id).is_some_and(|before| before.in_maintenance),
                     set_aside,
                     unreadable: self.broker(id).map(|before| before.unreadable.clone()).unwrap_or_default(),
                     clock: ClockState::Right,
@@ -417,6 +421,10 @@ impl Image {
             }
             Record::DrainingChanged(id, draining) => {
                 self.edit_broker(id, |broker| broker.draining = draining);
+                delta.brokers.push(id);
+            }
+            Record::MaintenanceChanged(id, in_maintenance) => {
+                self.edit_broker(id, |broker| broker.in_maintenance = in_maintenance);
                 delta.brokers.push(id);
             }
             Record::BudgetChanged(budget) => {

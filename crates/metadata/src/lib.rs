@@ -31,6 +31,7 @@ mod quotas;
 mod recalled;
 mod record;
 mod request;
+mod stopping;
 mod subjects;
 mod tiers;
 mod timelines;
@@ -74,6 +75,7 @@ pub use request::{
     RefusalKind, Reply, Request, VoterStatus,
 };
 pub use shoal_base::Skip;
+pub use stopping::Obstacles;
 pub use subjects::{Subjects, subject_of_config};
 pub use tiers::{
     Announced, BadObject, Lineage, StoreId, StoreTrouble, Tier, TierChange, TierEpochs, TierProposal,

@@ -119,13 +119,14 @@ pub enum Record {
     /// The broker's present run made its last report of unreadable records at this time of its own.
     UnreadableDated(BrokerId, Duration),
     Copying(Box<crate::CopyRecord>),
+    MaintenanceChanged(BrokerId, bool),
 }
 
 impl Record {
     /// The cluster version from which it may be written. An older broker could not read it.
     pub fn since(&self) -> Version {
         match self {
-            Self::UnreadableDated(..) => Version::V12,
+            Self::UnreadableDated(..) | Self::MaintenanceChanged(..) => Version::V12,
             Self::CrampedLogReported(..) | Self::NameAwaitsDisk(..) => Version::V11,
             Self::UnheardChanged(_) | Self::DisplacedDisksChanged(_) | Self::CommitsCountFrom(..) => {
                 Version::V11

@@ -333,6 +333,11 @@ pub enum Admin {
     Stamped(crate::Stamp, Box<Admin>),
     /// A mirror's or a restore's deletion of records.
     Warranted(crate::Warrant, Box<Admin>),
+    /// From cluster version 12.
+    Maintenance {
+        broker: BrokerId,
+        begins: bool,
+    },
 }
 
 impl Admin {
@@ -455,6 +460,12 @@ pub struct QuorumStatus {
     pub anchors: Vec<BrokerId>,
     /// Those that alone keep the voters from electing a controller.
     pub absences: Vec<Absence>,
+}
+
+impl QuorumStatus {
+    pub fn voter_ids(&self) -> Vec<BrokerId> {
+        self.voters.iter().map(|voter| voter.id).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

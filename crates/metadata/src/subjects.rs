@@ -31,6 +31,7 @@ enum Subject<'a> {
     },
     /// Besides its `Config`, if a list was set and not merely edited.
     WholeList(TopicId, &'a str),
+    Maintenance(BrokerId),
 }
 
 impl Subject<'_> {
@@ -78,6 +79,7 @@ impl Subjects {
             }
             Admin::Reassign { partition, .. } => Self::overwritten([Replicas(*partition)]),
             Admin::Drain { broker, .. } => Self::overwritten([Draining(*broker)]),
+            Admin::Maintenance { broker, .. } => Self::overwritten([Maintenance(*broker)]),
             Admin::SetCredential { user, .. } => Self::overwritten([User(user)]),
             Admin::ChangeQuotas { entity, changes } => {
                 Self::overwritten(changes.keys().map(|&key| Quota(entity, key)))

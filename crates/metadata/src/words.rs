@@ -44,6 +44,11 @@ pub fn partitions(image: &Image, ids: &[PartitionId]) -> String {
     }
 }
 
+/// Of a topic whose minimum of in-sync replicas is all that it has. With two replicas that minimum is always two.
+pub const STOPS_IN_A_RESTART: &str =
+    "takes no writes while one of its replicas is down, even in a plain restart";
+pub const AGAINST_STOPS_IN_A_RESTART: &str = "Give it more replicas than its min.insync.replicas, and at least three, or run `shoal maintenance start` before a restart.";
+
 /// "8 days ahead", "40 seconds behind".
 pub fn clock_error(ahead_ms: i64) -> String {
     const UNITS: [(u64, &str); 3] = [(86_400, "days"), (3600, "hours"), (60, "minutes")];

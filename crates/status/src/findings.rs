@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, Stall};
 use shoal_metadata::words::{self, count};
-use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image, NameHold, Task};
+use shoal_metadata::{Broker, BrokerState, Event, EventKind, Image, NameHold, Task, Topic};
 
 use crate::{BrokerStatus, Counts, Finding, Health, ObjectStore, ShownState, Viewpoint};
 
@@ -428,7 +428,26 @@ pub fn list(from: Viewpoint<'_>, partitions: Counts, brokers: &[BrokerStatus]) -
     {
         found(format!("{who} drained"), "Stop the process, and the cluster forgets it.");
     }
+    if let Some(who) = subject(brokers, |broker| broker.in_maintenance) {
+        found(format!("{who} in maintenance"), "`shoal maintenance end ID` gives a broker its work back.");
+    }
+    if let Some(what) = topics_without_spare(from.image) {
+        found(format!("{what} {}", words::STOPS_IN_A_RESTART), words::AGAINST_STOPS_IN_A_RESTART);
+    }
     findings
+}
+
+/// A topic of one replica surprises nobody by stopping, and neither does any topic of a cluster that has no third broker.
+fn topics_without_spare(image: &Image) -> Option<String> {
+    let stops = |topic: &&Topic| {
+        topic.partitions.front().is_some_and(|it| topic.has_no_spare(it) && it.destination().count() > 1)
+    };
+    let mut topics = image.topics().filter(|it| !it.widens() && image.brokers().count() > 2).filter(stops);
+    let first = &topics.next()?.name;
+    Some(match topics.count() {
+        0 => format!("the topic {first}"),
+        more => format!("the topic {first}, like {more} more,"),
+    })
 }
 
 /// Those that are fenced, if a bare majority remains and has no anchors with which to survive a crash.

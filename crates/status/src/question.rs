@@ -105,6 +105,14 @@ pub enum Question {
     },
     /// Gives the names of some groups that have lately waited in vain for a cut at this broker.
     WaitingGroups,
+    Maintenance {
+        broker: i32,
+        begins: bool,
+    },
+    /// Gives a clause for each reason why the broker cannot stop now.
+    Obstacles {
+        broker: i32,
+    },
 }
 
 /// A tagged field of ListGroups, by which Shoal's own tools learn whether the brokers' lists add up to the whole. In the

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Stall};
+use shoal_base::{BrokerId, Moment, Stall, Work};
 use shoal_metadata::{Image, QuorumStatus, QuotaKey, ReassignmentRole};
 
 use crate::{ShownState, Status, Traffic, Viewpoint};
@@ -175,6 +175,21 @@ pub struct Modes {
 }
 
 impl Sample {
+    /// Whether its metadata is likely to be current.
+    pub fn is_informed(&self) -> bool {
+        let lacks_metadata =
+            self.stall.is_some_and(|it| matches!(it.work, Work::Metadata | Work::MetadataDisk));
+        self.registered && self.quorum.controller.is_some() && !lacks_metadata
+    }
+
+    /// Why this broker cannot stop now. No topic is named, since anybody may ask.
+    pub fn obstacles_to_stopping(&self) -> Vec<String> {
+        match self.is_informed() {
+            true => self.image.obstacles_to_stopping(self.me, &self.quorum.voter_ids()).in_words(None),
+            false => vec!["its metadata may be out of date".to_owned()],
+        }
+    }
+
     /// Ready means that the next broker may be stopped, which is what a rolling restart needs to know.
     pub fn unready(&self, status: &Status) -> Option<String> {
         if let Some(stall) = self.stall.filter(|stall| stall.is_serious() && status.registered) {

@@ -94,6 +94,8 @@ pub struct BrokerStatus {
     pub address: String,
     pub state: ShownState,
     pub draining: bool,
+    #[serde(default)]
+    pub in_maintenance: bool,
     pub leaders: usize,
     pub copies: usize,
     pub copies_behind: usize,
@@ -212,6 +214,7 @@ impl Status {
                     BrokerState::Fenced => ShownState::Dead,
                 },
                 draining: broker.draining,
+                in_maintenance: broker.in_maintenance,
                 leaders: held.leaders,
                 copies: held.copies,
                 copies_behind: held.behind,

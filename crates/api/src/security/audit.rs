@@ -155,6 +155,8 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
             format!("give {entity} {}", Vec::from_iter(rates).join(" and "))
         }
         Admin::AcknowledgeLosses(through) => format!("acknowledge loss alarms up to number {through}"),
+        Admin::Maintenance { broker, begins: true } => format!("start the maintenance of broker {broker}"),
+        Admin::Maintenance { broker, begins: false } => format!("end the maintenance of broker {broker}"),
         Admin::ClaimStore { .. } => "claim the object store".to_owned(),
         Admin::RetireAddress(ip) => format!("retire the address {ip}"),
         Admin::Mirror(change) => match &**change {

@@ -211,6 +211,7 @@ fn a_user_who_may_only_describe_the_cluster_changes_nothing_with_our_own_command
     cluster.commit([Record::AclAdded(allowing("monitor", Describe, CLUSTER.0, CLUSTER.1))]);
     let changes = [
         Question::Drain { broker: 1, cancel: false },
+        Question::Maintenance { broker: 1, begins: true },
         Question::Gone { broker: 1, since_unix_ms: None },
         Question::Excuse { absences: Vec::new() },
         Question::RetireAddress { ip: [10, 0, 0, 7].into() },

@@ -46,7 +46,7 @@ pub fn effort(image: &Image, admin: &Admin, has_layout: bool) -> usize {
                 Copying::InTerm(_, Step::Note { facts, .. }) => facts.len(),
                 _ => 0,
             },
-            Admin::Drain { .. } => image.partition_count(),
+            Admin::Drain { .. } | Admin::Maintenance { .. } => image.partition_count(),
             Admin::DeleteAcls(_) => 2 * image.access().acls().count(),
             Admin::Rehearse(admin) => of_rehearsal(image, admin),
             _ => 0,

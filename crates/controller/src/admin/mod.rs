@@ -7,6 +7,7 @@ mod cuts;
 mod effort;
 mod fencing_tokens;
 mod grave;
+mod maintenance;
 mod mirrors;
 mod partitions;
 pub(crate) mod queue;
@@ -113,7 +114,10 @@ impl<'a> Desk<'a> {
     fn answer(&mut self, draft: &mut Draft, admin: Admin) -> Answer {
         self.effort += effort::effort(draft.image(), &admin, self.layout.is_some());
         mirrors::refuse_change_of_stage(draft.image(), &admin)?;
-        if matches!(admin, Admin::DeleteTopic(_) | Admin::Reassign { .. } | Admin::Drain { .. }) {
+        if matches!(
+            admin,
+            Admin::DeleteTopic(_) | Admin::Reassign { .. } | Admin::Drain { .. } | Admin::Maintenance { .. }
+        ) {
             self.layout = None;
         }
         match admin {
@@ -172,6 +176,7 @@ impl<'a> Desk<'a> {
                 partitions::elect_unvouched(draft, self.reports, id, &up).map(|()| self.overridden.push(id))
             }
             Admin::Drain { broker, cancel } => drain(draft, broker, cancel),
+            Admin::Maintenance { broker, begins } => maintenance::change(draft, broker, begins),
             Admin::Gone { broker, since } => absentees::give_up_on_request(draft, broker, since),
             Admin::RaiseVersion(to) => versions::raise(draft, to),
             Admin::ClaimStore { timeline, location } => crate::timelines::claim(draft, timeline, location),

@@ -1,14 +1,15 @@
-//! Giving leadership back to preferred replicas, once they have proved steady and a share at a time.
+//! Giving leadership back to preferred replicas once they have proved steady, and taking it from brokers in maintenance.
+//! Both go a share at a time.
 
 use std::mem;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_base::{BrokerId, Moment, PartitionId, Threshold, threshold};
+use shoal_base::{BrokerId, Moment, PartitionId, Threshold, mark, threshold};
 use shoal_metadata::{Broker, Partition, ReplicaState, Task};
 
 use super::{Alarm, STEADY_AFTER};
 use crate::draft::Draft;
-use crate::words;
+use crate::{leadership, words};
 
 /// Each move makes a partition's clients retry, so a step gives a broker only this share of all that it should lead.
 const STEPS: u32 = 20;
@@ -16,6 +17,25 @@ const STEPS: u32 = 20;
 const STEP_PER_BROKER: Threshold<u32> = threshold!("controller: leaders given to a broker in a step", 16, 1);
 /// For all brokers together.
 const STEP: usize = 4000;
+
+/// Each change brings another survey, so this goes on until no leader can move.
+pub(super) fn leave_maintenance(draft: &mut Draft) {
+    let image = draft.image().clone();
+    let is_out = |id| image.broker(id).is_some_and(|it| it.in_maintenance);
+    for broker in image.brokers().filter(|it| it.in_maintenance).map(Broker::id) {
+        let held = Vec::from_iter(image.partitions().filter(|(_, it)| it.replica(broker).is_some()));
+        let mut left = STEP_PER_BROKER.get().max(held.len() as u32 / STEPS);
+        for (id, partition) in held.into_iter().filter(|(_, it)| it.leader == Some(broker)) {
+            let successor =
+                leadership::successor(draft, id, partition, |it| !is_out(it) && draft.is_serving(it));
+            if successor.is_some() && left > 0 {
+                mark!("controller: a leader leaves a broker in maintenance");
+                draft.change(id, partition, Partition { leader: successor, ..partition.clone() });
+                left -= 1;
+            }
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct PreferredElection {

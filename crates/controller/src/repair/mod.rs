@@ -161,6 +161,7 @@ impl Repair {
         let mut alarm = Alarm { now, next: None };
         end_hold_downs(draft, &mut alarm);
         self.move_copies(draft, &mut alarm);
+        leaders::leave_maintenance(draft);
         self.preferred_election.step(draft, &mut alarm);
         self.dismiss_drained(draft, &mut alarm);
 
@@ -195,6 +196,7 @@ impl Repair {
         });
         mover.shunned = self.recall.shunned(draft.now());
         mover.evacuate(draft, &lost);
+        mover.make_way_for_maintenance(draft);
         mover.relieve(draft);
         mover.widen_narrow_topics(draft);
         let called_off = self.recall.step(draft, &mut mover, &lost);

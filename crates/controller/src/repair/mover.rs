@@ -156,6 +156,25 @@ impl<'a> Mover<'a> {
         }
     }
 
+    /// Moves those replicas off the brokers in maintenance whose partitions could take no writes without them.
+    pub fn make_way_for_maintenance(&mut self, draft: &mut Draft) {
+        let image = draft.image().clone();
+        let out = self.layout.seats(image.brokers().filter(|it| it.in_maintenance).map(Broker::id));
+        for topic in image.topics().take_while(|_| !out.is_empty()) {
+            for (id, partition) in topic.partitions().filter(|(_, it)| topic.has_no_spare(it)) {
+                if partition.leader.is_some() && !partition.is_moving() && !self.is_saturated() {
+                    let group = self.layout.seats(partition.destination());
+                    self.replace_one_of(
+                        draft,
+                        id,
+                        partition,
+                        group.into_iter().filter(|it| out.contains(it)),
+                    );
+                }
+            }
+        }
+    }
+
     /// A partition with several demoted replicas may have to keep one in its ISR, and then every write waits for it.
     /// So one of them is replaced at once, unless a person placed the partition.
     pub fn relieve(&mut self, draft: &mut Draft) {

@@ -8,6 +8,7 @@ mod fencing_tokens;
 mod floating;
 mod health;
 mod load;
+mod maintenance;
 mod placement;
 mod repair;
 mod room;

@@ -163,7 +163,7 @@ function brokerPage({ status, traffic, events }, loads, { given }) {
   const named = new RegExp(`\\bbrokers? (\\d+, )*${broker.id}\\b`);
   return {
     figures: [
-      figure("State", STATES[broker.state], broker.draining && "draining", broker.cause ?? `${broker.address} in ${broker.rack}${role}`),
+      figure("State", STATES[broker.state], broker.draining ? "draining" : broker.in_maintenance && "in maintenance", broker.cause ?? `${broker.address} in ${broker.rack}${role}`),
       figure("Leads", whole(broker.leaders), `of ${whole(broker.copies)}`, `${whole(broker.copies_behind)} not in sync`),
       figure("Stores", loads ? bytes(loads.stored_bytes) : "–", "", ""),
       figure("Records written", traffic.trouble && !(broker.id in traffic.by_broker) ? "?" : whole(traffic.by_broker[broker.id] ?? 0), "a second", ""),

@@ -42,7 +42,7 @@ function role({ id }, status) {
 
 function attributes(broker, role, rate) {
   const lines = [
-    `Broker ${broker.id}: ${[STATES[broker.state], role, broker.draining && "draining"].filter(Boolean).join(", ")}`,
+    `Broker ${broker.id}: ${[STATES[broker.state], role, broker.draining && "draining", broker.in_maintenance && "in maintenance"].filter(Boolean).join(", ")}`,
     broker.cause && `Since ${new Date(broker.since_unix_ms).toLocaleTimeString()}: ${broker.cause}`,
     broker.hold_down_s > 0 && `Gets no new work until it has served for ${whole(broker.hold_down_s)} s`,
     broker.address,
@@ -65,6 +65,7 @@ function card(broker, role, rate) {
       el("span.state", STATES[broker.state]),
       el("span.detail", detail[broker.state] ?? `holds ${count(broker.copies, "partition")}`)),
     broker.draining && el("span.badge", "draining"),
+    broker.in_maintenance && el("span.badge", "maintenance"),
     broker.state === "up" && broker.hold_down_s > 0 && el("span.badge", "held down"),
     role && el(`span.badge.${role}`, role));
 }

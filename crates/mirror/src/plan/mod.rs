@@ -13,7 +13,7 @@ use serde::Serialize;
 use shoal_auth::{Credential, Hash};
 use shoal_base::LeaderEpoch;
 use shoal_client::Scope;
-use shoal_metadata::words::count;
+use shoal_metadata::words::{STOPS_IN_A_RESTART, count};
 use shoal_metadata::{MirrorChange, Settings, Stamp};
 use shoal_status::MirroredTopic;
 use uuid::Uuid;
@@ -209,6 +209,12 @@ impl Planner {
                         plan.note(
                             format!("topic {name}"),
                             format!("fewer copies, since this cluster has {brokers}"),
+                        );
+                    }
+                    if copies == Some(2) {
+                        plan.note(
+                            format!("topic {name}"),
+                            format!("with two replicas, it {STOPS_IN_A_RESTART}"),
                         );
                     }
                     let (name, source) = (name.clone(), source.source_of(topic));

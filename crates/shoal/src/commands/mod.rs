@@ -15,6 +15,7 @@ mod gone;
 mod group;
 mod init;
 mod losses;
+mod maintenance;
 mod mirror;
 mod produce;
 mod quota;
@@ -73,6 +74,8 @@ pub enum Command {
     Settings(settings::Args),
     /// Show whose objects the object store has, and claim those from before a blackout or a move
     Store(store::Args),
+    /// Take a broker out for a restart or a repair, and back
+    Maintenance(maintenance::Args),
     /// Move everything off a broker, so that it can be stopped for good
     Drain(drain::Args),
     /// Go on without brokers that have not returned, where restarted ones wait for them
@@ -130,6 +133,7 @@ impl Command {
             Self::Quota(args) => quota::run(args),
             Self::Settings(args) => settings::run(args),
             Self::Store(args) => store::run(args),
+            Self::Maintenance(args) => maintenance::run(args),
             Self::Drain(args) => drain::run(args),
             Self::Gone(args) => gone::run(args),
             Self::RaiseVersion(args) => raise_version::run(args),

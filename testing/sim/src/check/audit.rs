@@ -46,7 +46,12 @@ impl Sim {
     async fn settle_by(&self, limit: Duration) -> bool {
         let began = self.now();
         loop {
-            let Some(flaw) = self.world().flaw() else { return self.now() > began };
+            let forgotten = self.image().brokers().find(|it| it.in_maintenance).map(|it| it.id());
+            if let Some(broker) = forgotten {
+                _ = self.maintain(broker, false).await;
+            }
+            let flaw = self.world().flaw().or(forgotten.map(|it| format!("broker {it} is in maintenance")));
+            let Some(flaw) = flaw else { return self.now() > began };
             if self.now() > limit {
                 broken!(Progress, "after {TIME_TO_REPAIR:?} without faults, {flaw}");
             }

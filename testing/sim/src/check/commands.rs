@@ -61,6 +61,7 @@ pub fn note_command(admin: &Admin) {
         Admin::ElectPreferred(_) => mark!("operator: elects a preferred leader"),
         Admin::Drain { cancel: false, .. } => mark!("operator: drains a broker"),
         Admin::Drain { cancel: true, .. } => mark!("operator: cancels a drain"),
+        Admin::Maintenance { .. } => mark!("operator: starts or ends a maintenance"),
         Admin::ElectUnvouched(..) => mark!("operator: forces a leader"),
         Admin::Gone { .. } => mark!("operator: goes on without a broker"),
         Admin::Rehearse(_) => mark!("operator: only validates a request"),

@@ -255,6 +255,13 @@ impl Sim {
         self.ask_as_shoal(at, &fields).await
     }
 
+    /// Asks once.
+    pub async fn maintain(&self, broker: BrokerId, begins: bool) -> Result<(), Trouble> {
+        info!("* b{broker}'s maintenance {}", if begins { "starts" } else { "ends" });
+        let fields = format!(r#""ask":"maintenance","broker":{broker},"begins":{begins}"#);
+        self.ask_as_shoal(self.any_broker(), &fields).await
+    }
+
     pub async fn cancel_drain(&self, broker: BrokerId) -> Result<(), Trouble> {
         info!("* b{broker} is to stay after all");
         self.ask_as_shoal(self.any_broker(), &format!(r#""ask":"drain","broker":{broker},"cancel":true"#))

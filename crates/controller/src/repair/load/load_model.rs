@@ -118,7 +118,7 @@ impl LoadModel {
             (FxHashMap::default(), FxHashMap::default(), Vec::new());
         for broker in image.brokers() {
             let (id, unused) = (broker.id(), racks.len());
-            let serves = broker.may(Task::Lead) && !broker.draining;
+            let serves = broker.may(Task::Lead) && !broker.draining && !broker.in_maintenance;
             let room = samples.room_if_well(now, broker);
             let can_take = broker.may(Task::TakeOnWork) && room.is_some();
             let rack = *racks.entry(broker.rack()).or_insert(unused);

@@ -1,5 +1,6 @@
 //! `shoal status`: is it taking writes, what failed, and must I act?
 
+mod can_stop;
 mod knock;
 mod load;
 
@@ -33,7 +34,10 @@ pub struct Args {
     /// Show the traffic that each broker serves, in place of the usual report
     #[arg(long)]
     load: bool,
-    /// Wait up to this long for the cluster to be healthy
+    /// Say only whether this broker can stop without stopping a partition or the quorum; exits with 3 if not
+    #[arg(long, value_name = "ID", conflicts_with_all = ["brokers", "load", "expect"])]
+    can_stop: Option<i32>,
+    /// Wait up to this long for the cluster to be healthy, or until the broker can stop
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
     /// Count it as degraded until this many brokers have joined
@@ -45,9 +49,12 @@ pub struct Args {
     connect: Connect,
 }
 
-pub fn run(Args { brokers, load, wait, expect, format, connect }: Args) -> Result<()> {
+pub fn run(Args { brokers, load, can_stop, wait, expect, format, connect }: Args) -> Result<()> {
     connect.run_unchecked(async |client| {
         let give_up = Instant::now() + Duration::from_secs(wait.into());
+        if let Some(broker) = can_stop {
+            return can_stop::tell(&client, broker, give_up, format).await;
+        }
         let mut status = loop {
             let mut status = best_informed(&client).await.map(|status| status.expecting(expect));
             if let Ok(status @ Status { health: Health::Healthy, .. }) = &mut status {
@@ -197,6 +204,7 @@ fn brokers(status: &Status) -> Table {
         let notes = [
             role,
             draining.then_some("draining"),
+            broker.in_maintenance.then_some("in maintenance"),
             heir.as_deref(),
             held_down.as_deref(),
             broker.cause.as_deref(),

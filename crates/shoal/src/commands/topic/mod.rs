@@ -5,7 +5,7 @@ mod describe;
 use anyhow::{Result, bail};
 use kafka_protocol::ResponseError;
 use shoal_client::{Client, Error, NewTopic, Scope};
-use shoal_metadata::words::count;
+use shoal_metadata::words::{AGAINST_STOPS_IN_A_RESTART, STOPS_IN_A_RESTART, count};
 
 use super::settings::{self, Assignment, Changes, assignment};
 use crate::connect::find_topic;
@@ -77,7 +77,11 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
             let settings = settings::confirmed(settings)?;
             client.create_topic(&NewTopic { name: name.clone(), partitions, copies, settings }).await?;
             let made = find_topic(&client, &name).await?.partitions;
-            let copies = count(made.first().map_or(0, |first| first.replica_nodes.len()), "copy");
+            let copies = made.first().map_or(0, |first| first.replica_nodes.len());
+            if copies == 2 {
+                eprintln!("With two replicas, {name} {STOPS_IN_A_RESTART}. {AGAINST_STOPS_IN_A_RESTART}");
+            }
+            let copies = count(copies, "copy");
             format.done(format!("Created {name}: {}, {copies} of each.", count(made.len(), "partition")))
         }
         Action::Settings { topic } => {

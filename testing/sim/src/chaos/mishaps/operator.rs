@@ -170,6 +170,21 @@ impl Blow {
         }
     }
 
+    /// Two operators each ask for a broker. What they fail to end is ended when the cluster settles.
+    pub(super) async fn maintain(&mut self) {
+        let (sim, brokers) =
+            (self.sim.clone(), self.dice.several(2.min(self.sim.brokers().len()), self.sim.brokers()));
+        for &broker in &brokers {
+            if sim.maintain(broker, true).await.is_ok() {
+                self.count();
+            }
+        }
+        self.hold().await;
+        for broker in brokers {
+            _ = sim.maintain(broker, false).await;
+        }
+    }
+
     pub(super) async fn upgrade(&mut self) {
         if crate::chaos::upgrade::advance(&self.sim).await {
             self.count();

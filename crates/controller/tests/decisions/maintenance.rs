@@ -1,0 +1,100 @@
+//! A broker's leave to stop.
+
+use shoal_base::{BrokerId, Version};
+use shoal_metadata::{Admin, NewPartitions, Obstacles, RefusalKind, Request};
+
+use crate::world::{World, ids};
+
+/// Brokers 0, 1 and 2 vote. There are 30 partitions of each of these replication factors.
+fn world(brokers: i32, replication_factors: &[u16]) -> World {
+    let mut world = World::new(brokers, 3);
+    world.admin(Admin::RaiseVersion(Version::V12)).unwrap();
+    world.controller.choose_voters(world.now, &world.image, &ids(0..3));
+    for &copies in replication_factors {
+        let partitions = NewPartitions::Placed { count: Some(30), copies: Some(copies) };
+        world.create_as(&format!("of{copies}"), partitions).unwrap();
+    }
+    world.run_to_rest();
+    world
+}
+
+fn maintain(world: &mut World, broker: i32, begins: bool) -> Result<(), RefusalKind> {
+    world.admin(Admin::Maintenance { broker: BrokerId(broker), begins })
+}
+
+fn obstacles(world: &World, broker: i32) -> Obstacles {
+    world.image.obstacles_to_stopping(BrokerId(broker), &ids(0..3))
+}
+
+fn led_by(world: &World, broker: i32) -> usize {
+    world.image.partitions().filter(|(_, it)| it.leader == Some(BrokerId(broker))).count()
+}
+
+#[test]
+fn a_broker_leads_nothing_through_a_restart_keeps_its_replicas_and_gets_its_leaders_back() {
+    let world = &mut world(3, &[3]);
+    maintain(world, 1, true).unwrap();
+    world.run_to_rest();
+    assert_eq!((led_by(world, 1), obstacles(world, 1)), (0, Obstacles::default()));
+    world.restart([1]);
+    world.run_to_rest();
+    assert_eq!((led_by(world, 1), world.copies_begun), (0, 0));
+    maintain(world, 1, false).unwrap();
+    world.run_to_rest();
+    assert_eq!(led_by(world, 1), 10);
+}
+
+#[test]
+fn a_second_broker_is_refused_unless_it_is_of_the_same_rack() {
+    let world = &mut world(6, &[3]);
+    maintain(world, 3, true).unwrap();
+    assert_eq!(maintain(world, 4, true), Err(RefusalKind::InvalidRequest));
+    assert_eq!(obstacles(world, 4).absent, [BrokerId(3)].into());
+    assert_eq!(maintain(world, 0, true), Ok(()));
+}
+
+#[test]
+fn a_broker_is_refused_until_one_that_was_down_is_in_sync_again() {
+    let world = &mut world(6, &[3]);
+    world.send(4, Request::HandOver);
+    assert_eq!(maintain(world, 5, true), Err(RefusalKind::InvalidRequest));
+    assert_eq!(obstacles(world, 4), Obstacles::default(), "it is down already");
+    world.restart([4]);
+    assert_eq!(maintain(world, 5, true), Err(RefusalKind::InvalidRequest));
+    world.run_to_rest();
+    assert_eq!(maintain(world, 5, true), Ok(()));
+}
+
+#[test]
+fn a_voter_is_refused_if_the_others_are_no_majority() {
+    let world = &mut world(4, &[]);
+    maintain(world, 1, true).unwrap();
+    assert_eq!(maintain(world, 2, true), Err(RefusalKind::InvalidRequest));
+    assert_eq!(maintain(world, 3, true), Ok(()));
+}
+
+#[test]
+fn replicas_without_a_spare_move_first_and_their_replication_factor_stays() {
+    let world = &mut world(3, &[1, 2, 3]);
+    assert_eq!(obstacles(world, 1).without_spare.len(), 30);
+    maintain(world, 1, true).unwrap();
+    world.run_to_rest();
+    assert_eq!((obstacles(world, 1), world.copies_begun), (Obstacles::default(), 30));
+    world.send(1, Request::HandOver);
+    for topic in world.image.topics() {
+        for (_, partition) in topic.partitions() {
+            assert_eq!(format!("of{}", partition.replicas.len()), topic.name);
+            let live = partition.in_sync().filter(|&it| world.image.is_live(it)).count();
+            assert!(live >= topic.config.min_in_sync_of(partition), "{partition:?}");
+        }
+    }
+}
+
+#[test]
+fn a_broker_is_refused_if_such_a_replica_has_nowhere_to_go() {
+    let world = &mut world(3, &[]);
+    let config = [("min.insync.replicas".to_owned(), "3".to_owned())].into();
+    let partitions = NewPartitions::Placed { count: Some(1), copies: Some(3) };
+    world.admin(Admin::CreateTopic { name: "strict".into(), partitions, config }).unwrap();
+    assert_eq!(maintain(world, 1, true), Err(RefusalKind::InvalidRequest));
+}
