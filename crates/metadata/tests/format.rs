@@ -145,6 +145,7 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::CommitsCountFrom(id, LeaderEpoch(45)),
         Record::UnreadableDated(broker, Duration::from_secs(46)),
         Record::Copying(shoal_metadata::CopyRecord::LastTerm(shoal_metadata::Term(46)).into()),
+        Record::MaintenanceChanged(broker, true),
     ]
 }
 
@@ -216,6 +217,7 @@ fn records_and_images_keep_their_bytes() {
         kind 54: c7cb5ce5
         kind 55: ab19753e
         kind 56: 45162ad8
+        kind 57: b9bc3ab2
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);

@@ -188,10 +188,13 @@ fn a_damaged_copy_is_named_and_takes_writes() {
 
 #[test]
 fn a_minimum_above_the_count_of_copies_asks_for_all_of_them() {
-    let mut sample = cluster(3);
-    let config = TopicConfig::parse([("min.insync.replicas".into(), "4".into())].into()).unwrap();
-    apply(&mut sample, [Record::TopicConfigured(TopicId(0), Box::new(config))]);
-    assert_eq!(shown(&sample), shown(&cluster(3)));
+    let [all, more] = ["3", "4"].map(|minimum| {
+        let mut sample = cluster(3);
+        let config = TopicConfig::parse([("min.insync.replicas".into(), minimum.into())].into()).unwrap();
+        apply(&mut sample, [Record::TopicConfigured(TopicId(0), Box::new(config))]);
+        shown(&sample)
+    });
+    assert!(more == all && all.starts_with("Healthy.") && all.contains("even in a plain restart"), "{more}");
 }
 
 #[test]

@@ -86,7 +86,7 @@ pub const MISHAPS: &[Mishap] = mishaps![
     2 "records deleted" delete_records,
     2 "reassignment" reassign,
     2 "drain of a voter" drain,
-    3 "maintenance" maintain,
+    6 "maintenance" maintain,
     1 "election of preferred leaders" elect_preferred,
     3 "a topic's configs changed" configure_topic,
     3 "the cluster's settings changed" configure_cluster,
