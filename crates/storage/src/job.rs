@@ -8,7 +8,7 @@ use crate::{background, compaction, probe, reads, repair, set_aside, transfer, w
 /// Lanes run side by side, so that a WAL write never queues behind other work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
-    /// In order, one at a time.
+    /// In order, one at a time, and they must come back in that order. One may be [prepared](Job::prepare) while it waits.
     Wal,
     /// In order, one at a time.
     Background,
@@ -58,6 +58,18 @@ impl Job {
     /// How much it adds to the WAL.
     pub fn wal_bytes(&self) -> u64 {
         if let Work::Wal(write) = &self.work { write.bytes() } else { 0 }
+    }
+
+    /// Whether it is a write of the WAL that was handed out before the last one had come back.
+    pub fn is_queued(&self) -> bool {
+        matches!(&self.work, Work::Wal(write) if write.is_queued())
+    }
+
+    /// Does the part of its work that needs no disk. Otherwise [`Self::run`] does that first.
+    pub fn prepare(&mut self) {
+        if let Work::Wal(write) = &mut self.work {
+            write.encode();
+        }
     }
 
     /// Blocks.

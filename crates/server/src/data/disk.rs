@@ -3,18 +3,21 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 
 use shoal_base::Moment;
 use shoal_disk::Disk;
 use shoal_node::DataInput;
-use shoal_node::storage::{Done, Job, Lane};
+use shoal_node::storage::{Job, Lane};
 
 use crate::clock;
 use crate::events::Mailbox;
 use crate::mail::DataMail;
 use crate::workers::Workers;
 
+/// One writes, while the other prepares the next write.
+const WAL_THREADS: usize = 2;
 /// Half of them may be reading for followers.
 const READERS: usize = 8;
 const TRANSFER_THREADS: usize = 6;
@@ -26,10 +29,15 @@ const RECENT_SYNCS: u64 = 16;
 /// Old data moves by many short steps, each of which would wait for a sync. So none is quick for this long after such a step.
 const AFTER_OLD_DATA: Duration = Duration::from_millis(20);
 
+/// While a write of the WAL holds this, the one that is queued behind it waits.
+pub type Baton = SyncSender<()>;
+
 pub struct DiskLanes {
     disk: Arc<dyn Disk>,
     done: Mailbox<DataMail>,
     wal: Workers,
+    /// Its sender is dropped once the last write of the WAL has been reported.
+    last_wal_write: Option<Receiver<()>>,
     mean_sync_micros: Arc<AtomicU64>,
     old_data_until: Moment,
     background: Workers,
@@ -39,11 +47,12 @@ pub struct DiskLanes {
 
 impl DiskLanes {
     pub fn new(disk: Arc<dyn Disk>, done: Mailbox<DataMail>) -> Self {
-        let (wal, background) = (Workers::new("journal", 1), Workers::new("background", 1));
+        let (wal, background) = (Workers::new("journal", WAL_THREADS), Workers::new("background", 1));
         Self {
             disk,
             done,
             wal,
+            last_wal_write: None,
             mean_sync_micros: Arc::default(),
             old_data_until: Moment::START,
             background,
@@ -61,26 +70,38 @@ impl DiskLanes {
         if matches!(job.lane(), Lane::Read | Lane::Transfer) {
             self.old_data_until = clock::moment() + AFTER_OLD_DATA;
         }
-        let workers = match job.lane() {
+        let (lane, work, done) = (job.lane(), self.prepare(job), self.done.clone());
+        let workers = match lane {
             Lane::Wal => &self.wal,
             Lane::Background => &self.background,
             Lane::Read => &self.read,
             Lane::Transfer => &self.transfer,
         };
-        let (work, done) = (self.prepare(job), self.done.clone());
-        workers.run(move || done.send(DataMail::Input(DataInput::Disk(work()))));
+        workers.run(move || {
+            let (mail, _lets_the_next_write_begin) = work();
+            done.send(mail);
+        });
     }
 
     pub fn is_quick(&self, sync: &Job) -> bool {
         let mean = Duration::from_micros(self.mean_sync_micros.load(Ordering::Relaxed));
-        sync.wal_bytes() <= QUICK_SYNC_BYTES && mean <= QUICK_SYNC && self.old_data_until <= clock::moment()
+        !sync.is_queued()
+            && sync.wal_bytes() <= QUICK_SYNC_BYTES
+            && mean <= QUICK_SYNC
+            && self.old_data_until <= clock::moment()
     }
 
-    /// For any thread to run.
-    pub fn prepare(&self, job: Job) -> impl FnOnce() -> Done + use<> {
+    /// For any thread to run. That must send the mail before it drops the baton, so that writes are reported in order.
+    pub fn prepare(&mut self, mut job: Job) -> impl FnOnce() -> (DataMail, Option<Baton>) + use<> {
+        let (baton, handed_on) = (job.lane() == Lane::Wal).then(|| mpsc::sync_channel(0)).unzip();
+        let earlier = handed_on.and_then(|it| self.last_wal_write.replace(it)).filter(|_| job.is_queued());
         let disk = Arc::clone(&self.disk);
         let mean = (job.lane() == Lane::Wal).then(|| Arc::clone(&self.mean_sync_micros));
         move || {
+            if let Some(earlier) = earlier {
+                job.prepare();
+                _ = earlier.recv();
+            }
             let began = clock::moment();
             let done = job.run(&*disk);
             if let Some(mean) = mean {
@@ -88,7 +109,7 @@ impl DiskLanes {
                     ((clock::moment() - began).as_micros() as u64, mean.load(Ordering::Relaxed));
                 mean.store((before * (RECENT_SYNCS - 1) + took) / RECENT_SYNCS, Ordering::Relaxed);
             }
-            done
+            (DataMail::Input(DataInput::Disk(done)), baton)
         }
     }
 }

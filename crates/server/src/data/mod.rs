@@ -198,11 +198,12 @@ impl DataLoop {
         self.plane.next_sync(clock::now())
     }
 
-    fn wait_for(self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
+    fn wait_for(mut self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
         let (sync, mailbox) = (self.disk.prepare(sync), self.reactor.mailbox());
         standby.put_down(self, PATIENCE_WITH_A_SYNC);
-        let done = DataMail::Input(DataInput::Disk(sync()));
+        let (done, baton) = sync();
         let mut this = standby.pick_up(|| mailbox.send(done));
+        drop(baton);
         this.reactor.wait(Some(Moment::START), &mut this.mail);
         this.take_in();
         this

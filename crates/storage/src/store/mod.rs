@@ -52,7 +52,7 @@ use self::verifying::Unverified;
 use crate::background::{Background, Garbage};
 use crate::change::{Change, Stored};
 use crate::identity::Identity;
-use crate::job::{Done, Job, Work};
+use crate::job::{Done, Job, Lane, Work};
 use crate::limits::Limits;
 use crate::log::{Expiry, FirstChecksum, History, Label, Log, PastProducers, SharedTransactions};
 use crate::memo::Memo;
@@ -318,14 +318,18 @@ impl Store {
         self.notices.pop_front()
     }
 
-    pub fn handle_done(&mut self, now: Now, Done(job): Done) {
+    pub fn handle_done(&mut self, now: Now, Done(mut job): Done) {
+        if job.lane() == Lane::Wal {
+            job.began = self.wal.busy_since().expect("only a write that was handed out comes back");
+        }
         self.timers.end(now.at, &job);
         let was_full = self.is_full();
         let outcome = match job.work {
             Work::Wal(write) => {
-                self.room.note_free_bytes(write.free_bytes);
-                self.room.reserved_bytes = write.reserve_bytes.unwrap_or(self.room.reserved_bytes);
+                self.room.note_free_bytes(write.report.free_bytes);
+                self.room.reserved_bytes = write.report.reserve_bytes.unwrap_or(self.room.reserved_bytes);
                 let written = self.wal.handle_done(now.at, *write);
+                self.wal.busy_since().into_iter().for_each(|since| self.timers.begin(Lane::Wal, since));
                 self.upkeep.note_format(self.wal.marked().0.into());
                 written.map(|frame| self.note_written(&frame))
             }
@@ -399,7 +403,11 @@ impl Store {
             return None;
         }
         let write = self.wal.poll(now.at, &self.room.reserve, &self.memo)?;
-        Some(self.begin(now, Work::Wal(write)))
+        // A queued write is timed from the end of the one before it, so that a backlog does not pass for a slow disk.
+        Some(match write.is_queued() {
+            true => Job { work: Work::Wal(write), began: now.at },
+            false => self.begin(now, Work::Wal(write)),
+        })
     }
 
     fn begin(&mut self, now: Now, work: Work) -> Job {

@@ -1,4 +1,5 @@
-//! The write-ahead log. While one frame is being synced, all later changes gather for the next.
+//! The write-ahead log. While one frame is being synced, all later changes gather for the next. Once those are many,
+//! their write is *queued* behind the one in flight: it is copied and checksummed meanwhile, and follows without a pause.
 //!
 //! Two files take turns: a checkpoint starts the other one from its beginning, and on finishing frees
 //! this one. They grow by writing zeros ahead and are then overwritten for ever, since a sync that
@@ -14,17 +15,18 @@ mod salvage;
 mod shared;
 mod wipe;
 mod write;
+mod writer;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_base::{Moment, Offset, PartitionId, Threshold, Version, mark, threshold};
 use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
-use self::commit_record::CommitRecords;
 use self::payload::Payload;
 use self::reach::Reach;
 pub(crate) use self::replay::Replay;
@@ -33,6 +35,8 @@ use self::shared::Cursor;
 pub(crate) use self::shared::{SharedFile, Spot, Written};
 pub(crate) use self::wipe::Wipe;
 pub(crate) use self::write::Write;
+use self::write::{Outcome, Report};
+use self::writer::{Cut, Writer};
 use crate::change::Change;
 use crate::limits::Limits;
 use crate::memo::Memo;
@@ -46,6 +50,10 @@ const HINT_EVERY: Duration = Duration::from_secs(1);
 /// A backlog goes out in frames of about this size. One huge frame would need fresh memory, take longer
 /// for that, and leave a larger backlog still. Much smaller ones spend the disk's time on syncs.
 const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
+/// Less is not worth a sync of its own: it is copied in a moment, and later changes would wait behind that sync.
+const QUEUED_WEIGHT: Threshold<u64> = threshold!("storage: weight of a queued frame", 1 << 20, 64);
+/// The buffer of queued writes is freed when there has been none for so long.
+const SECOND_BUFFER_FOR: Duration = Duration::from_secs(1);
 /// A write waits behind the backlog twice, for its batch and for its high watermark, and is given up after 2.8 s.
 const LONGEST_BACKLOG: Duration = Duration::from_millis(750);
 const LARGEST_KEPT_BUFFER: usize = 10 << 20;
@@ -118,18 +126,16 @@ struct Frame {
 pub(crate) struct Wal {
     limits: Limits,
     next: Mark,
-    /// How much of each file has been written before.
+    writer: Arc<Mutex<Writer>>,
+    /// How much of each file has been written before, by the last report of the writer.
     prepared: [u64; 2],
     /// How much of that may hold frames.
     used: [u64; 2],
-    /// The last shared file whose name is known to be durable.
-    named: Option<SharedFile>,
     /// Whether recovery could do without the file that `next` is not in.
     other_is_free: bool,
     /// The size to which the checkpoint in progress cuts that file.
     shrinking: Option<u64>,
-    /// Whether each file was cut while the present write was in flight, which then takes it for longer than it is.
-    cut_meanwhile: [bool; 2],
+    cuts: [Cut; 2],
     /// The number of the last frame that was synced on this disk, or zero.
     last_synced: u64,
     /// The same, of the frames with records that this run has written.
@@ -140,7 +146,6 @@ pub(crate) struct Wal {
     gathered_weight: u64,
     /// For the frame that is gathering.
     needs_commit_record: bool,
-    commit_records: CommitRecords,
     /// The count of frames that the disk has been found to be short of, until its folder says so.
     short_of: Option<u64>,
     /// The active cluster version, and the least that the folder is marked with.
@@ -150,8 +155,11 @@ pub(crate) struct Wal {
     waiting: VecDeque<Frame>,
     /// Of all that is gathering, waiting or in flight.
     weight: u64,
-    in_flight: bool,
+    /// Writes that are handed out: at most one on the disk, and one queued behind it.
+    in_flight: usize,
+    /// When the first of them had the disk to itself.
     began: Moment,
+    last_queued: Moment,
     /// The weight of the last frame that was synced, and how long it took.
     last_write: (u64, Duration),
     retry_at: Option<Moment>,
@@ -159,7 +167,7 @@ pub(crate) struct Wal {
     unstored: Option<(Lsn, BTreeMap<PartitionId, Offset>)>,
     measure_at: Moment,
     hint_at: Moment,
-    blocks: Blocks,
+    spare_blocks: Vec<Blocks>,
     spare_payload: Vec<u8>,
     written: Lsn,
     /// The last change that is in a frame.
@@ -172,32 +180,32 @@ impl Wal {
         Self {
             limits,
             next,
+            writer: Arc::new(Mutex::new(Writer::new(limits, prepared, Version::V9))),
             prepared,
             used: prepared,
-            named: None,
             other_is_free,
             shrinking: None,
-            cut_meanwhile: [false; 2],
+            cuts: Default::default(),
             last_synced: next.number - 1,
             last_with_records: 0,
             length,
             gathering: Payload::default(),
             gathered_weight: 0,
             needs_commit_record: false,
-            commit_records: CommitRecords::default(),
             short_of: None,
             version: Version::V9,
             marked: Version::V9,
             waiting: VecDeque::new(),
             weight: 0,
-            in_flight: false,
+            in_flight: 0,
             began: Moment::START,
+            last_queued: Moment::START,
             last_write: (0, Duration::ZERO),
             retry_at: None,
             unstored: None,
             measure_at: Moment::START,
             hint_at: Moment::START + HINT_EVERY,
-            blocks: Blocks::default(),
+            spare_blocks: Vec::new(),
             spare_payload: Vec::new(),
             written: Lsn::default(),
             framed: Lsn::default(),
@@ -330,11 +338,25 @@ impl Wal {
 
     pub fn has_frame_to_write(&self) -> bool {
         let is_empty = self.waiting.is_empty() && self.gathering.is_empty();
-        !(is_empty || self.in_flight || self.is_stuck())
+        !self.is_stuck() && if self.in_flight == 0 { !is_empty } else { self.may_queue() }
+    }
+
+    /// Frames that a checkpoint has overtaken are left out, so they are not queued, and no later one is.
+    fn may_queue(&self) -> bool {
+        let is_worth_it = match self.waiting.front() {
+            Some(frame) => frame.last > self.synced,
+            None => self.gathered_weight >= QUEUED_WEIGHT.get(),
+        };
+        self.in_flight == 1 && !self.is_stuck() && is_worth_it
+    }
+
+    /// Since when the first write in flight has had the disk to itself.
+    pub fn busy_since(&self) -> Option<Moment> {
+        (self.in_flight > 0).then_some(self.began)
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.retry_at.filter(|_| !self.in_flight)
+        self.retry_at.filter(|_| self.in_flight == 0)
     }
 
     /// Whether a file is much longer than it would have to be on a full disk.
@@ -399,13 +421,14 @@ impl Wal {
         if let Some(size) = self.shrinking.take() {
             let other = 1 - self.next.file;
             self.prepared[other] = size;
-            self.cut_meanwhile[other] = self.in_flight;
+            self.cuts[other] = Cut { count: self.cuts[other].count + 1, size };
         }
         self.synced = self.synced.max(covered);
     }
 
     pub fn poll(&mut self, now: Moment, reserve: &Reserve, memo: &Memo) -> Option<Box<Write>> {
-        if self.in_flight || self.retry_at.is_some_and(|at| now < at) {
+        let is_queued = self.in_flight > 0;
+        if is_queued && !self.may_queue() || self.retry_at.is_some_and(|at| now < at) {
             return None;
         }
         while let Some(covered) = self.waiting.pop_front_if(|frame| frame.last <= self.synced) {
@@ -419,9 +442,17 @@ impl Wal {
             self.retry_at = None;
             return None;
         };
-        (self.in_flight, self.began) = (true, now);
-        let (prepared, blocks) = (self.prepared[frame.mark.file], mem::take(&mut self.blocks));
-        let (named, growth) = (self.named, self.limits.wal_growth);
+        self.in_flight += 1;
+        if is_queued {
+            mark!("storage: a write is queued behind another");
+            self.last_queued = now;
+        } else {
+            self.began = now;
+        }
+        let blocks = self.spare_blocks.pop().unwrap_or_default();
+        if now - self.last_queued > SECOND_BUFFER_FOR {
+            self.spare_blocks.clear();
+        }
         let must_measure = self.measure_at <= now;
         if must_measure {
             self.measure_at = now + MEASURE_EVERY;
@@ -433,44 +464,48 @@ impl Wal {
             self.hint_at = now + HINT_EVERY;
         }
         Some(Box::new(Write {
+            writer: Arc::clone(&self.writer),
             frame,
-            prepared,
-            named,
-            growth,
+            is_queued,
             blocks,
+            is_encoded: false,
             reserve: reserve.clone(),
             memo: memo.clone(),
-            last_resort: self.limits.last_resort(),
             must_measure,
             must_hint,
-            commit_records: self.commit_records,
+            cuts: self.cuts,
             short_of: self.short_of,
-            has_noted_shortness: false,
             version: self.version,
-            marked: self.marked,
-            free_bytes: None,
-            reserve_bytes: None,
-            trouble: None,
+            report: Report::default(),
         }))
     }
 
+    /// Writes must come back in the order in which they were handed out.
     pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<Written, Trouble> {
-        assert!(mem::take(&mut self.in_flight), "only a write that was handed out comes back");
-        if !mem::take(&mut self.cut_meanwhile)[write.frame.mark.file] {
-            self.prepared[write.frame.mark.file] = write.prepared;
+        self.in_flight = self.in_flight.checked_sub(1).expect("only a write that was handed out comes back");
+        let (took, report) = (now - mem::replace(&mut self.began, now), write.report);
+        // A write takes a file for longer than it is, if that was cut after it had been handed out.
+        for file in (0..FILES.len()).filter(|&file| write.cuts[file] == self.cuts[file]) {
+            self.prepared[file] = report.prepared[file];
         }
         let used = &mut self.used[write.frame.mark.file];
         *used = write.frame.mark.after(write.frame.size, write.frame.is_shared).position.max(*used);
-        (self.named, self.commit_records, self.marked) = (write.named, write.commit_records, write.marked);
-        self.short_of.take_if(|_| write.has_noted_shortness);
+        self.marked = report.marked.unwrap_or(self.marked);
+        self.short_of.take_if(|frames| report.has_noted_shortness && write.short_of == Some(*frames));
         if write.blocks.capacity() <= LARGEST_KEPT_BUFFER {
-            self.blocks = write.blocks;
+            self.spare_blocks.push(write.blocks);
         }
-        if let Some(trouble) = write.trouble {
-            self.waiting.push_front(write.frame);
-            self.retry_at = Some(now + RETRY);
-            self.note_unstored();
-            return Err(trouble);
+        match report.outcome {
+            Outcome::Synced => {}
+            Outcome::Skipped => {
+                assert!(self.is_stuck(), "a write is skipped only after one that failed");
+                self.take_back(now, write.frame);
+                return Ok(Written { large: Vec::new(), shared_at: None });
+            }
+            Outcome::Failed(trouble) => {
+                self.take_back(now, write.frame);
+                return Err(trouble);
+            }
         }
         assert!(self.last_synced < write.frame.mark.number, "frames are synced in order, and once");
         (self.retry_at, self.last_synced) = (None, write.frame.mark.number);
@@ -480,12 +515,22 @@ impl Wal {
             self.last_with_records = mark.number;
         }
         self.weight -= weight;
-        self.last_write = (weight, now - self.began);
+        self.last_write = (weight, took);
         self.synced = self.synced.max(last);
         self.spare_payload = payload.take_buffer();
         self.spare_payload.clear();
         self.spare_payload.shrink_to(LARGEST_KEPT_PAYLOAD);
         Ok(Written { large: payload.large, shared_at: is_shared.then_some((mark.shared, size)) })
+    }
+
+    /// For a frame that is not stored. The write that was queued behind it comes back too, before anything is tried again.
+    fn take_back(&mut self, now: Moment, frame: Frame) {
+        let place = self.waiting.partition_point(|it| it.mark.number < frame.mark.number);
+        self.waiting.insert(place, frame);
+        self.retry_at = Some(now + RETRY);
+        if self.in_flight == 0 {
+            self.note_unstored();
+        }
     }
 
     fn close_frame(&mut self) {

@@ -11,6 +11,7 @@ mod faults;
 mod many_keys;
 mod marks;
 mod memos;
+mod pipeline;
 mod producer_budget;
 mod repairing;
 mod replacing;

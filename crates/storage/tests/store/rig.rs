@@ -111,6 +111,10 @@ impl Rig {
         }
     }
 
+    pub fn jobs_in(&self, lane: Lane) -> usize {
+        self.jobs.iter().filter(|job| job.lane() == lane).count()
+    }
+
     pub fn run_one(&mut self, lane: Lane) {
         if let Some(at) = self.jobs.iter().position(|job| job.lane() == lane) {
             self.done.push_back(self.jobs.remove(at).run(&self.disk));
