@@ -12,8 +12,9 @@ const SHARED_FROM: Threshold<usize> = threshold!("replication: bytes of a shared
 /// The receiver closes a link that brings a longer frame. It must hold the largest batch that a topic can
 /// allow, on top of [`FULL_FRAME`].
 pub const LARGEST_FRAME: usize = 128 << 20;
-/// A frame of this length takes no further message.
-const FULL_FRAME: Threshold<usize> = threshold!("replication: bytes of a full frame", 8 << 20, 256);
+/// A frame of this length takes no further message. Its receiver then checks it while it is in the cache, and keeps a
+/// large batch without copying it.
+const FULL_FRAME: Threshold<usize> = threshold!("replication: bytes of a full frame", 512 << 10, 256);
 /// A frame begins with room for twice the last, up to this. A longer one goes on in a new piece, which saves copying it.
 const MOST_RESERVED: usize = 256 << 10;
 /// A batch that shares its frame keeps all of that alive, and a log's tail counts only the batch.

@@ -23,18 +23,24 @@ pub struct Framed {
     pub stream: Stream,
     inbox: Inbox,
     outbox: Outbox,
+    /// A frame that announces no more than this gets its memory before it has arrived. It is zero but for brokers.
+    pub believed_bytes: usize,
 }
 
 impl Framed {
     pub fn new(stream: Stream) -> Self {
-        Self { stream, inbox: Inbox::default(), outbox: Outbox::default() }
+        Self { stream, inbox: Inbox::default(), outbox: Outbox::default(), believed_bytes: 0 }
     }
 
     /// Reads once, and says how much that brought.
     pub fn fill(&mut self, Scratch(scratch): &mut Scratch, most: usize) -> io::Result<usize> {
         let most = most.min(scratch.len());
+        if let Some((missing, buffer)) = self.inbox.long_frame(self.believed_bytes) {
+            let most = most.min(missing).min(buffer.capacity() - buffer.len());
+            return self.stream.append_to(buffer, &mut scratch[..most]);
+        }
         let count = self.stream.read(&mut scratch[..most])?;
-        self.inbox.extend(&scratch[..count]);
+        self.inbox.extend(&scratch[..count], self.believed_bytes);
         Ok(count)
     }
 

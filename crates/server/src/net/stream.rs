@@ -7,6 +7,7 @@ use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -220,6 +221,18 @@ impl Stream {
         }
     }
 
+    /// As [`Self::read`], onto the end of a buffer that has room for `scratch.len()` bytes. Only TLS goes by way of `scratch`.
+    pub fn append_to(&mut self, buffer: &mut BytesMut, scratch: &mut [u8]) -> io::Result<usize> {
+        if self.tls.is_some() {
+            return self.read(scratch).inspect(|&count| buffer.extend_from_slice(&scratch[..count]));
+        }
+        let room = &mut buffer.spare_capacity_mut()[..scratch.len()];
+        let count = self.socket.read_with(room.len(), |tcp| Ok(rustix::io::read(tcp, room)?.0.len()))?;
+        // SAFETY: the kernel has written so many bytes behind the buffer's end.
+        unsafe { buffer.set_len(buffer.len() + count) };
+        Ok(count)
+    }
+
     /// How much was taken. A failure shows in `read`, after whatever had already arrived.
     pub fn write(&mut self, pieces: &[IoSlice<'_>]) -> usize {
         match &mut self.tls {
@@ -264,21 +277,22 @@ impl Stream {
     }
 }
 
-impl Wire for Socket {
-    fn is_writable(&self) -> bool {
-        self.writable
-    }
-
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+impl Socket {
+    /// `read` asks the kernel for so many bytes.
+    fn read_with(
+        &mut self,
+        wanted: usize,
+        read: impl FnOnce(&mut TcpStream) -> io::Result<usize>,
+    ) -> io::Result<usize> {
         if !self.readable {
             return Ok(0);
         }
-        match self.tcp.read(into) {
+        match read(&mut self.tcp) {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             Ok(count) => {
                 // A short read emptied the socket, and more bytes will bring a new event.
                 // An end that is already there will not.
-                self.readable = count == into.len() || self.hung_up;
+                self.readable = count == wanted || self.hung_up;
                 Ok(count)
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock && !self.broken => {
@@ -287,6 +301,16 @@ impl Wire for Socket {
             }
             Err(error) => Err(error),
         }
+    }
+}
+
+impl Wire for Socket {
+    fn is_writable(&self) -> bool {
+        self.writable
+    }
+
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.read_with(into.len(), |tcp| tcp.read(into))
     }
 
     fn write(&mut self, pieces: &[IoSlice<'_>]) -> usize {

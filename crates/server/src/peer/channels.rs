@@ -143,6 +143,7 @@ impl Channels {
     pub fn add(&mut self, registry: &Registry, mut channel: Channel) -> io::Result<u64> {
         self.last_id += 1;
         channel.max_frame_bytes = self.max_frame_bytes;
+        channel.framed.believed_bytes = self.max_frame_bytes + TAG_BYTES;
         self.adopt(registry, self.last_id, channel).map(|()| self.last_id)
     }
 

@@ -7,7 +7,7 @@ use shoal_base::Frame;
 use super::Secret;
 use super::secret::TAG_BYTES;
 
-/// A frame of one piece that is this long gets its tag as a second piece.
+/// A frame whose pieces are this long on average is not joined, and gets its tag as a further piece.
 const UNCOPIED_BYTES: usize = 8 << 10;
 
 pub struct Seal {
@@ -20,13 +20,12 @@ impl Seal {
         Self { key, frames: 0 }
     }
 
-    /// Joins the pieces first, since BLAKE3 is several times faster over one long run of bytes.
+    /// Joins short pieces first, since BLAKE3 is several times faster over a long run of bytes.
     pub fn close(&mut self, mut frame: Frame) -> Frame {
         let place = self.next_place();
-        if let [whole] = frame.pieces()
-            && whole.len() >= UNCOPIED_BYTES
-        {
-            frame.push(Bytes::copy_from_slice(&self.key.tag(&[whole, &place])));
+        if frame.len() >= UNCOPIED_BYTES * frame.pieces().len().max(1) {
+            let tag = self.key.tag_of_pieces(frame.pieces().iter().map(|piece| &piece[..]), &place);
+            frame.push(Bytes::copy_from_slice(&tag));
             return frame;
         }
         let mut sealed = Vec::with_capacity(frame.len() + TAG_BYTES);
@@ -64,6 +63,19 @@ mod tests {
         let sealed = seal().close(long.clone().into());
         assert_eq!(sealed.pieces()[0].as_ptr(), long.as_ptr());
         assert_eq!(seal().open(sealed.to_bytes()), Some(long));
+    }
+
+    #[test]
+    fn long_pieces_are_sealed_without_a_copy_wherever_they_begin_and_end() {
+        for sizes in [[1, 70_000, 30], [16 << 10, 0, 32 << 10], [16_383, 16_385, 100_001], [9000, 9000, 9000]]
+        {
+            let pieces = sizes.map(|size| Bytes::from_iter((0..size).map(|at: usize| (at % 251) as u8)));
+            let mut frame = Frame::default();
+            pieces.iter().for_each(|piece| frame.push(piece.clone()));
+            let sealed = seal().close(frame);
+            assert_eq!(sealed.pieces()[2].as_ptr(), pieces[2].as_ptr());
+            assert_eq!(seal().open(sealed.to_bytes()).unwrap(), pieces.concat());
+        }
     }
 
     #[test]

@@ -4,6 +4,8 @@ use std::fmt;
 
 pub const TAG_BYTES: usize = 16;
 pub type Tag = [u8; TAG_BYTES];
+/// BLAKE3 uses its widest instructions only on so many bytes that begin at a multiple of it.
+const WIDE_RUN: usize = 16 << 10;
 
 /// A key. The words that it was made from are not kept, and it prints as nothing.
 #[derive(Clone)]
@@ -38,6 +40,34 @@ impl Secret {
     /// Only the joined bytes count, so at most one part may vary in length.
     pub(super) fn tag(&self, parts: &[&[u8]]) -> Tag {
         *hash(&self.key, parts).first_chunk().expect("a tag is shorter than a hash")
+    }
+
+    /// The [tag](Self::tag) of all these bytes and then `last`, without joining them.
+    pub(super) fn tag_of_pieces<'a>(&self, pieces: impl Iterator<Item = &'a [u8]>, last: &[u8]) -> Tag {
+        let (mut hasher, mut seam) = (blake3::Hasher::new_keyed(&self.key), Vec::new());
+        for mut piece in pieces {
+            if !seam.is_empty() {
+                let head;
+                (head, piece) = piece.split_at(piece.len().min(WIDE_RUN - seam.len()));
+                seam.extend_from_slice(head);
+                if seam.len() < WIDE_RUN {
+                    continue;
+                }
+                hasher.update(&seam);
+                seam.clear();
+            }
+            let (runs, rest) = piece.split_at(piece.len() / WIDE_RUN * WIDE_RUN);
+            hasher.update(runs);
+            seam.reserve_exact(if rest.is_empty() { 0 } else { WIDE_RUN });
+            seam.extend_from_slice(rest);
+        }
+        *hasher
+            .update(&seam)
+            .update(last)
+            .finalize()
+            .as_bytes()
+            .first_chunk()
+            .expect("a tag is shorter than a hash")
     }
 
     /// Takes the same time wherever the tag is wrong.
