@@ -369,6 +369,7 @@ impl DataPlane {
         Pressure {
             is_congested: self.congested,
             bearable_bytes,
+            useful_bytes: Some(self.replicas.store().useful_room()),
             may_shed: image.settings().shed_load,
             is_demoted,
         }

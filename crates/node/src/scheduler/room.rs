@@ -10,7 +10,8 @@ use shoal_base::Moment;
 
 use super::window::Window;
 
-/// This goes in however slow the disk is, so that one which hangs gets writes refused.
+/// This goes in however slow or busy the disk is, so that one which hangs gets writes refused, and other leaders' batches
+/// never shut out this broker's own producers.
 const LEAST_BYTES: usize = 8 << 20;
 
 /// What the data plane says about taking more writes.
@@ -20,6 +21,8 @@ pub struct Pressure {
     pub is_congested: bool,
     /// How much of a flood the disk can have before it, if none is to become overdue.
     pub bearable_bytes: Option<usize>,
+    /// How much more the disk can use now, beside what it has from this broker's producers and from other leaders.
+    pub useful_bytes: Option<usize>,
     /// The cluster's settings let a [`Window`] hold heavy producers back.
     pub may_shed: bool,
     /// This broker has lost its leaderships for being slow.
@@ -48,6 +51,11 @@ impl Room {
         }
     }
 
+    pub fn admit(&mut self, cost: usize) {
+        self.in_flight += cost;
+        self.pressure.useful_bytes = self.pressure.useful_bytes.map(|bytes| bytes.saturating_sub(cost));
+    }
+
     pub fn handle_answer(&mut self, now: Moment, cost: usize, waited: Duration) {
         self.window.note_answer(now, cost, waited, self.in_flight);
         self.in_flight -= cost;
@@ -60,8 +68,11 @@ impl Room {
 
     /// Whether any producer may.
     pub fn is_free(&self) -> bool {
+        let Pressure { bearable_bytes, useful_bytes, .. } = self.pressure;
+        let suits_the_disk =
+            bearable_bytes.is_none_or(|bytes| self.in_flight < bytes) && useful_bytes != Some(0);
         self.is_open()
-            && self.pressure.bearable_bytes.is_none_or(|bytes| self.in_flight < bytes.max(LEAST_BYTES))
+            && (suits_the_disk || self.in_flight < LEAST_BYTES)
             && self.window.size().is_none_or(|size| self.in_flight < size)
     }
 }

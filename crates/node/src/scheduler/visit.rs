@@ -234,7 +234,7 @@ impl<S: Socket> Scheduler<S> {
                 queue.charge_connection(key, cost as u64);
                 queue.charge_tenant(key.tenant, cost as u64);
             }
-            self.room.in_flight += cost;
+            self.room.admit(cost);
         }
         self.light.spend(now, &mut connection.allowance, cost, request.pipelines());
         connection.begin(now, request);

@@ -314,6 +314,11 @@ impl Store {
         self.wal.bearable_backlog()
     }
 
+    /// So many more bytes would help to keep the disk busy. Any beyond them would only wait.
+    pub fn useful_room(&self) -> usize {
+        self.wal.useful_room()
+    }
+
     pub fn next_notice(&mut self) -> Option<Notice> {
         self.notices.pop_front()
     }

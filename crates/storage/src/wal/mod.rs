@@ -50,6 +50,8 @@ const HINT_EVERY: Duration = Duration::from_secs(1);
 /// A backlog goes out in frames of about this size. One huge frame would need fresh memory, take longer
 /// for that, and leave a larger backlog still. Much smaller ones spend the disk's time on syncs.
 const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
+/// A full frame on the disk and one queued behind it keep any disk busy.
+const USEFUL_BACKLOG: u64 = 2 * FRAME_WEIGHT.usual;
 /// Less is not worth a sync of its own: it is copied in a moment, and later changes would wait behind that sync.
 const QUEUED_WEIGHT: Threshold<u64> = threshold!("storage: weight of a queued frame", 1 << 20, 64);
 /// The buffer of queued writes is freed when there has been none for so long.
@@ -277,6 +279,11 @@ impl Wal {
         let (weight, took) = self.last_write;
         let weight = if self.waiting.is_empty() { weight.max(FRAME_WEIGHT.usual) } else { weight };
         (weight as f64 * LONGEST_BACKLOG.div_duration_f64(took)) as usize
+    }
+
+    /// How much more the WAL can take before its backlog only adds to the wait. Batches from other leaders count too.
+    pub fn useful_room(&self) -> usize {
+        USEFUL_BACKLOG.saturating_sub(self.weight) as usize
     }
 
     /// Until then no segment may be written. Recovery would take a segment with neither a frame nor a checkpoint

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kafka_protocol::messages::ApiKey;
+use shoal_base::BrokerId;
 use shoal_metadata::EventKind;
 use shoal_node::Tenant;
 use shoal_sim::{Flood, JobKind, Junk, Producer, Setup, Sim, ms, script, secs};
@@ -164,25 +165,35 @@ fn strangers_at_thousands_of_addresses_hold_up_no_login_for_a_second() {
 
 /// So many producers write half a megabyte each at once, while the disks take this long for each write of 8 MB or less.
 fn burst(count: usize, sync_takes: Duration, timeout: Duration) {
+    burst_at(&[[A, B, C]], count, sync_takes, timeout);
+}
+
+/// The same, spread over a partition for each list of replicas.
+fn burst_at(placements: &'static [[BrokerId; 3]], count: usize, sync_takes: Duration, timeout: Duration) {
     apart_on(Setup { storage: Limits::default(), ..Setup::of(8) }, async move |sim| {
-        let (partition, _) = written(sim, "t", &[A, B, C]).await;
+        let mut partitions = Vec::new();
+        for (name, replicas) in ["t", "u", "v"].into_iter().zip(placements) {
+            partitions.push((written(sim, name, replicas).await.0, replicas[0]));
+        }
         [A, B, C].into_iter().for_each(|broker| sim.delay_jobs(broker, JobKind::Wal, sync_takes));
         let (mut producers, outcomes) = (Vec::new(), Rc::new(RefCell::new(Vec::new())));
-        for _ in 0..count {
-            producers.push(sim.producer(&partition).await);
+        for (partition, leader) in partitions.iter().cycle().take(count) {
+            producers.push((sim.producer(partition).await, *leader));
         }
-        for mut producer in producers {
+        for (mut producer, leader) in producers {
             (producer.least_record_bytes, producer.record_bytes) = (500_000, 500_001);
             producer.request_timeout = timeout;
             let outcomes = Rc::clone(&outcomes);
             sim.spawn(async move |_| {
-                let outcome = producer.try_write_at(A).await;
+                let outcome = producer.try_write_at(leader).await;
                 outcomes.borrow_mut().push(outcome);
             });
         }
         sim.expect(timeout + secs(1), "all are answered", || outcomes.borrow().len() == count).await;
         assert_eq!(outcomes.borrow().iter().filter(|it| it.is_err()).count(), 0, "writes are refused");
-        assert_eq!(sim.state_of(&partition).unwrap().in_sync().count(), 3);
+        for (partition, _) in &partitions {
+            assert_eq!(sim.state_of(partition).unwrap().in_sync().count(), 3);
+        }
     });
 }
 
@@ -195,6 +206,14 @@ fn a_burst_that_overflows_the_links_is_not_refused() {
 fn one_that_slow_disks_need_seconds_for_is_held_back_within_a_stock_clients_timeout() {
     for (count, millis) in [(400, 150), (300, 200), (200, 300), (150, 450)] {
         burst(count, ms(millis), secs(30));
+    }
+}
+
+/// Each disk then writes three times what its broker takes on.
+#[test]
+fn nor_is_one_at_three_leaders_that_follow_each_other() {
+    for (count, millis) in [(450, 70), (450, 150), (300, 250)] {
+        burst_at(&[[A, B, C], [B, C, A], [C, A, B]], count, ms(millis), secs(30));
     }
 }
 
