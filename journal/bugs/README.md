@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (735)
+## Fixed (736)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -115,7 +115,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [short-retention-is-held-behind-a-read](short-retention-is-held-behind-a-read.md),
   [single-copy-deletes-input-whose-output-it-lacks](single-copy-deletes-input-whose-output-it-lacks.md), [single-copy-unmounted](single-copy-unmounted.md),
   [small-hole-deletes-input-early](small-hole-deletes-input-early.md),
-  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md), [stale-compaction](stale-compaction.md),
+  [source-that-cannot-be-closed-keeps-late-writes](source-that-cannot-be-closed-keeps-late-writes.md),
+  [stale-broker-of-kafka-misleads-a-mirror](stale-broker-of-kafka-misleads-a-mirror.md), [stale-compaction](stale-compaction.md),
   [stale-compaction-lag](stale-compaction-lag.md), [stale-plan-compacts-a-copy](stale-plan-compacts-a-copy.md),
   [stale-proof-after-a-freeze](stale-proof-after-a-freeze.md), [stale-retention](stale-retention.md), [stale-safe-commit](stale-safe-commit.md),
   [stand-in-expires-early](stand-in-expires-early.md), [standby-compacts-input-whose-output-it-lacks](standby-compacts-input-whose-output-it-lacks.md),

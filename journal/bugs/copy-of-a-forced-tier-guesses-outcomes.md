@@ -17,4 +17,4 @@ failover of an idle tiered partition would have waited for the store. A placehol
 A partition that lost its disks before that upload has no such markers. Its backup still asks a reader of committed records for the outcomes, as in 0.4.0. Its mirror cannot, and at first still ended with 0, as an independent check found.
 The mirror now notes a flaw if a transaction is open in the copy, has ended at the source, and has no marker there (`mirror/src/verify/markers.rs`). So `--once` and both promotions refuse, and name the backup as the way to move it.
 
-**The tests.** The case and `mirror-refuses-a-tier-that-has-lost-a-marker` failed before, and `backup-of-a-forced-tier-guesses-outcomes` before 0.4.0. Three attempts to have the producer's next marker give the lost transaction another outcome held even without the fix, so none is kept.
+**The tests.** The case and `mirror-refuses-a-tier-that-has-lost-a-marker` failed before, and `backup-of-a-forced-tier-guesses-outcomes` before 0.4.0. `next-commit-revives-an-abort-of-a-forced-tier` held even without the fix.

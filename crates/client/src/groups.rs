@@ -21,6 +21,7 @@ use shoal_status::{Question, UNLISTED_TAG};
 use tokio::task::JoinSet;
 
 use crate::admin::{only, topic_name};
+use crate::client::metadata_request;
 use crate::{Client, Error, Offsets, Result, Target, check};
 
 const TOPIC: &str = "__consumer_offsets";
@@ -38,6 +39,8 @@ pub struct Groups {
     pub trouble: Option<String>,
     /// Some groups may be missing, because no broker that answered coordinates them.
     pub lacks_coordinator: bool,
+    /// Two brokers have listed one group, and either may have been deposed.
+    pub is_contested: bool,
     /// Those that were listed, and that the caller may not describe.
     pub forbidden: Vec<String>,
 }
@@ -85,9 +88,20 @@ pub struct Position {
 impl Client {
     /// Every group, or the one `named`.
     pub async fn groups(&self, named: Option<&str>) -> Result<Groups> {
+        let brokers = self.metadata(Some(&[])).await?.brokers;
+        self.groups_among(brokers.iter().map(|it| it.node_id), Target::Any, named).await
+    }
+
+    /// The same, if these are the cluster's brokers. The `guide` is asked which of them are coordinators.
+    pub async fn groups_among(
+        &self,
+        brokers: impl Iterator<Item = BrokerId>,
+        guide: Target<'_>,
+        named: Option<&str>,
+    ) -> Result<Groups> {
         let mut calls = JoinSet::new();
-        for broker in self.metadata(Some(&[])).await?.brokers {
-            let (client, named, id) = (self.clone(), named.map(str::to_owned), broker.node_id);
+        for id in brokers {
+            let (client, named) = (self.clone(), named.map(str::to_owned));
             calls.spawn(async move { (id, client.groups_at(id, named).await) });
         }
         let (mut groups, mut asked) = (Groups::default(), BTreeSet::new());
@@ -112,10 +126,11 @@ impl Client {
         }
         groups.lacks_coordinator = match named {
             Some(_) if !groups.found.is_empty() => false,
-            _ => !self.are_coordinators_among(&asked, named).await?,
+            _ => !self.are_coordinators_among(&asked, guide, named).await?,
         };
         groups.forbidden.sort();
         groups.found.sort_by(|a, b| a.name.cmp(&b.name));
+        groups.is_contested = groups.found.windows(2).any(|it| it[0].name == it[1].name);
         groups.found.dedup_by(|a, b| a.name == b.name);
         groups.unanswered.sort_unstable();
 
@@ -131,9 +146,14 @@ impl Client {
     }
 
     /// A broker lists only its own groups, so the lists prove a group absent only if its coordinator gave one.
-    async fn are_coordinators_among(&self, asked: &BTreeSet<BrokerId>, named: Option<&str>) -> Result<bool> {
+    async fn are_coordinators_among(
+        &self,
+        asked: &BTreeSet<BrokerId>,
+        guide: Target<'_>,
+        named: Option<&str>,
+    ) -> Result<bool> {
         let topic = self
-            .metadata(Some(&[TOPIC.to_owned()]))
+            .call(guide, &metadata_request(Some(&[TOPIC.to_owned()])), |response| Ok(self.absorb(response)))
             .await?
             .topics
             .pop()

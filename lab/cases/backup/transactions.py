@@ -128,6 +128,17 @@ def backup_of_a_forced_tier_keeps_an_abort(cluster):
     return (read := committed_values(cluster, "t")) != ["later"] and f"the restored topic has {read}"
 
 
+@case(ci=True)
+def next_commit_revives_an_abort_of_a_forced_tier(cluster):
+    """M4. Likewise, but its producer then commits another record."""
+    lose_a_marker(cluster, commits=False)
+    begin(writer := producer(cluster, "a"), "later", "t"), writer.commit_transaction(30)
+    do(cluster, f"backup --to {cluster.folder}/backups"), do(cluster, "topic delete t --yes")
+    do(cluster, f"restore --consumers-restarted --from {cluster.folder}/backups --topics t")
+    until(20, lambda: committed_values(cluster, "t"))
+    return (read := committed_values(cluster, "t")) != ["later"] and f"the restored topic has {read}"
+
+
 def count_in_transactions(cluster, name, over):
     """The nth commit writes n to t, to u and to its key in `keyed`, and makes n its group's offset."""
     membership = Consumer({**servers(cluster), "group.id": name}).consumer_group_metadata()

@@ -43,30 +43,38 @@ impl Cluster {
             .with_host_filter(None)
             .with_operation(ANY)
             .with_permission_type(ANY);
-        let listing = self.client.call(Target::Any, &request, |response| {
-            check(response.error_code, response.error_message.as_deref())?;
-            let acls = response.resources.iter().flat_map(|resource| {
-                resource.acls.iter().map(|acl| Acl {
-                    principal: acl.principal.to_string(),
-                    kind: resource.resource_type,
-                    name: resource.resource_name.to_string(),
-                    pattern: resource.pattern_type,
-                    operation: acl.operation,
-                    permission: acl.permission_type,
-                    host: acl.host.to_string(),
-                })
-            });
-            Ok(acls.collect())
-        });
+        let listing = self.ask_informed(
+            &request,
+            |response| {
+                check(response.error_code, response.error_message.as_deref())?;
+                let acls = response.resources.iter().flat_map(|resource| {
+                    resource.acls.iter().map(|acl| Acl {
+                        principal: acl.principal.to_string(),
+                        kind: resource.resource_type,
+                        name: resource.resource_name.to_string(),
+                        pattern: resource.pattern_type,
+                        operation: acl.operation,
+                        permission: acl.permission_type,
+                        host: acl.host.to_string(),
+                    })
+                });
+                Ok(acls.collect())
+            },
+            PartialEq::eq,
+        );
         listing.await
     }
 
     async fn users(&self) -> shoal_client::Result<BTreeMap<String, Vec<Credential>>> {
         let request = DescribeUserScramCredentialsRequest::default().with_users(None);
-        let listing = self.client.call(Target::Any, &request, |response| {
-            check(response.error_code, response.error_message.as_deref())?;
-            Ok(BTreeMap::from_iter(response.results.iter().map(|it| (it.user.to_string(), Vec::new()))))
-        });
+        let listing = self.ask_informed(
+            &request,
+            |response| {
+                check(response.error_code, response.error_message.as_deref())?;
+                Ok(BTreeMap::from_iter(response.results.iter().map(|it| (it.user.to_string(), Vec::new()))))
+            },
+            |a, b| a.keys().eq(b.keys()),
+        );
         let names = listing.await?;
         if names.is_empty() {
             return Ok(names);

@@ -10,7 +10,7 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_fetch_request::{OffsetFetchRequestGroup, OffsetFetchRequestTopics};
 use kafka_protocol::messages::{GroupId, OffsetCommitRequest, OffsetFetchRequest};
 use kafka_protocol::protocol::Request;
-use shoal_client::{Error, check, topic_name};
+use shoal_client::{Error, Target, check, topic_name};
 use shoal_metadata::{MIRROR_TAG, Mirror, Warrant};
 use shoal_status::Question;
 use tokio::time::{Instant, sleep};
@@ -27,8 +27,8 @@ impl Cluster {
     pub(crate) async fn groups(&self) -> Result<Groups> {
         let give_up = Instant::now() + self.client.config().patience;
         loop {
-            let listed = self.needed("list the groups", self.client.groups(None).await)?;
-            if listed.lacks_coordinator || !listed.unanswered.is_empty() {
+            let listed = self.needed("list the groups", self.list_groups().await)?;
+            if listed.lacks_coordinator || listed.is_contested || !listed.unanswered.is_empty() {
                 ensure!(
                     Instant::now() < give_up,
                     "cannot list the groups: {} lacks a coordinator",
@@ -57,6 +57,20 @@ impl Cluster {
             });
             return Ok(groups.collect());
         }
+    }
+
+    /// A coordinator of Kafka that has been deposed unawares would list its groups' old commits.
+    async fn list_groups(&self) -> shoal_client::Result<shoal_client::Groups> {
+        if !self.may_answer_from_the_past().await {
+            return self.client.groups(None).await;
+        }
+        let informed = self.informed().await?;
+        if !informed.is_borne_out() {
+            return Ok(shoal_client::Groups { lacks_coordinator: true, ..Default::default() });
+        }
+        self.client
+            .groups_among(informed.brokers.into_iter(), Target::Broker(informed.witnesses[0]), None)
+            .await
     }
 
     /// Any group for which a transaction that has not ended has sent an offset of these partitions.

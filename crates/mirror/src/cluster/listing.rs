@@ -7,9 +7,10 @@ use anyhow::{Result, bail};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use kafka_protocol::ResponseError;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use kafka_protocol::messages::{MetadataRequest, MetadataResponse};
-use shoal_client::Target;
+use shoal_client::{BrokerId, Target};
 use tokio::time::sleep;
 
 use super::Cluster;
@@ -25,8 +26,8 @@ impl Cluster {
     pub(super) async fn list_topics(&self, selection: &Selection) -> Result<MetadataResponse> {
         let mut list = self.needed("list the topics", self.client.metadata(None).await)?;
         if self.role == super::SOURCE {
-            let others = self.further_lists(&list).await;
-            list.topics = union(others.into_iter().flat_map(|it| it.topics).chain(list.topics));
+            let others = self.further_lists(&list, None).await;
+            list.topics = union(others.into_iter().flat_map(|(_, it)| it.topics).chain(list.topics));
             let listed =
                 BTreeSet::from_iter(list.topics.iter().filter_map(|it| Some(it.name.as_ref()?.as_str())));
             let known =
@@ -39,18 +40,22 @@ impl Cluster {
     }
 
     /// Of brokers in different racks, as far as there are any.
-    async fn further_lists(&self, first: &MetadataResponse) -> Vec<MetadataResponse> {
+    pub(super) async fn further_lists(
+        &self,
+        first: &MetadataResponse,
+        topics: Option<Vec<MetadataRequestTopic>>,
+    ) -> Vec<(BrokerId, MetadataResponse)> {
         let (mut brokers, mut racks) = (Vec::from_iter(&first.brokers), BTreeSet::new());
         if brokers.len() < LISTS_WANTED {
             return Vec::new();
         }
         brokers.sort_by_cached_key(|it| !racks.insert(&it.rack));
-        let request = MetadataRequest::default().with_topics(None).with_allow_auto_topic_creation(false);
+        let request = MetadataRequest::default().with_topics(topics).with_allow_auto_topic_creation(false);
         let asked = brokers.iter().take(BROKERS_ASKED).map(|it| it.node_id);
-        let calls =
-            FuturesUnordered::from_iter(asked.map(|id| self.client.call_once(Target::Broker(id), &request)));
+        let call = async |id| Some((id, self.client.call_once(Target::Broker(id), &request).await.ok()?));
+        let calls = FuturesUnordered::from_iter(asked.map(call));
         let answers =
-            calls.filter_map(async |answer| answer.ok().filter(|it| it.cluster_id == first.cluster_id));
+            calls.filter_map(async |answer| answer.filter(|(_, it)| it.cluster_id == first.cluster_id));
         answers.take(LISTS_WANTED).take_until(sleep(LIST_TIMEOUT)).collect().await
     }
 

@@ -3,6 +3,7 @@
 mod access;
 mod cuts;
 mod groups;
+mod informed;
 mod listing;
 mod mirrored;
 mod promoting;

@@ -12,17 +12,29 @@ use shoal_client::{Error, Scope, Target, check, topic_name};
 use shoal_metadata::Stamp;
 use shoal_status::{DeletedTopics, MirroredTopic, Question};
 
+use kafka_protocol::messages::describe_configs_response::DescribeConfigsResult;
+
 use super::{Cluster, tags_of};
 use crate::catalog::{Catalog, Outline, Selection, Topic};
 
 const TOPIC: i8 = 2;
 const DESCRIBE_ATTEMPTS: u32 = 5;
 pub(crate) const GIVEN_TO_THE_TOPIC: i8 = 1;
+const GIVEN_TO_ALL_BROKERS: i8 = 3;
 pub(crate) const TOPICS_A_REQUEST: usize = 500;
 
 pub(crate) fn configs_of(topic: &str) -> DescribeConfigsResource {
     let resource = DescribeConfigsResource::default().with_resource_type(TOPIC);
     resource.with_resource_name(topic.to_owned().into()).with_configuration_keys(None)
+}
+
+/// Those that come from the cluster's metadata, by topic. Each broker has its own file of further defaults.
+fn shared_configs(results: &[DescribeConfigsResult]) -> BTreeMap<(&str, &str), Option<&str>> {
+    let all = results.iter().flat_map(|topic| topic.configs.iter().map(move |config| (topic, config)));
+    let shared = all.filter(|(_, it)| matches!(it.config_source, GIVEN_TO_THE_TOPIC | GIVEN_TO_ALL_BROKERS));
+    shared
+        .map(|(topic, it)| ((topic.resource_name.as_str(), it.name.as_str()), it.value.as_deref()))
+        .collect()
 }
 
 impl Cluster {
@@ -108,11 +120,15 @@ impl Cluster {
         let resources = names.iter().map(|name| configs_of(name));
         let request = DescribeConfigsRequest::default().with_resources(resources.collect());
         let is_gone = |code| code == ResponseError::UnknownTopicOrPartition.code();
-        let describing = self.client.call(Target::Any, &request, |response| {
-            let mut others = response.results.iter().filter(|it| !is_gone(it.error_code));
-            others.try_for_each(|it| check(it.error_code, it.error_message.as_deref()))?;
-            Ok(response.results)
-        });
+        let describing = self.ask_informed(
+            &request,
+            |response| {
+                let mut others = response.results.iter().filter(|it| !is_gone(it.error_code));
+                others.try_for_each(|it| check(it.error_code, it.error_message.as_deref()))?;
+                Ok(response.results)
+            },
+            |a, b| shared_configs(a) == shared_configs(b),
+        );
         for result in describing.await? {
             if is_gone(result.error_code) {
                 topics.remove(result.resource_name.as_str());
