@@ -1,7 +1,7 @@
 //! A broker's HTTP port: Prometheus metrics, health checks and the dashboard.
 //!
 //! It has a thread of its own, and shares no lock with the broker. However many ask, the control thread
-//! hands over two [`Sample`]s a second at most, or twenty while a proxy asks for verdicts, each a few cloned pointers, and all the counting and
+//! hands over two [`Sample`]s a second at most, or forty while a proxy or an agent asks about fences, each a few cloned pointers, and all the counting and
 //! formatting happens here. What only other brokers know it fetches as any client would, and only while
 //! someone is looking.
 
@@ -13,6 +13,7 @@ mod named_metrics;
 mod overview;
 mod password_checks;
 mod places;
+mod roster;
 mod routes;
 mod sampler;
 mod subject;
@@ -20,6 +21,7 @@ mod survey;
 mod tls;
 mod verdict;
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
@@ -31,19 +33,18 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use shoal_node::Policy;
-use shoal_status::Sample;
+use shoal_status::{Roster, Sample};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::{LocalSet, spawn_local, yield_now};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::places::Places;
 use crate::routes::Site;
 pub use crate::tls::Tls;
 
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const TIME_TO_ASK: Duration = Duration::from_secs(5);
-/// After this a connection makes room, even if its client never reads.
+/// After this a connection makes room, even if its client never reads. For an agent it counts from the last request.
 const LIFETIME: Duration = Duration::from_secs(120);
 
 /// Where a sample is to go. It does not block.
@@ -61,6 +62,7 @@ pub struct Config {
 pub fn start(
     config: Config,
     policy: Policy,
+    most_agents: usize,
     request_sample: impl Fn(Delivery) + Send + 'static,
 ) -> io::Result<()> {
     let runtime = start_runtime()?;
@@ -71,19 +73,24 @@ pub fn start(
         let site = Rc::new(Site::new(
             Box::new(request_sample),
             policy,
+            most_agents,
             config.data_dir,
             config.tls,
             config.brokers_take_tls,
         ));
-        let mut places = Places::default();
-        loop {
+        for id in 0.. {
             let Ok((socket, from)) = listener.accept().await else {
                 sleep(Duration::from_millis(100)).await;
                 continue;
             };
-            let site = site.clone();
-            let task = spawn_local(async move { timeout(LIFETIME, greet(&site, socket, from.ip())).await });
-            places.add(from.ip(), task.abort_handle());
+            let caller = Caller {
+                site: site.clone(),
+                id,
+                from: from.ip(),
+                leaves_at: Cell::new(Instant::now() + LIFETIME),
+            };
+            let task = spawn_local(caller.serve(socket));
+            site.places.borrow_mut().add(id, from.ip(), task.abort_handle());
             // Those who are in get a turn for each newcomer, or a flood would push them out unanswered.
             yield_now().await;
         }
@@ -106,20 +113,50 @@ fn start_runtime() -> io::Result<tokio::runtime::Runtime> {
     Ok(runtime)
 }
 
-async fn greet(site: &Site, socket: TcpStream, from: IpAddr) {
-    match &site.tls {
-        None => converse(site, socket, from).await,
-        Some(tls) => {
-            if let Ok(Ok(socket)) = timeout(TIME_TO_ASK, tls.served().acceptor.accept(socket)).await {
-                converse(site, socket, from).await;
+/// One connection.
+struct Caller {
+    site: Rc<Site>,
+    id: u64,
+    from: IpAddr,
+    leaves_at: Cell<Instant>,
+}
+
+impl Caller {
+    async fn serve(self, socket: TcpStream) {
+        let time_is_up = async {
+            while Instant::now() < self.leaves_at.get() {
+                sleep_until(self.leaves_at.get()).await;
+            }
+        };
+        tokio::select! {
+            () = self.greet(socket) => {}
+            () = time_is_up => {}
+        }
+        self.site.places.borrow_mut().remove(self.id);
+    }
+
+    async fn greet(&self, socket: TcpStream) {
+        _ = socket.set_nodelay(true);
+        match &self.site.tls {
+            None => self.converse(socket).await,
+            Some(tls) => {
+                if let Ok(Ok(socket)) = timeout(TIME_TO_ASK, tls.served().acceptor.accept(socket)).await {
+                    self.converse(socket).await;
+                }
             }
         }
     }
-}
 
-async fn converse(site: &Site, socket: impl AsyncRead + AsyncWrite + Unpin, from: IpAddr) {
-    let service = service_fn(|request| async move { Ok::<_, Infallible>(site.answer(request, from).await) });
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(TIME_TO_ASK).max_buf_size(MAX_REQUEST_BYTES);
-    _ = http.serve_connection(TokioIo::new(socket), service).await;
+    async fn converse(&self, socket: impl AsyncRead + AsyncWrite + Unpin) {
+        let service = service_fn(|request: hyper::Request<_>| async move {
+            if request.uri().path() == Roster::PATH {
+                self.site.places.borrow_mut().note_agent(self.id, self.from);
+                self.leaves_at.set(Instant::now() + LIFETIME);
+            }
+            Ok::<_, Infallible>(self.site.answer(request, self.from).await)
+        });
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(TIME_TO_ASK).max_buf_size(MAX_REQUEST_BYTES);
+        _ = http.serve_connection(TokioIo::new(socket), service).await;
+    }
 }

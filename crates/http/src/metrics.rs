@@ -11,7 +11,7 @@ use crate::machine;
 use crate::sampler::Snapshot;
 
 #[rustfmt::skip]
-pub fn render(snapshot: &Snapshot, data_dir: &Path, certificate_expires: Option<SystemTime>) -> String {
+pub fn render(snapshot: &Snapshot, data_dir: &Path, certificate_expires: Option<SystemTime>, agents: usize) -> String {
     let (sample, status) = (&snapshot.sample, snapshot.status());
     let mut page = Page::default();
     page.family("shoal_build_info", "gauge", "The version that this broker runs.");
@@ -23,6 +23,7 @@ pub fn render(snapshot: &Snapshot, data_dir: &Path, certificate_expires: Option<
     let busiest = sample.load.busiest.as_ref().map_or(0, |busiest| busiest.percent);
     page.gauge("shoal_busiest_tenant_percent", "What one user or address takes of the data thread, if that is much.", busiest);
     throttling(&mut page, &sample.load.throttling);
+    page.gauge("shoal_agents", "Agents that watch the cluster through this broker. Each uses three brokers.", agents);
 
     let traffic = &sample.load.traffic;
     page.counter("shoal_written_records_total", "Records acknowledged as leader.", traffic.records_in);

@@ -1,6 +1,6 @@
 //! What is served where. Nothing here changes anything.
 //!
-//! `/metrics` and the health checks need no login, and name no topic, group or user.
+//! `/metrics`, the roster and the health checks need no login, and name no topic, group or user.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -17,9 +17,12 @@ use serde_json::Value;
 use shoal_client::{BrokerId, Login, Security};
 use shoal_metadata::Operation;
 use shoal_node::Policy;
+use shoal_status::Roster;
 use tokio::sync::Semaphore;
 
 use crate::door::{Door, Visitor};
+use crate::places::Places;
+use crate::roster::Rosters;
 use crate::sampler::{Sampler, Snapshot};
 use crate::subject::Subject;
 use crate::survey::{Survey, explained};
@@ -52,6 +55,8 @@ const FILES: &[(&str, &str, &str)] = &[
 
 pub struct Site {
     sampler: Rc<Sampler>,
+    rosters: Rc<Rosters>,
+    pub places: RefCell<Places>,
     data_dir: PathBuf,
     pub tls: Option<Tls>,
     brokers_take_tls: bool,
@@ -65,12 +70,16 @@ impl Site {
     pub fn new(
         request_sample: Box<dyn Fn(Delivery)>,
         policy: Policy,
+        most_agents: usize,
         data_dir: PathBuf,
         tls: Option<Tls>,
         brokers_take_tls: bool,
     ) -> Self {
+        let sampler = Rc::new(Sampler::new(request_sample));
         Self {
-            sampler: Rc::new(Sampler::new(request_sample)),
+            rosters: Rosters::new(sampler.clone()),
+            sampler,
+            places: RefCell::new(Places::new(most_agents)),
             data_dir,
             tls,
             brokers_take_tls,
@@ -89,6 +98,14 @@ impl Site {
         }
         if request.uri().path() == "/livez" {
             return self.liveness().await;
+        }
+        if request.uri().path() == Roster::PATH {
+            return match self.rosters.answer(request.uri().query().unwrap_or_default()).await {
+                Some(roster) => {
+                    respond(StatusCode::OK, JSON, serde_json::to_vec(&roster).expect("it has no map"))
+                }
+                None => say(verdict::OUT_OF_DATE.0, verdict::OUT_OF_DATE.1),
+            };
         }
         let subject = verdict::subject(request.uri().path());
         let snapshot = match subject {
@@ -111,7 +128,12 @@ impl Site {
                 respond(
                     StatusCode::OK,
                     METRICS,
-                    metrics::render(&snapshot, &self.data_dir, certificate_expires),
+                    metrics::render(
+                        &snapshot,
+                        &self.data_dir,
+                        certificate_expires,
+                        self.places.borrow().agents(),
+                    ),
                 )
             }
             _ => self.dashboard(&request, from, &snapshot).await,

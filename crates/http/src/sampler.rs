@@ -16,6 +16,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Snapshot {
     pub sample: Sample,
+    /// The sample is no older than this.
+    pub asked_at: Instant,
     status: OnceCell<Status>,
 }
 
@@ -71,9 +73,10 @@ impl Sampler {
             });
             let delivered = awaited.await;
             state.awaited = None;
-            self.asked_at.set(None);
+            let asked_at = self.asked_at.take().expect("it was set with the request");
             let sample = delivered.ok()?;
-            state.latest = Some((Rc::new(Snapshot { status: OnceCell::new(), sample }), Instant::now()));
+            state.latest =
+                Some((Rc::new(Snapshot { status: OnceCell::new(), sample, asked_at }), Instant::now()));
         }
         state.latest.as_ref().map(|(snapshot, _)| snapshot.clone())
     }

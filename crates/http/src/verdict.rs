@@ -18,11 +18,18 @@ pub fn subject(path: &str) -> Option<BrokerId> {
     path.strip_prefix("/brokers/")?.strip_suffix("/verdict")?.parse().ok().map(BrokerId)
 }
 
-pub fn answer(sample: &Sample, subject: BrokerId) -> (StatusCode, &'static str) {
+pub const OUT_OF_DATE: (StatusCode, &str) =
+    (StatusCode::SERVICE_UNAVAILABLE, "this broker's metadata may be out of date; ask another");
+
+pub fn is_current(sample: &Sample) -> bool {
     let lacks_metadata =
         sample.stall.is_some_and(|stall| matches!(stall.work, Work::Metadata | Work::MetadataDisk));
-    if !sample.registered || sample.quorum.controller.is_none() || lacks_metadata {
-        return (StatusCode::SERVICE_UNAVAILABLE, "this broker's metadata may be out of date; ask another");
+    sample.registered && sample.quorum.controller.is_some() && !lacks_metadata
+}
+
+pub fn answer(sample: &Sample, subject: BrokerId) -> (StatusCode, &'static str) {
+    if !is_current(sample) {
+        return OUT_OF_DATE;
     }
     match sample.image.broker(subject).map(|broker| broker.health.broker_state) {
         Some(BrokerState::Fenced) => (StatusCode::GONE, "fenced"),

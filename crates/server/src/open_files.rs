@@ -7,6 +7,8 @@ use crate::net::ACCEPTS_A_TURN;
 const OWN: usize = 64;
 /// What `shoal-http` allows its callers.
 const HTTP: usize = 128;
+/// Connections of `shoal agent`, which `shoal-http` allows on top of those.
+const MOST_AGENTS: usize = 3072;
 /// Each log that is being written needs two.
 const MOST_LOG_FILES: usize = 2048;
 const MOST_HANDSHAKES: usize = 4096;
@@ -28,6 +30,10 @@ impl OpenFiles {
         MOST_HANDSHAKES.min(self.0 / 16)
     }
 
+    pub fn agents(self) -> usize {
+        MOST_AGENTS.min(self.0 / 16)
+    }
+
     pub fn peer_strangers(self) -> usize {
         MOST_PEER_STRANGERS.min(self.0 / 32)
     }
@@ -40,7 +46,7 @@ impl OpenFiles {
     fn set_aside(self, lobbies: usize) -> usize {
         let peers = self.0 / 16 + self.peer_strangers() + ACCEPTS_A_TURN;
         let newcomers = lobbies * (self.handshakes() + HANDED_OVER) + lobbies.max(2) * ACCEPTS_A_TURN;
-        OWN + HTTP + self.logs() + peers + newcomers
+        OWN + HTTP + self.agents() + self.logs() + peers + newcomers
     }
 }
 

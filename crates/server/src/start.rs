@@ -130,7 +130,8 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
     let reactor = Reactor::new().map_err(Error::System)?;
     let data_reactor = Reactor::new().map_err(Error::System)?;
     let (control, data) = (reactor.mailbox(), data_reactor.mailbox());
-    let probe = Probe { control: reactor.mailbox(), policy: node.policy.clone() };
+    let probe =
+        Probe { control: reactor.mailbox(), policy: node.policy.clone(), most_agents: open_files.agents() };
     let me = node.registration.sender();
     let secret = config.secret.unwrap_or_else(|| Secret::new(b""));
     let reception = Reception::new(clock::moment(), me.address, &node.join).with_openness(openness);

@@ -16,6 +16,8 @@ pub struct Sample {
     pub me: BrokerId,
     pub registered: bool,
     pub image: Image,
+    /// Of the cluster, by this broker's [`shoal_metadata::AgeClock`].
+    pub age: Duration,
     pub quorum: QuorumStatus,
     pub waiting: Option<String>,
     pub stall: Option<Stall>,

@@ -198,10 +198,7 @@ impl Status {
             BrokerStatus {
                 id: broker.id().0,
                 rack: broker.rack().to_owned(),
-                address: match endpoint.host.contains(':') {
-                    true => format!("[{}]:{}", endpoint.host, endpoint.port),
-                    false => format!("{}:{}", endpoint.host, endpoint.port),
-                },
+                address: endpoint.to_string(),
                 state: match broker.health.broker_state {
                     BrokerState::Lagging(_) => ShownState::Lagging,
                     BrokerState::Serving if held.behind > 0 => ShownState::CatchingUp,

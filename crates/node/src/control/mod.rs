@@ -190,6 +190,7 @@ impl ControlPlane {
             me: self.me.id,
             registered: self.serving,
             image: self.image().clone(),
+            age: self.age.age(now),
             quorum: QuorumStatus { controller, ..self.status.clone() },
             waiting: self.waiting_for(),
             stall: self.stall(now),

@@ -41,6 +41,8 @@ pub struct Probe {
     pub(crate) control: Mailbox<ControlMail>,
     /// Whom the broker lets in, and so who may be shown what is seen.
     pub policy: Policy,
+    /// The open files that are set aside for connections of `shoal agent`.
+    pub most_agents: usize,
 }
 
 impl Probe {

@@ -264,7 +264,9 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
         }),
     };
     let observe = |probe: Probe| match http {
-        Some(http) => shoal_http::start(http, probe.policy.clone(), move |delivery| probe.request(delivery)),
+        Some(http) => shoal_http::start(http, probe.policy.clone(), probe.most_agents, move |delivery| {
+            probe.request(delivery)
+        }),
         None => Ok(()),
     };
     let outcome = shoal_server::run(config, observe);

@@ -2,6 +2,7 @@
 
 mod acl;
 mod adopt;
+mod agent;
 mod backup;
 mod bench;
 mod broker;
@@ -39,6 +40,8 @@ use crate::print::Format;
 pub enum Command {
     /// Run one broker
     Broker(Box<broker::Args>),
+    /// On a machine of Kafka clients: free them from brokers that the cluster has fenced
+    Agent(agent::Args),
     /// Found a new cluster, once, on brokers that have just been started
     Init(init::Args),
     /// Let a cluster go on whose data folders were all restored from backups, or moved
@@ -114,6 +117,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Broker(args) => broker::run(*args),
+            Self::Agent(args) => agent::run(args),
             Self::Init(args) => init::run(args),
             Self::Adopt(args) => adopt::run(args),
             Self::Demo(args) => demo::run(args),
