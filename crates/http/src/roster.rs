@@ -13,7 +13,6 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::sampler::Sampler;
-use crate::verdict;
 
 /// Every client of a dead broker waits up to this much longer.
 const SAMPLE_EVERY: Duration = Duration::from_millis(25);
@@ -73,7 +72,7 @@ impl Rosters {
 
     async fn read(&self) -> Reading {
         let snapshot = self.sampler.take_within(SAMPLE_EVERY).await;
-        let snapshot = snapshot.filter(|it| verdict::is_current(&it.sample))?;
+        let snapshot = snapshot.filter(|it| it.sample.is_informed())?;
         let image = &snapshot.sample.image;
         let (brokers, digest) = match &*self.latest.borrow() {
             Some((last, _)) if last.index == image.index => (last.brokers.clone(), last.digest),
