@@ -93,6 +93,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [stored-configs](stored-configs.md): a new setting changes no format.
 - [spreading](spreading.md): a tree that leaves the dead out.
 - [telling-clients](telling-clients.md): how clients with stock settings are got off a silent broker: tickles, nudges, short polls and a proxy, and what failed.
+- [agent](agent.md): closing the clients' own sockets where no address floats, under a lease and a guard.
 - [floating-addresses](floating-addresses.md): an heir takes a dead broker's address, and gives it back in good order; and what guards against a mistaken or lost address.
 - [the-second-spike](the-second-spike.md): waits that rose again after a recovery, and were not the brokers'.
 

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import waits
 
-HELPED = {"routed": "Routed, with the hook", "segment": "One segment", "nat": "Behind NAT", "proxy": "Behind HAProxy", "agent": "Beside the agent"}
+HELPED = {"routed": "Routed, with the hook", "segment": "One segment", "nat": "Behind NAT", "proxy": "Behind HAProxy"}
 UNHELPED = {"plain": "Shoal, with no floating addresses and no proxy", "kafka": "Kafka 4.4.0"}
 # The slow cells come first, so that the quick ones can fill the gaps.
 CELLS = ["kafka", *(network + tls for network in ["plain", *HELPED] for tls in ("", "+tls")), "routed+pairs"]

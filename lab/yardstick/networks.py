@@ -9,7 +9,8 @@ from contextlib import contextmanager
 
 import probe
 import systems
-from cluster import CLIENTS, HTTP_PORT, ROUTER, Cluster
+from cluster import CLIENTS, ROUTER, Cluster
+from shoal_rig.client import HTTP_PORT
 from shoal_rig.network import ip, on_host
 from shoal_rig.shell import each, run
 

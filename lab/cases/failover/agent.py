@@ -78,7 +78,7 @@ def agent_frees_only_a_fenced_brokers_clients(cluster: Cluster) -> str | None:
 def agent_out_of_touch_blocks_nothing(cluster: Cluster) -> str | None:
     """While it refuses a fenced broker, an agent is killed, another is frozen, and a third is cut off from the brokers."""
     machines(cluster, 3), cluster.grow(3), fall_silent(cluster, 3)
-    deafen = "nft 'table ip deaf { chain out { type filter hook output priority 0; tcp dport 9094 drop; }; }'"
+    deafen = "nft 'table ip deaf { chain in { type filter hook input priority 0; tcp sport 9094 drop; }; }'"
     troubles = {
         "killed": lambda agent: agent.process.kill(),
         "frozen": lambda agent: agent.process.send_signal(signal.SIGSTOP),

@@ -39,6 +39,11 @@ fn a_reloaded_proxy_frees_every_client_of_a_dead_rack_and_none_of_a_stalled_brok
 }
 
 #[test]
+fn the_agent_frees_every_client_of_a_dead_rack_and_none_of_a_stalled_broker() {
+    lose_a_rack(&["agent", "--tls"]);
+}
+
+#[test]
 fn floating_addresses_free_every_client_behind_a_nat() {
     lose_a_rack(&["nat"]);
 }
