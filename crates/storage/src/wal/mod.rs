@@ -348,10 +348,10 @@ impl Wal {
         !self.is_stuck() && if self.in_flight == 0 { !is_empty } else { self.may_queue() }
     }
 
-    /// Frames that a checkpoint has overtaken are left out, so they are not queued, and no later one is.
+    /// A queued frame directly follows the one in flight. So none is queued behind one that a checkpoint has overtaken.
     fn may_queue(&self) -> bool {
         let is_worth_it = match self.waiting.front() {
-            Some(frame) => frame.last > self.synced,
+            Some(frame) => frame.weight >= QUEUED_WEIGHT.get() && frame.last > self.synced,
             None => self.gathered_weight >= QUEUED_WEIGHT.get(),
         };
         self.in_flight == 1 && !self.is_stuck() && is_worth_it
