@@ -20,7 +20,7 @@ use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, openat, renamea
 use crate::closings::Closings;
 use crate::memo::Memo;
 use crate::turns::Turns;
-use crate::{Blocks, Disk, File, Turn};
+use crate::{Blocks, Disk, File, Turn, scatter};
 
 /// A broker may hold far more segments than it may have descriptors.
 const MOST_OPEN: usize = 256;
@@ -326,6 +326,10 @@ impl File for FolderFile {
 
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
         self.file.read_exact_at(into, position)
+    }
+
+    fn read_onto(&self, bytes: Range<u64>, header: usize, onto: &mut Vec<u8>) -> io::Result<()> {
+        scatter::read_onto(&self.file, bytes, header, onto)
     }
 
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {

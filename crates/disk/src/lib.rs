@@ -11,6 +11,7 @@ mod format;
 mod memo;
 mod memory;
 mod reserve;
+mod scatter;
 mod turns;
 
 use std::io;
@@ -23,6 +24,7 @@ pub use format::{format_among, raise_format};
 pub use memo::remove_memos_under;
 pub use memory::MemoryDisk;
 pub use reserve::Reserve;
+use scatter::{Stretch, stretches};
 pub use turns::Turn;
 
 /// One flat folder of files.
@@ -92,13 +94,26 @@ pub trait File: Send + Sync {
         false
     }
 
-    /// As [`File::read_at`], for old data.
-    fn read_in_turns(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
-        let mut done = 0;
-        while done < into.len() {
-            let turn = self.take_turn(into.len() - done);
-            self.read_at(position + done as u64, &mut into[done..][..turn.bytes()])?;
-            done += turn.bytes();
+    /// Appends these bytes of the file to `onto`, but for the first `header` bytes of each [`BLOCK`]. After a failure,
+    /// `onto` may have any part of them.
+    fn read_onto(&self, bytes: Range<u64>, header: usize, onto: &mut Vec<u8>) -> io::Result<()> {
+        let mut all = vec![0; (bytes.end - bytes.start) as usize];
+        self.read_at(bytes.start, &mut all)?;
+        let mut rest = &all[..];
+        for Stretch { len, is_kept } in stretches(bytes, header) {
+            let stretch = rest.split_off(..len).expect("the stretches add up to the bytes");
+            onto.extend_from_slice(if is_kept { stretch } else { &[] });
+        }
+        Ok(())
+    }
+
+    /// As [`File::read_onto`], for old data.
+    fn read_in_turns(&self, mut bytes: Range<u64>, header: usize, onto: &mut Vec<u8>) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let turn = self.take_turn((bytes.end - bytes.start) as usize);
+            let end = bytes.start + turn.bytes() as u64;
+            self.read_onto(bytes.start..end, header, onto)?;
+            bytes.start = end;
         }
         Ok(())
     }

@@ -49,6 +49,10 @@ impl Buffer {
         self.points.get(&(want.segment.file, want.from)).copied().filter(|_| want.time.is_none())
     }
 
+    pub(super) fn note_point(&mut self, file: FileId, point: Point) {
+        self.points.insert((file, point.offset), point);
+    }
+
     pub(super) fn unread_bytes(&self) -> usize {
         self.unread_bytes
     }
@@ -63,9 +67,6 @@ impl Buffer {
         {
             mark!("storage: a cold read pushes out another");
             self.remove(self.order.iter().position(|(_, key)| self.chunks[key].1).unwrap_or(0));
-        }
-        if let Some(point) = chunk.end_point {
-            self.points.insert((key.0, point.offset), point);
         }
         (self.bytes, self.unread_bytes) = (self.bytes + chunk.bytes, self.unread_bytes + chunk.bytes);
         self.chunks.insert(key, (chunk, false));

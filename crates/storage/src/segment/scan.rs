@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use shoal_base::{Batch, BatchHeader, Offset, Threshold, mark, threshold};
 use shoal_disk::{BLOCK, Disk, File};
 
@@ -464,11 +464,12 @@ impl<'a> Scan<'a> {
     }
 
     fn read_up_to(&mut self, len: usize) -> Result<(), Fault> {
-        let (held, mut bytes) = (self.ahead.len(), BytesMut::zeroed(len));
-        bytes[..held].copy_from_slice(&self.ahead);
-        self.pointed.source.prepare(&*self.file, self.position + held as u64..self.position + len as u64);
-        self.file.read_in_turns(self.position + held as u64, &mut bytes[held..])?;
-        self.ahead = bytes.freeze();
+        let missing = self.position + self.ahead.len() as u64..self.position + len as u64;
+        let mut bytes = Vec::with_capacity(len);
+        bytes.extend_from_slice(&self.ahead);
+        self.pointed.source.prepare(&*self.file, missing.clone());
+        self.file.read_in_turns(missing, 0, &mut bytes)?;
+        self.ahead = bytes.into();
         Ok(())
     }
 }

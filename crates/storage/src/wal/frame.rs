@@ -56,14 +56,20 @@ pub(super) fn span(position: u64, len: usize) -> usize {
 
 /// Part of a payload, unverified, from a position in the file.
 pub(super) fn read_payload(file: &dyn File, position: u64, len: usize) -> io::Result<Vec<u8>> {
-    let first = len.min(BLOCK - position as usize % BLOCK);
-    let mut bytes = vec![0; span(position, len)];
-    file.read_in_turns(position, &mut bytes)?;
-    for (to, from) in (first..len).step_by(PAYLOAD).zip((first + HEADER..).step_by(BLOCK)) {
-        bytes.copy_within(from..from + PAYLOAD.min(len - to), to);
+    if !shoal_base::x(2) {
+        let first = len.min(BLOCK - position as usize % BLOCK);
+        let mut bytes = Vec::with_capacity(span(position, len));
+        file.read_in_turns(position..position + span(position, len) as u64, 0, &mut bytes)?;
+        for (to, from) in (first..len).step_by(PAYLOAD).zip((first + HEADER..).step_by(BLOCK)) {
+            bytes.copy_within(from..from + PAYLOAD.min(len - to), to);
+        }
+        bytes.truncate(len);
+        return Ok(bytes);
     }
-    bytes.truncate(len);
-    Ok(bytes)
+    let mut bytes = Vec::with_capacity(len);
+    file.read_in_turns(position..position + span(position, len) as u64, HEADER, &mut bytes)?;
+    // No payload begins within a block's header, so such a position is damaged.
+    if bytes.len() == len { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
 }
 
 pub(super) fn encode(number: u64, payload: &[&[u8]], blocks: &mut Blocks) {
