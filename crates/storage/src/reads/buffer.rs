@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use shoal_base::{Moment, Offset, PartitionId, Recent, mark};
 
+use super::growth::Growth;
 use super::{Chunk, Key, MOST_IN_FLIGHT, Want};
 use crate::segment::{FileId, Point};
 
@@ -19,6 +20,7 @@ pub(crate) struct Buffer {
     order: VecDeque<(Moment, Key)>,
     bytes: usize,
     unread_bytes: usize,
+    growth: Growth,
     /// Where loads have ended. The next begins just there, and not at the last point of the index. They never go out of
     /// date, since a file only grows.
     points: Recent<(FileId, Offset), Point, POINTS>,
@@ -57,7 +59,9 @@ impl Buffer {
         self.unread_bytes
     }
 
-    pub(super) fn insert(&mut self, expiry: Moment, key: Key, chunk: Chunk, most_bytes: usize) {
+    pub(super) fn insert(&mut self, expiry: Moment, key: Key, chunk: Chunk, least_room: usize) {
+        let extra = self.growth.note_load(key, chunk.bytes, least_room);
+        let most_bytes = least_room + if shoal_base::x(64) { extra } else { 0 };
         if self.chunks.contains_key(&key) {
             self.remove_all(|it| it == key);
         }
@@ -66,7 +70,10 @@ impl Buffer {
             && (self.bytes + chunk.bytes > most_bytes || self.order.len() >= MOST_CHUNKS)
         {
             mark!("storage: a cold read pushes out another");
-            self.remove(self.order.iter().position(|(_, key)| self.chunks[key].1).unwrap_or(0));
+            let at = self.order.iter().position(|(_, key)| self.chunks[key].1).unwrap_or(0);
+            let (expiry, key) = self.order[at];
+            self.growth.note_eviction(key, self.chunks[&key].0.until, expiry);
+            self.remove(at);
         }
         (self.bytes, self.unread_bytes) = (self.bytes + chunk.bytes, self.unread_bytes + chunk.bytes);
         self.chunks.insert(key, (chunk, false));
@@ -80,6 +87,10 @@ impl Buffer {
     pub(super) fn expire(&mut self, now: Moment) {
         while self.deadline().is_some_and(|expiry| expiry <= now) {
             self.remove(0);
+        }
+        self.growth.expire(now);
+        if self.order.is_empty() {
+            self.growth = Growth::default();
         }
     }
 

@@ -2,6 +2,7 @@
 //! asked for, into a buffer of its own, so that a replay of old data takes no memory from writers or tailing readers.
 
 mod buffer;
+mod growth;
 mod load;
 mod prefetch;
 mod queue;

@@ -14,6 +14,7 @@ mod memos;
 mod producer_budget;
 mod repairing;
 mod replacing;
+mod replays;
 mod rig;
 mod room;
 mod seals;
