@@ -42,11 +42,15 @@ const STAYING_ON_TWO_CORES: u64 = 4;
 const LARGE_REPLIES: usize = 3;
 const LARGE_REPLY: usize = 512 << 10;
 const CROWDED_FOR: Duration = Duration::from_millis(200);
+/// Long writes take turns at so many threads. They leave the data thread idle, so [`Demand`] would add none for them.
+const THREADS_FOR_LONG_WRITES: usize = 4;
 
 /// The data thread's end.
 pub struct IoThreads {
     demand: Demand,
     crowded_until: Moment,
+    /// The thread that was last given a long write.
+    last_long_write: usize,
     /// Each with this turn's orders.
     threads: Vec<(Mailbox<Orders>, Orders)>,
     /// Where they report. Without it they are not set running, and a test takes their turns.
@@ -65,6 +69,7 @@ impl IoThreads {
         Self {
             demand: Demand::up_to(most),
             crowded_until: Moment::START,
+            last_long_write: 0,
             threads: Vec::new(),
             data_thread: None,
             new: Vec::new(),
@@ -154,7 +159,9 @@ impl Threads<Connection> for IoThreads {
     }
 
     fn place_of_long_write(&mut self) -> Option<usize> {
-        self.make(1).checked_sub(1)
+        self.last_long_write =
+            (self.last_long_write + 1) % self.demand.most.clamp(1, THREADS_FOR_LONG_WRITES);
+        self.make(if shoal_base::x(128) { self.last_long_write + 1 } else { 1 }).checked_sub(1)
     }
 
     fn orders(&mut self, thread: usize) -> &mut clients::Orders<Connection> {
