@@ -65,20 +65,3 @@ pub fn crc32c_of_pieces<'a>(pieces: impl Iterator<Item = &'a [u8]>) -> u32 {
     pieces.for_each(|piece| digest.update(piece));
     digest.finalize() as u32
 }
-
-/// For one experiment only: whether this bit is set in the file that `X_FILE` names, which is read five times a second.
-pub fn x(bit: u32) -> bool {
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-    static BITS: AtomicU32 = AtomicU32::new(0);
-    static WATCHER: std::sync::Once = std::sync::Once::new();
-    WATCHER.call_once(|| {
-        std::thread::spawn(|| {
-            while let Ok(name) = std::env::var("X_FILE") {
-                let text = std::fs::read_to_string(name).unwrap_or_default();
-                BITS.store(text.trim().parse().unwrap_or(0), Relaxed);
-                std::thread::sleep(std::time::Duration::from_millis(200));
-            }
-        });
-    });
-    BITS.load(Relaxed) & bit != 0
-}

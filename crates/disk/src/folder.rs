@@ -20,7 +20,7 @@ use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, openat, renamea
 use crate::closings::Closings;
 use crate::memo::Memo;
 use crate::turns::Turns;
-use crate::{Blocks, Disk, File, Turn, scatter};
+use crate::{Blocks, Disk, File, Turn};
 
 /// A broker may hold far more segments than it may have descriptors.
 const MOST_OPEN: usize = 256;
@@ -328,8 +328,28 @@ impl File for FolderFile {
         self.file.read_exact_at(into, position)
     }
 
-    fn read_onto(&self, bytes: Range<u64>, header: usize, onto: &mut Vec<u8>) -> io::Result<()> {
-        scatter::read_onto(&self.file, bytes, header, onto)
+    /// Zeroing the memory first took a tenth of a replay's CPU. See journal/replay-copies.md.
+    #[cfg(target_os = "linux")]
+    fn read_onto(&self, mut position: u64, len: usize, onto: &mut Vec<u8>) -> io::Result<()> {
+        onto.reserve_exact(len);
+        let end = onto.len() + len;
+        while let left @ 1.. = end - onto.len() {
+            let room = onto.spare_capacity_mut()[..left].as_mut_ptr();
+            // SAFETY: the descriptor is open, and the call writes at most `left` bytes, for which there is room.
+            match unsafe { libc::pread64(self.file.as_raw_fd(), room.cast(), left, position as i64) } {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                ..0 => match io::Error::last_os_error() {
+                    error if error.kind() == io::ErrorKind::Interrupted => {}
+                    error => return Err(error),
+                },
+                read => {
+                    // SAFETY: the kernel has written so many more.
+                    unsafe { onto.set_len(onto.len() + read as usize) };
+                    position += read as u64;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()> {

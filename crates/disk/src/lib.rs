@@ -11,7 +11,6 @@ mod format;
 mod memo;
 mod memory;
 mod reserve;
-mod scatter;
 mod turns;
 
 use std::io;
@@ -24,7 +23,6 @@ pub use format::{format_among, raise_format};
 pub use memo::remove_memos_under;
 pub use memory::MemoryDisk;
 pub use reserve::Reserve;
-use scatter::{Stretch, stretches};
 pub use turns::Turn;
 
 /// One flat folder of files.
@@ -61,6 +59,12 @@ pub trait File: Send + Sync {
     fn birth(&self) -> Option<u64>;
     /// Fills all of `into`, or fails.
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()>;
+    /// The same, onto the end of `onto`, whose new bytes are of no use after a failure.
+    fn read_onto(&self, position: u64, len: usize, onto: &mut Vec<u8>) -> io::Result<()> {
+        let held = onto.len();
+        onto.resize(held + len, 0);
+        self.read_at(position, &mut onto[held..])
+    }
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()>;
     fn resize(&self, size: u64) -> io::Result<()>;
     /// Until this returns, a power cut may drop or tear any write. After it fails, nothing is known
@@ -94,26 +98,14 @@ pub trait File: Send + Sync {
         false
     }
 
-    /// Appends these bytes of the file to `onto`, but for the first `header` bytes of each [`BLOCK`]. After a failure,
-    /// `onto` may have any part of them.
-    fn read_onto(&self, bytes: Range<u64>, header: usize, onto: &mut Vec<u8>) -> io::Result<()> {
-        let mut all = vec![0; (bytes.end - bytes.start) as usize];
-        self.read_at(bytes.start, &mut all)?;
-        let mut rest = &all[..];
-        for Stretch { len, is_kept } in stretches(bytes, header) {
-            let stretch = rest.split_off(..len).expect("the stretches add up to the bytes");
-            onto.extend_from_slice(if is_kept { stretch } else { &[] });
-        }
-        Ok(())
-    }
-
     /// As [`File::read_onto`], for old data.
-    fn read_in_turns(&self, mut bytes: Range<u64>, header: usize, onto: &mut Vec<u8>) -> io::Result<()> {
-        while !bytes.is_empty() {
-            let turn = self.take_turn((bytes.end - bytes.start) as usize);
-            let end = bytes.start + turn.bytes() as u64;
-            self.read_onto(bytes.start..end, header, onto)?;
-            bytes.start = end;
+    fn read_in_turns(&self, position: u64, len: usize, onto: &mut Vec<u8>) -> io::Result<()> {
+        onto.reserve_exact(len);
+        let mut done = 0;
+        while done < len {
+            let turn = self.take_turn(len - done);
+            self.read_onto(position + done as u64, turn.bytes(), onto)?;
+            done += turn.bytes();
         }
         Ok(())
     }

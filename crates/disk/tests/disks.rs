@@ -32,6 +32,10 @@ fn both_disks_keep_the_contract() {
         a.resize(3).unwrap();
         a.resize(4).unwrap();
         assert!(a.read_at(1, &mut [0; 4]).is_err());
+        let mut onto = b"held".to_vec();
+        a.read_in_turns(1, 2, &mut onto).unwrap();
+        assert_eq!(onto, b"held\0x");
+        assert_eq!(a.read_in_turns(1, 4, &mut onto).unwrap_err().kind(), ErrorKind::UnexpectedEof);
         let mut blocks = Blocks::zeroed(1);
         blocks[0] = 7;
         b.write_through(BLOCK as u64, &blocks).unwrap();

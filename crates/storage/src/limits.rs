@@ -13,7 +13,7 @@ pub struct Limits {
     pub(crate) unflushed: u64,
     /// Memory for batches that segments already hold, kept for readers who are just behind.
     pub(crate) cached: u64,
-    /// Memory for batches read back from segments.
+    /// Memory for batches read back from segments. It grows up to 16 times while readers trail each other.
     pub(crate) loaded: u64,
     /// How long cached and loaded batches stay.
     pub(crate) linger: Duration,

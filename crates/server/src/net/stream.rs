@@ -96,9 +96,6 @@ impl Stream {
     /// Sends without delay, and breaks two minutes after the other machine has vanished, if it is idle.
     pub fn tune(&self) -> io::Result<()> {
         self.socket.tcp.set_nodelay(true)?;
-        if shoal_base::x(32) {
-            SockRef::from(&self.socket.tcp).set_tcp_notsent_lowat(256 << 10)?;
-        }
         self.probe_often(false)
     }
 

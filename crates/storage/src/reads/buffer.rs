@@ -51,17 +51,12 @@ impl Buffer {
         self.points.get(&(want.segment.file, want.from)).copied().filter(|_| want.time.is_none())
     }
 
-    pub(super) fn note_point(&mut self, file: FileId, point: Point) {
-        self.points.insert((file, point.offset), point);
-    }
-
     pub(super) fn unread_bytes(&self) -> usize {
         self.unread_bytes
     }
 
-    pub(super) fn insert(&mut self, expiry: Moment, key: Key, chunk: Chunk, least_room: usize) {
-        let extra = self.growth.note_load(key, chunk.bytes, least_room);
-        let most_bytes = least_room + if shoal_base::x(64) { extra } else { 0 };
+    pub(super) fn insert(&mut self, expiry: Moment, key: Key, chunk: Chunk, usual_bytes: usize) {
+        let most_bytes = usual_bytes + self.growth.note_load(key, chunk.bytes, usual_bytes);
         if self.chunks.contains_key(&key) {
             self.remove_all(|it| it == key);
         }
@@ -74,6 +69,9 @@ impl Buffer {
             let (expiry, key) = self.order[at];
             self.growth.note_eviction(key, self.chunks[&key].0.until, expiry);
             self.remove(at);
+        }
+        if let Some(point) = chunk.end_point {
+            self.points.insert((key.0, point.offset), point);
         }
         (self.bytes, self.unread_bytes) = (self.bytes + chunk.bytes, self.unread_bytes + chunk.bytes);
         self.chunks.insert(key, (chunk, false));
@@ -88,9 +86,9 @@ impl Buffer {
         while self.deadline().is_some_and(|expiry| expiry <= now) {
             self.remove(0);
         }
-        self.growth.expire(now);
-        if self.order.is_empty() {
-            self.growth = Growth::default();
+        match self.order.is_empty() {
+            true => self.growth = Growth::default(),
+            false => self.growth.expire(now),
         }
     }
 

@@ -4,7 +4,6 @@
 mod buffer;
 mod growth;
 mod load;
-mod prefetch;
 mod queue;
 
 use std::ops::Range;
@@ -14,7 +13,6 @@ use shoal_base::{Moment, Offset, PartitionId, Threshold, earliest, threshold};
 
 use self::buffer::Buffer;
 pub(crate) use self::load::{Chunk, Load};
-use self::prefetch::Prefetch;
 use self::queue::Queue;
 pub use self::queue::Reader;
 use crate::limits::Limits;
@@ -71,33 +69,13 @@ pub(crate) struct Reads {
     loading: Vec<(u64, Want)>,
     in_flight: usize,
     pub issued: u64,
-    buffer: Buffer,
-    prefetch: Prefetch,
+    pub buffer: Buffer,
     retry_at: Option<Moment>,
 }
 
 impl Reads {
-    pub fn has(&mut self, want: Want) -> bool {
-        self.prefetch.claim(want, &mut self.buffer);
-        self.buffer.has(want)
-    }
-
-    pub fn read(&mut self, want: Want) -> Option<&Chunk> {
-        self.prefetch.claim(want, &mut self.buffer);
-        self.buffer.read(want)
-    }
-
-    /// A client has been given `taken`, and its next fetch is likely to want `next`.
-    pub fn expect(&mut self, taken: Want, next: Want, limits: &Limits) {
-        let next =
-            Want { max_bytes: next.max_bytes.min(limits.loaded as usize / LOADS_IN_THE_BUFFER), ..next };
-        let is_coming = self.buffer.has(next) || self.loading.iter().any(|(_, it)| it.key() == next.key());
-        self.prefetch.expect(taken, (!is_coming).then_some(next), limits);
-    }
-
     /// The caller looks again when a load of that log has ended.
     pub fn ask(&mut self, reader: Reader, want: Want) {
-        self.prefetch.cancel(want);
         if self.loading.iter().all(|(_, other)| other.key() != want.key()) {
             self.queue.push(reader, want);
         }
@@ -119,22 +97,20 @@ impl Reads {
         self.queue.remove_log(id);
         self.loading.retain(|(_, want)| want.partition() != id);
         self.buffer.remove_log(id);
-        self.prefetch.remove_log(id);
         self.queue.len() + self.loading.len() < asked
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([self.buffer.deadline(), self.prefetch.deadline(), self.retry_at])
+        earliest([self.buffer.deadline(), self.retry_at])
     }
 
     pub fn poll(&mut self, now: Moment, limits: &Limits) -> Option<Box<Load>> {
         self.buffer.expire(now);
-        self.prefetch.expire(now);
         self.retry_at.take_if(|at| *at <= now);
         if self.in_flight == MOST_IN_FLIGHT.get() || self.retry_at.is_some() {
             return None;
         }
-        let mut want = self.queue.pop().or_else(|| self.prefetch.begin())?;
+        let mut want = self.queue.pop()?;
         let rounds = SMALLEST_SHARE.min(1 + self.queue.clients() / MOST_IN_FLIGHT.get());
         want.max_bytes = want.max_bytes.min(limits.loaded as usize / LOADS_IN_THE_BUFFER / rounds);
         self.issued += 1;
@@ -152,12 +128,7 @@ impl Reads {
         // A search by time passes over batches.
         let read = want.time.is_none().then_some(want.from..load.chunk.until);
         let sound = read.into_iter().chain(load.behind_damage).collect();
-        if let Some(point) = load.chunk.end_point {
-            self.buffer.note_point(file, point);
-        }
-        if let Some(chunk) = self.prefetch.keep(now + limits.linger, want, load.chunk) {
-            self.buffer.insert(now + limits.linger, want.key(), chunk, limits.loaded as usize);
-        }
+        self.buffer.insert(now + limits.linger, want.key(), load.chunk, limits.loaded as usize);
         match load.error {
             Some(ScanError::Damaged(flaw)) => return Some(Findings { file, sound, flaw: Some(flaw) }),
             Some(ScanError::Passing(error)) => {

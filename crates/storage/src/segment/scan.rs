@@ -464,11 +464,10 @@ impl<'a> Scan<'a> {
     }
 
     fn read_up_to(&mut self, len: usize) -> Result<(), Fault> {
-        let missing = self.position + self.ahead.len() as u64..self.position + len as u64;
-        let mut bytes = Vec::with_capacity(len);
+        let (held, mut bytes) = (self.ahead.len(), Vec::with_capacity(len));
         bytes.extend_from_slice(&self.ahead);
-        self.pointed.source.prepare(&*self.file, missing.clone());
-        self.file.read_in_turns(missing, 0, &mut bytes)?;
+        self.pointed.source.prepare(&*self.file, self.position + held as u64..self.position + len as u64);
+        self.file.read_in_turns(self.position + held as u64, len - held, &mut bytes)?;
         self.ahead = bytes.into();
         Ok(())
     }

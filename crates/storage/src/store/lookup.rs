@@ -120,21 +120,14 @@ impl Store {
             if is_damaged(log, want) {
                 return Lookup::Damaged;
             }
-            let Some(chunk) = self.reads.read(want) else {
+            let Some(chunk) = self.reads.buffer.read(want) else {
                 self.reads.ask(query.reader, want);
                 return Lookup::Loading;
             };
             let pieces = &chunk.pieces[chunk.pieces.partition_point(|piece| piece.end_offset() <= from)..];
             if !pieces.is_empty() {
                 let span = Span::of(pieces.iter().cloned(), from..before, query.pick);
-                let (next_bytes, until) = (span.next_bytes.or(chunk.next_bytes), chunk.until);
-                if let (Reader::Client(_), Pick::Bytes(_)) = (query.reader, query.pick)
-                    && shoal_base::x(8)
-                    && let Some(next) = want_for(query, log, until).filter(|&it| !is_damaged(log, it))
-                {
-                    self.reads.expect(want, next, &self.limits);
-                }
-                return Lookup::Found(Span { next_bytes, ..span });
+                return Lookup::Found(Span { next_bytes: span.next_bytes.or(chunk.next_bytes), ..span });
             }
             from = chunk.until;
         }
@@ -150,7 +143,7 @@ impl Store {
     pub fn load_ahead(&mut self, query: &Query) -> bool {
         let Some(log) = self.logs.get(&query.id) else { return false };
         match want_for(query, log, query.offsets.start.max(log.start())) {
-            Some(want) if self.reads.has(want) => true,
+            Some(want) if self.reads.buffer.has(want) => true,
             Some(want) if !is_damaged(log, want) && self.reads.have_room_to_spare(&self.limits) => {
                 self.reads.ask(query.reader, want);
                 true

@@ -56,20 +56,14 @@ pub(super) fn span(position: u64, len: usize) -> usize {
 
 /// Part of a payload, unverified, from a position in the file.
 pub(super) fn read_payload(file: &dyn File, position: u64, len: usize) -> io::Result<Vec<u8>> {
-    if !shoal_base::x(2) {
-        let first = len.min(BLOCK - position as usize % BLOCK);
-        let mut bytes = Vec::with_capacity(span(position, len));
-        file.read_in_turns(position..position + span(position, len) as u64, 0, &mut bytes)?;
-        for (to, from) in (first..len).step_by(PAYLOAD).zip((first + HEADER..).step_by(BLOCK)) {
-            bytes.copy_within(from..from + PAYLOAD.min(len - to), to);
-        }
-        bytes.truncate(len);
-        return Ok(bytes);
+    let first = len.min(BLOCK - position as usize % BLOCK);
+    let mut bytes = Vec::new();
+    file.read_in_turns(position, span(position, len), &mut bytes)?;
+    for (to, from) in (first..len).step_by(PAYLOAD).zip((first + HEADER..).step_by(BLOCK)) {
+        bytes.copy_within(from..from + PAYLOAD.min(len - to), to);
     }
-    let mut bytes = Vec::with_capacity(len);
-    file.read_in_turns(position..position + span(position, len) as u64, HEADER, &mut bytes)?;
-    // No payload begins within a block's header, so such a position is damaged.
-    if bytes.len() == len { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    bytes.truncate(len);
+    Ok(bytes)
 }
 
 pub(super) fn encode(number: u64, payload: &[&[u8]], blocks: &mut Blocks) {

@@ -1,7 +1,7 @@
 //! What several clients' replays of one log cost in reads of the disk and in memory.
 
 use shoal_base::{Batch, Offset, Retention};
-use shoal_storage::{Pick, Query, Reader};
+use shoal_storage::{Lookup, Pick, Query, Reader};
 
 use crate::rig::{P, Rig, keep_all};
 
@@ -51,8 +51,7 @@ fn clients_that_trail_each_other_share_their_loads() {
 
 /// So many batches at the log's end can be had without a load.
 fn batches_in_memory(rig: &mut Rig) -> usize {
-    let is_at_hand =
-        |from: &usize| matches!(rig.store.look_up(&query(9, *from)), shoal_storage::Lookup::Found(_));
+    let is_at_hand = |from: &usize| matches!(rig.store.look_up(&query(9, *from)), Lookup::Found(_));
     let count = (0..BATCHES).filter(is_at_hand).count();
     rig.store.forget_reader(Reader::Client(9));
     count

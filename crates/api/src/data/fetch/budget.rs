@@ -81,7 +81,7 @@ impl LargeResponses {
         while let Some(&(_, oldest)) = self.by_age.first().filter(|(at, _)| now - *at >= HELD_FOR) {
             self.forget(oldest);
         }
-        let (room, responses) = (ROOM.get() << u32::from(shoal_base::x(16)), self.sent.len() + 1);
+        let (room, responses) = (ROOM.get(), self.sent.len() + 1);
         (room / 3 * 2 / responses).min(room.saturating_sub(self.bytes + gathered)).max(room / LEAST_SHARE)
     }
 

@@ -70,10 +70,6 @@ impl Demand {
         let reading = Reading { at: now, cpu: cpu() };
         let (data, io) = reading.since(mem::replace(&mut self.window, reading));
         let is_crowded = mem::replace(&mut self.fewest_waiting, usize::MAX) > CROWD;
-        if self.threads == 0 && io >= BUSY_THREAD && shoal_base::x(4) {
-            // Long writes have had the first thread all along.
-            self.threads = 1;
-        }
         let is_short = match self.threads {
             0 => data >= BUSY,
             1 => data >= BUSY || io >= BUSY_THREAD,
@@ -85,7 +81,6 @@ impl Demand {
         } else if now - self.long_window.at >= CALM_FOR * self.threads as u32 {
             let (data, io) = reading.since(mem::replace(&mut self.long_window, reading));
             self.threads = match self.threads {
-                2.. if io >= CALM && data + io < FITS_ONE_THREAD && shoal_base::x(4) => 2,
                 _ if data + io < FITS_ONE_THREAD => 0,
                 threads @ 3.. if io < CALM * (threads - 1) as f64 => threads - 1,
                 threads => threads,

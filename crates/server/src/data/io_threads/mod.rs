@@ -49,8 +49,7 @@ const THREADS_FOR_LONG_WRITES: usize = 4;
 pub struct IoThreads {
     demand: Demand,
     crowded_until: Moment,
-    /// The thread that was last given a long write.
-    last_long_write: usize,
+    long_writes: usize,
     /// Each with this turn's orders.
     threads: Vec<(Mailbox<Orders>, Orders)>,
     /// Where they report. Without it they are not set running, and a test takes their turns.
@@ -69,7 +68,7 @@ impl IoThreads {
         Self {
             demand: Demand::up_to(most),
             crowded_until: Moment::START,
-            last_long_write: 0,
+            long_writes: 0,
             threads: Vec::new(),
             data_thread: None,
             new: Vec::new(),
@@ -159,9 +158,9 @@ impl Threads<Connection> for IoThreads {
     }
 
     fn place_of_long_write(&mut self) -> Option<usize> {
-        self.last_long_write =
-            (self.last_long_write + 1) % self.demand.most.clamp(1, THREADS_FOR_LONG_WRITES);
-        self.make(if shoal_base::x(128) { self.last_long_write + 1 } else { 1 }).checked_sub(1)
+        let thread = self.long_writes % THREADS_FOR_LONG_WRITES.min(self.demand.most).max(1);
+        self.long_writes += 1;
+        self.make(thread + 1).checked_sub(1)
     }
 
     fn orders(&mut self, thread: usize) -> &mut clients::Orders<Connection> {
@@ -195,6 +194,17 @@ mod tests {
             threads.demand.threads
         };
         assert_eq!((after(&[50 << 20, 100, 100, 100]), after(&[1 << 20; 4])), (0, 1));
+    }
+
+    #[test]
+    fn long_writes_take_turns_at_the_spare_cores() {
+        let places = |spare| {
+            let mut threads = IoThreads::up_to(spare);
+            [(); 5].map(|()| threads.place_of_long_write())
+        };
+        assert_eq!(places(0), [None; 5]);
+        assert_eq!(places(1), [0; 5].map(Some));
+        assert_eq!(places(8), [0, 1, 2, 3, 0].map(Some));
     }
 
     #[test]
