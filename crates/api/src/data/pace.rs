@@ -25,14 +25,6 @@ const ENOUGH: u32 = 8;
 const TURNS_A_TRICKLE: u32 = 4;
 const MOST_BETWEEN_TRICKLES: Duration = Duration::from_millis(30);
 
-
-fn x(name: &'static str) -> Option<u64> {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter(|it| it.0.starts_with("X_")).filter_map(|(k, v)| Some((k, v.parse().ok()?))).collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map(|it| it.1)
-}
-
 #[derive(Default)]
 pub(crate) struct Pace {
     window_start: Moment,
@@ -73,18 +65,13 @@ impl Pace {
 
     /// Zero unless work gathers.
     pub fn between_trickles(&self, now: Moment) -> Duration {
-        match self.full_wait(now) {
+        match self.wait(now) {
             Duration::ZERO => Duration::ZERO,
-            _ if x("X_TRICKLE").is_some() => Duration::from_micros(x("X_TRICKLE").unwrap()),
             wait => MOST_BETWEEN_TRICKLES.min(wait.max(self.between_turns) * TURNS_A_TRICKLE),
         }
     }
 
     pub fn wait(&self, now: Moment) -> Duration {
-        self.full_wait(now).min(Duration::from_micros(x("X_BEAT").unwrap_or(100_000)))
-    }
-
-    fn full_wait(&self, now: Moment) -> Duration {
         if now - self.window_start < 2 * WINDOW { self.wait } else { Duration::ZERO }
     }
 }

@@ -30,7 +30,7 @@ pub struct DiskLanes {
     disk: Arc<dyn Disk>,
     done: Mailbox<DataMail>,
     wal: Workers,
-    pub mean_sync_micros: Arc<AtomicU64>,
+    mean_sync_micros: Arc<AtomicU64>,
     old_data_until: Moment,
     background: Workers,
     read: Workers,

@@ -60,14 +60,6 @@ const RECENT_TURNS: u32 = 8;
 /// The longest that a disk can hold up clients and links.
 const PATIENCE_WITH_A_SYNC: Duration = Duration::from_millis(5);
 
-
-fn x(name: &'static str) -> Option<u64> {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter(|it| it.0.starts_with("X_")).filter_map(|(k, v)| Some((k, v.parse().ok()?))).collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map(|it| it.1)
-}
-
 pub struct DataLoop {
     plane: DataPlane,
     reactor: Reactor<DataMail>,
@@ -165,21 +157,9 @@ impl DataLoop {
         other.spawn(move || Self::stand_by(&theirs)).map_err(Error::System)?;
         crate::recycling::begin_on_this_thread();
         let mut this = Box::new(self);
-        let (mut told, mut turns) = (Moment::START, 0);
         loop {
-            turns += 1;
-            if clock::moment() - told > Duration::from_secs(5) {
-                told = clock::moment();
-                let stat = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
-                tracing::info!("XSTAT {} {turns} {} {}", stat.trim(), this.disk.mean_sync_micros.load(std::sync::atomic::Ordering::Relaxed), this.mean_turn.as_micros());
-            }
             this.io_threads.review(clock::moment(), this.clients.scheduler.backlog());
-            let was_wanted = this.plane.wants_sync();
-            this.reactor.wait(this.deadline, &mut this.mail);
-            this.turn_began = clock::moment();
-            this.take_in();
-            let is_put_off = x("X_FIRST") == Some(1) && !was_wanted && this.has_time_to_spare();
-            match if is_put_off { None } else { this.plane.next_sync(clock::now()) } {
+            match this.begin_turn() {
                 Some(sync) if this.has_time_to_spare() && this.disk.is_quick(&sync) => {
                     this = this.wait_for(sync, &standby);
                 }
@@ -193,7 +173,7 @@ impl DataLoop {
 
     /// The turns of one that has I/O threads are short too, but those would wait for it.
     fn has_time_to_spare(&self) -> bool {
-        self.mean_turn < SHORT_TURN && !self.io_threads.are_employed() && x("X_INLINE") != Some(0)
+        self.mean_turn < SHORT_TURN && !self.io_threads.are_employed()
     }
 
     fn stand_by(standby: &Standby<Box<Self>>) {
