@@ -51,3 +51,20 @@ fn a_consumer_that_is_behind_does_not_wait_for_a_far_follower_or_a_silent_one() 
         });
     }
 }
+
+/// As in Kafka's `EndToEndLatency`. An empty answer would leave the record to the next fetch, which no write confirms.
+#[test]
+fn a_fetch_that_may_not_wait_gets_the_write_that_is_being_replicated_unless_that_is_slow() {
+    for (sync, gets_it) in [(ms(20), true), (ms(300), false)] {
+        apart(async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            let end = producer.write().await + 1;
+            sim.sleep(secs(1)).await;
+            sim.delay_jobs(B, JobKind::Wal, sync);
+            sim.spawn(async move |_| _ = producer.write().await);
+            sim.sleep(ms(5)).await;
+            let answer = sim.within(ms(70), "the fetch", sim.fetch_at(A, &partition, end)).await.unwrap();
+            assert_eq!(answer.records.is_some_and(|it| !it.is_empty()), gets_it, "with syncs of {sync:?}");
+        });
+    }
+}

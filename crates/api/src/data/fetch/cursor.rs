@@ -69,6 +69,8 @@ pub(super) struct Part {
     /// The size of the batch that comes next, if that is known.
     next_bytes: Option<usize>,
     pub expecting: Option<Expecting>,
+    /// The consumer is at the leader's high watermark, and the log has records beyond it.
+    pub is_about_to_grow: bool,
 }
 
 /// What is under way for a part.
@@ -92,6 +94,7 @@ impl Part {
             passed_bytes: 0,
             next_bytes: None,
             expecting: None,
+            is_about_to_grow: false,
         }
     }
 
@@ -244,7 +247,7 @@ impl Cursor {
         terms: &mut Terms,
     ) -> Progress {
         self.is_read_ahead |= part.expecting == Some(Expecting::ColdRead);
-        (part.error, part.expecting) = (None, None);
+        (part.error, part.expecting, part.is_about_to_grow) = (None, None, false);
         // Asked each time, since a session outlives any change to the ACLs.
         let allowed = to.rights.on_topic_key(cx.replicas.image(), Operation::Read, &self.topic);
         allowed.and_then(|()| self.try_gather(cx, to, part, terms)).unwrap_or_else(|error| {
@@ -382,6 +385,7 @@ impl Cursor {
         if !misleading && self.offset >= offsets.end_for(isolation) && !self.may_tell_end(cx, id, arrival)? {
             (misleading, part.expecting) = (true, Some(Expecting::End));
         }
+        part.is_about_to_grow = self.offset == high_watermark && high_watermark < end;
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
         part.bounds = if misleading { bounds.without_end() } else { bounds };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.

@@ -22,6 +22,9 @@ use crate::topics::TopicKey;
 const GRACE: Duration = Duration::from_secs(1);
 /// The same if all that it lacks is a leader's end, which it can go without.
 pub(super) const GRACE_FOR_AN_END: Duration = Duration::from_millis(500);
+/// The same for a write that is being replicated. Its commit lets this fetch pass the barrier, whereas the consumer's next
+/// fetch would need a round trip of its own. See journal/end-to-end-latency.md.
+const GRACE_FOR_A_COMMIT: Duration = Duration::from_millis(50);
 /// The same for a disk. A consumer that pauses after an empty answer may never find what a slow disk brought meanwhile.
 /// This is less than any stock client's time-out.
 const GRACE_FOR_A_DISK: Duration = Duration::from_secs(8);
@@ -291,7 +294,8 @@ impl Session {
                 Expecting::Confirmation => GRACE,
                 Expecting::ColdRead => GRACE_FOR_A_DISK,
             });
-            until = until + graces.max().unwrap_or_default();
+            let for_a_commit = self.parts.iter().any(|it| it.is_about_to_grow).then_some(GRACE_FOR_A_COMMIT);
+            until = until + graces.chain(for_a_commit).max().unwrap_or_default();
         }
         let alarm = (!poll.urgent && poll.terms.budget.bytes < poll.terms.budget.min_bytes && now.at < until)
             .then_some(until);
