@@ -59,7 +59,7 @@ use crate::security::{Lease, Logins, Rights};
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
 pub use connections::{ConnectionId, Origin};
-pub use data::Recompression;
+pub use data::{Recompression, ThreadTimes};
 pub use request::{Expected, Request};
 pub use security::{AuditProgress, CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_kafka_codec::Malformed;
@@ -534,6 +534,18 @@ impl Api {
     /// How long after one poll the driver should let inputs gather for the next.
     pub fn pace(&self, now: Moment) -> Duration {
         self.pace.wait(now)
+    }
+
+    /// To be called once a turn. `times` is asked at most ten times a second, and only while there are writes.
+    pub fn review_pace(
+        &mut self,
+        now: Moment,
+        replicas: &ReplicaHandle,
+        times: impl FnOnce() -> ThreadTimes,
+    ) {
+        if self.pace.is_review_due(now) {
+            self.pace.review(now, times(), replicas);
+        }
     }
 
     /// A proposal that is lost is made again with the next image, or for the next controller.

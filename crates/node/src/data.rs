@@ -356,6 +356,11 @@ impl DataPlane {
         if self.is_shedding { Duration::ZERO } else { self.api.pace(now) }
     }
 
+    /// See [`Api::review_pace`].
+    pub fn review_pace(&mut self, now: Moment, times: impl FnOnce() -> api::ThreadTimes) {
+        self.api.review_pace(now, self.replicas.handle(), times);
+    }
+
     /// While writes are shed, little is in flight, and letting it gather would leave the broker idle.
     pub fn set_shedding(&mut self, is_shedding: bool) {
         self.is_shedding = is_shedding;

@@ -29,7 +29,7 @@ pub use scheduler::{
 };
 pub use shoal_api::{
     AuditProgress, ConnectionId, Expected, Malformed, Origin, PasswordCheck, Passwords, Policy,
-    Recompression, Request,
+    Recompression, Request, ThreadTimes,
 };
 use shoal_base::{ClusterId, Versions};
 pub use shoal_membership::Knock;

@@ -1,13 +1,16 @@
 //! The one place where a broker reads the time, or draws on the system's randomness.
 
 use std::cell::Cell;
+use std::fs::File;
 use std::mem;
+use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 use shoal_auth::Entropy;
 use shoal_base::{Moment, Now};
+use shoal_node::ThreadTimes;
 
 /// Shared by all threads, so that their moments compare.
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -25,6 +28,24 @@ pub fn now() -> Now {
 /// waiting, and reading it takes a system call.
 pub fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+/// The kernel's account of one thread, which any thread may read.
+pub struct ThreadAccount(Option<File>);
+
+impl ThreadAccount {
+    pub fn of_this_thread() -> Self {
+        Self(File::open("/proc/thread-self/schedstat").ok())
+    }
+
+    /// Since the thread began. Both are zero where the kernel keeps no account.
+    pub fn times(&self) -> ThreadTimes {
+        let mut line = [0; 64];
+        let length = self.0.as_ref().and_then(|file| file.read_at(&mut line, 0).ok()).unwrap_or(0);
+        let mut words = str::from_utf8(&line[..length]).unwrap_or_default().split(' ');
+        let mut next = || Duration::from_nanos(words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
+        ThreadTimes { ran: next(), waited_for_a_core: next() }
+    }
 }
 
 /// Makes a function that says whether this thread has used about `limit` of CPU time since it was first called.

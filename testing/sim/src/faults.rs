@@ -94,6 +94,12 @@ impl Sim {
         self.world().machine_mut(broker).slowness = slowness;
     }
 
+    /// Its data thread no longer waits for a core.
+    pub fn give_idle_cores(&self, broker: BrokerId) {
+        info!("* b{broker} has idle cores");
+        self.world().machine_mut(broker).has_idle_cores = true;
+    }
+
     /// Pauses and resumes the broker in turn, for as long as this is awaited. It may then be left paused.
     pub async fn stutter(&self, broker: BrokerId, paused: Duration, running: Duration) {
         loop {

@@ -1,6 +1,5 @@
 //! The connections' side of writing and reading records. The logs' side is `shoal-partitions`.
 
-mod congestion;
 mod copies;
 mod describe_producers;
 mod fetch;
@@ -14,6 +13,7 @@ mod offset_for_leader_epoch;
 mod pace;
 mod produce;
 mod recompression;
+mod shortage;
 mod split_sends;
 mod throttling;
 mod timestamps;
@@ -28,6 +28,7 @@ pub(crate) use produce::{Produce, Produces};
 pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
 use shoal_partitions::Isolation;
+pub use shortage::ThreadTimes;
 pub(crate) use split_sends::{SplitSender, SplitSends};
 pub(crate) use throttling::ProduceQuota;
 

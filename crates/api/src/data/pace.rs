@@ -3,6 +3,8 @@
 //! A wait pays only when requests come from many producers that are not waiting for us. A producer that
 //! sends again as soon as it is answered would only be slowed. So the wait is a small share of the time
 //! between one producer's requests: if waiting is what spaces them out, the wait shrinks away.
+//!
+//! Even then writes wait only as long as a [`Shortage`] calls for.
 
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use rustc_hash::FxHashSet;
 use shoal_base::{Moment, Threshold, threshold};
 use shoal_partitions::ReplicaHandle;
 
-use super::congestion::Congestion;
+use super::shortage::{Shortage, ThreadTimes};
 use crate::ConnectionId;
 
 const WINDOW: Duration = Duration::from_millis(100);
@@ -28,51 +30,66 @@ const MOST_BETWEEN_TRICKLES: Duration = Duration::from_millis(30);
 #[derive(Default)]
 pub(crate) struct Pace {
     window_start: Moment,
+    /// At that moment.
+    thread_times: ThreadTimes,
     requests: u32,
     turns: u32,
     producers: FxHashSet<ConnectionId>,
     wait: Duration,
-    between_turns: Duration,
-    congestion: Congestion,
+    between_trickles: Duration,
+    shortage: Shortage,
 }
 
 impl Pace {
-    pub fn note_request(&mut self, now: Moment, from: ConnectionId, replicas: &ReplicaHandle) {
-        let elapsed = now - self.window_start;
-        if elapsed >= WINDOW {
-            let longest = self.congestion.review(replicas.image().settings());
-            let (producers, partners) = (self.producers.len() as u32, replicas.partners().len() as u32);
-            self.wait = wait_for(self.requests, producers, partners, elapsed, longest);
-            self.between_turns = elapsed / self.turns.max(1);
-            (self.window_start, self.requests, self.turns) = (now, 0, 0);
-            self.producers.clear();
-        }
+    pub fn note_request(&mut self, from: ConnectionId) {
         self.requests += 1;
         self.producers.insert(from);
     }
 
     pub fn note_wait(&mut self, wait: Duration) {
-        self.congestion.note_wait(wait);
+        self.shortage.note_wait(wait);
     }
 
     pub fn stretched_gatherings(&self) -> u64 {
-        self.congestion.stretched_gatherings
+        self.shortage.stretched_gatherings
     }
 
     pub fn note_turn(&mut self) {
         self.turns = self.turns.saturating_add(1);
     }
 
-    /// Zero unless work gathers.
-    pub fn between_trickles(&self, now: Moment) -> Duration {
-        match self.wait(now) {
+    /// A broker without writes is never due.
+    pub fn is_review_due(&self, now: Moment) -> bool {
+        self.requests > 0 && now - self.window_start >= WINDOW
+    }
+
+    /// `times` are the data thread's since it began.
+    pub fn review(&mut self, now: Moment, times: ThreadTimes, replicas: &ReplicaHandle) {
+        let (elapsed, settings) = (now - self.window_start, replicas.image().settings());
+        let limit = self.shortage.review(times.since(self.thread_times), elapsed, settings);
+        let (producers, partners) = (self.producers.len() as u32, replicas.partners().len() as u32);
+        let worthwhile =
+            wait_for(self.requests, producers, partners, elapsed, limit.max(settings.longest_gathering));
+        self.wait = worthwhile.min(limit);
+        self.between_trickles = match worthwhile {
             Duration::ZERO => Duration::ZERO,
-            wait => MOST_BETWEEN_TRICKLES.min(wait.max(self.between_turns) * TURNS_A_TRICKLE),
-        }
+            _ => MOST_BETWEEN_TRICKLES.min(worthwhile.max(elapsed / self.turns.max(1)) * TURNS_A_TRICKLE),
+        };
+        (self.window_start, self.thread_times, self.requests, self.turns) = (now, times, 0, 0);
+        self.producers.clear();
+    }
+
+    /// Zero unless there are many producers. It needs no shortage, since it spares the consumers' CPU as well.
+    pub fn between_trickles(&self, now: Moment) -> Duration {
+        if self.is_current(now) { self.between_trickles } else { Duration::ZERO }
     }
 
     pub fn wait(&self, now: Moment) -> Duration {
-        if now - self.window_start < 2 * WINDOW { self.wait } else { Duration::ZERO }
+        if self.is_current(now) { self.wait } else { Duration::ZERO }
+    }
+
+    fn is_current(&self, now: Moment) -> bool {
+        now - self.window_start < 2 * WINDOW
     }
 }
 

@@ -212,7 +212,7 @@ fn check(
 
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
-        api.pace.note_request(now.at, to.connection, replicas);
+        api.pace.note_request(to.connection);
         self.quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout()).map(Box::new);
         if self.may_be_split {
             self.review_split(to.connection, replicas, api);

@@ -72,8 +72,13 @@ impl DiskLanes {
     }
 
     pub fn is_quick(&self, sync: &Job) -> bool {
+        sync.wal_bytes() <= QUICK_SYNC_BYTES && self.are_syncs_quick()
+    }
+
+    /// Unless they are large.
+    pub fn are_syncs_quick(&self) -> bool {
         let mean = Duration::from_micros(self.mean_sync_micros.load(Ordering::Relaxed));
-        sync.wal_bytes() <= QUICK_SYNC_BYTES && mean <= QUICK_SYNC && self.old_data_until <= clock::moment()
+        mean <= QUICK_SYNC && self.old_data_until <= clock::moment()
     }
 
     /// For any thread to run.

@@ -156,9 +156,11 @@ impl DataLoop {
         let (other, theirs) = (thread::Builder::new().name("standby".into()), Arc::clone(&standby));
         other.spawn(move || Self::stand_by(&theirs)).map_err(Error::System)?;
         crate::recycling::begin_on_this_thread();
-        let mut this = Box::new(self);
+        let (mut this, account) = (Box::new(self), clock::ThreadAccount::of_this_thread());
         loop {
-            this.io_threads.review(clock::moment(), this.clients.scheduler.backlog());
+            let now = clock::moment();
+            this.io_threads.review(now, this.clients.scheduler.backlog());
+            this.plane.review_pace(now, || account.times());
             match this.begin_turn() {
                 Some(sync) if this.has_time_to_spare() && this.disk.is_quick(&sync) => {
                     this = this.wait_for(sync, &standby);
@@ -192,10 +194,18 @@ impl DataLoop {
 
     /// Returns the turn's sync, if it has one.
     fn begin_turn(&mut self) -> Option<Job> {
+        let is_left_over = self.plane.wants_sync();
         self.reactor.wait(self.deadline, &mut self.mail);
         self.turn_began = clock::moment();
         self.take_in();
-        self.plane.next_sync(clock::now())
+        // A sync that the thread would wait for is left to the next turn if that follows at once. What has just come in is
+        // then passed on before the sync, and not after it.
+        let is_put_off = !is_left_over
+            && self.plane.wants_sync()
+            && self.has_time_to_spare()
+            && self.disk.are_syncs_quick()
+            && self.plane.pace(self.turn_began).is_zero();
+        if is_put_off { None } else { self.plane.next_sync(clock::now()) }
     }
 
     fn wait_for(self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {

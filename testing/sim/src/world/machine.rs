@@ -36,6 +36,8 @@ pub struct Machine {
     pub uplink: Uplink,
     /// How many times as long as usual its processor takes for clients' requests.
     pub slowness: u32,
+    /// Its data thread never waits for a core.
+    pub has_idle_cores: bool,
     /// Those of the binary that its broker is started from.
     pub versions: Versions,
     /// The `--take-over` that its broker is started with.
@@ -82,6 +84,7 @@ impl Machine {
             starvation: None,
             uplink: Uplink::default(),
             slowness: 1,
+            has_idle_cores: false,
             versions,
             take_over: None,
             twin_of: None,

@@ -8,7 +8,7 @@ use shoal_base::{BrokerId, Moment, Now, Offset, earliest, marks};
 use shoal_node::turn::{self, Host, Parts, Pause};
 use shoal_node::{
     ConnectionId, ControlInput, ControlOutput, DataInput, DataOutput, DataOutputs, FromData, ParseJob,
-    ToClient,
+    ThreadTimes, ToClient,
 };
 
 use super::agenda::Alarm;
@@ -28,6 +28,8 @@ const WAKING: Duration = micros(150);
 const UNREAD: f64 = 0.05;
 /// How often a sleeping thread wakes much too late, as on a machine that is short of CPU.
 const OVERSLEEPING: f64 = 0.05;
+/// How long the data thread says that it has run between two reviews of its pace.
+const RUNNING_A_REVIEW: Duration = micros(10_000);
 /// Turns in a row that had no work and yet asked for another at once.
 const MOST_IDLE_TURNS: u32 = 1000;
 /// The only work that needs no input: a coordinator reads as much of its log as one turn allows.
@@ -52,6 +54,7 @@ pub struct Thread {
     idle_turns: u32,
     /// Turns in a row that did nothing but load.
     loading_turns: Offset,
+    times: ThreadTimes,
 }
 
 impl Thread {
@@ -194,6 +197,7 @@ impl World {
 
     fn data_turn(&mut self, broker: BrokerId) {
         let now = self.machine(broker).clock.read(self.now);
+        self.review_pace(broker, now.at);
         let Some(process) = self.process_mut(broker) else { return };
         let had_input = !process.data_inbox.is_empty();
         process.data_inbox.drain(..).for_each(|input| process.data.handle(now, input));
@@ -252,6 +256,22 @@ impl World {
         if let Some(sync) = self.process_mut(broker).and_then(|process| process.data.next_sync(now)) {
             self.submit_job(broker, Work::Logs(sync));
         }
+    }
+
+    /// Unless a script gives it cores of its own, the thread waits for one for up to as long as it runs.
+    fn review_pace(&mut self, broker: BrokerId, now: Moment) {
+        let machine = &mut self.machines[broker.0 as usize];
+        let Some(Process { data, data_thread: Thread { times, .. }, .. }) = machine.process.as_deref_mut()
+        else {
+            return;
+        };
+        data.review_pace(now, || {
+            times.ran += RUNNING_A_REVIEW;
+            if !machine.has_idle_cores {
+                times.waited_for_a_core += self.dice.up_to(RUNNING_A_REVIEW);
+            }
+            *times
+        });
     }
 
     /// The server's data thread sleeps out its pace after each turn, and hears nothing meanwhile.

@@ -20,6 +20,7 @@ mod floods;
 mod follower_reads;
 mod forgotten_uploads;
 mod full_disks;
+mod gathering;
 mod going_on;
 mod histories;
 mod last_writes;
