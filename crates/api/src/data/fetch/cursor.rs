@@ -385,7 +385,7 @@ impl Cursor {
         if !misleading && self.offset >= offsets.end_for(isolation) && !self.may_tell_end(cx, id, arrival)? {
             (misleading, part.expecting) = (true, Some(Expecting::End));
         }
-        part.is_about_to_grow = self.offset == high_watermark && high_watermark < end;
+        part.is_about_to_grow = is_settled && self.offset == high_watermark && high_watermark < end;
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
         part.bounds = if misleading { bounds.without_end() } else { bounds };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.
