@@ -35,6 +35,8 @@ use crate::{Error, clock, net};
 const FLUSH_WITHIN: Duration = Duration::from_millis(250);
 /// A quarter of the silence after which voters give up on their controller.
 const LONG_TURN: Duration = Duration::from_millis(250);
+/// An heir may hold several addresses, and a round of tickles for one of them sleeps most of the time.
+const TICKLED_AT_ONCE: usize = 4;
 
 /// Lets another thread see how the broker is.
 pub struct Probe {
@@ -70,7 +72,7 @@ impl ControlLoop {
         if !hold_writes.is_zero() {
             disk_worker.run(move || std::thread::sleep(hold_writes));
         }
-        let tickler = Workers::new("tickles", 1);
+        let tickler = Workers::new("tickles", TICKLED_AT_ONCE);
         let (hanger, client_ports) = (Workers::new("hang-ups", 1), Arc::new(self.client_ports.clone()));
         let (mut inputs, mut outputs, mut exit) = (Vec::new(), Vec::new(), None);
         let (mut deadline, mut stopwatch) = (Some(Moment::START), Stopwatch::default());

@@ -7,14 +7,22 @@
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Once;
+use std::thread;
+use std::time::Duration;
 
+use shoal_base::Moment;
 use socket2::{Domain, Protocol, Socket, Type};
+
+use crate::clock;
 
 const HEADER_BYTES: u8 = 20;
 const SYN_ACK: u8 = 0x12;
 const TCP: u8 = 6;
+/// One round is spread evenly over this time. A Java client that loses two connections at the same moment takes the second loss
+/// for a failed update of its metadata, and backs off for 100 ms or more. See journal/spread-tickles.md.
+const SPREAD: Duration = Duration::from_millis(50);
 
-/// `server` must be an address of this machine.
+/// `server` must be an address of this machine. It blocks until the last tickle has gone.
 pub fn send(server: SocketAddr, clients: &[SocketAddr]) {
     static WARNED: Once = Once::new();
     match try_send(server, clients) {
@@ -30,7 +38,8 @@ pub fn send(server: SocketAddr, clients: &[SocketAddr]) {
 
 fn try_send(server: SocketAddr, clients: &[SocketAddr]) -> io::Result<usize> {
     let (mut socket, mut sent) = (socket_at(server)?, 0);
-    for client in clients {
+    for (due, client) in schedule(clock::moment(), clients) {
+        thread::sleep(due - clock::moment());
         let client = SocketAddr::new(client.ip().to_canonical(), client.port());
         let (segment, host) = (segment(server, client), SocketAddr::new(client.ip(), 0).into());
         let mut outcome = socket.send_to(&segment, &host);
@@ -43,6 +52,10 @@ fn try_send(server: SocketAddr, clients: &[SocketAddr]) -> io::Result<usize> {
         sent += usize::from(outcome.is_ok());
     }
     Ok(sent)
+}
+
+fn schedule(began: Moment, clients: &[SocketAddr]) -> impl Iterator<Item = (Moment, &SocketAddr)> {
+    (0..).map(move |number| began + SPREAD * number / clients.len().max(1) as u32).zip(clients)
 }
 
 fn socket_at(server: SocketAddr) -> io::Result<Socket> {
