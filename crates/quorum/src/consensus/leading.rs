@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use raft::{Progress, eraftpb};
 use shoal_base::{BrokerId, Moment};
+use shoal_metadata::BrokerState;
 
 use super::anchoring::Knocks;
 use super::counting::{Electorate, Vote};
@@ -247,7 +248,7 @@ impl Consensus {
             return self.drive(now, |raft| raft.become_follower(raft.term, raft::INVALID_ID));
         }
         if !self.is_willing(now) {
-            self.hand_over(now);
+            self.hand_over(now, state);
         } else if self.can_propose() {
             self.move_voters(now, state);
         }
@@ -259,7 +260,7 @@ impl Consensus {
     }
 
     /// With nobody to take it, we keep the office: a poor controller is better than none.
-    pub(super) fn hand_over(&mut self, now: Moment) {
+    pub(super) fn hand_over(&mut self, now: Moment, state: &State) {
         let Some(leadership) = self.leadership.as_ref().filter(|it| now >= it.next_handover) else { return };
         let is_fit = |id: &BrokerId| {
             self.peers[id].willing
@@ -267,7 +268,9 @@ impl Consensus {
                 && self.reach_of(*id) == Some(self.log().end().index)
         };
         let mut fit: Vec<_> = self.peers.keys().copied().filter(is_fit).collect();
-        fit.sort_by_key(|id| !leadership.membership_change.wanted.contains(id));
+        // A successor that lags would soon be demoted itself, and repairs wait for 3 s after each election.
+        let lags = |id: &BrokerId| matches!(state.image.broker_state(*id), Some(BrokerState::Lagging(_)));
+        fit.sort_by_key(|id| (lags(id), !leadership.membership_change.wanted.contains(id)));
         let Some(&successor) = fit.get(leadership.handovers % fit.len().max(1)) else { return };
 
         let leadership = self.leadership.as_mut().expect("we lead");

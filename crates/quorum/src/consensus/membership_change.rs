@@ -95,7 +95,7 @@ impl Consensus {
         match self.next_move(now, state).filter(|_| may_move) {
             None => return self.move_anchors(now, state, false),
             Some(_) if self.anchors != Anchors::None => return self.move_anchors(now, state, true),
-            Some(Move::Leave(id)) if id == self.me.id => return self.hand_over(now),
+            Some(Move::Leave(id)) if id == self.me.id => return self.hand_over(now, state),
             Some(Move::Leave(id)) => {
                 seats.retain(|seat| seat.id != id);
                 relied_on.retain(|voter| *voter != id);
