@@ -42,4 +42,4 @@ every write, and the wait ranks above the CPU.
 - The allocator looked like an easy tenth. mimalloc gave 123 µs in a profiled run where glibc gave 129, and took 117 MB
   where glibc took 96. We kept glibc's, and [later changed our mind](allocator.md).
 
-[Turns in pairs](paired-turns.md) build on this.
+[Turns in pairs](paired-turns.md) build on this. A broker now sleeps [only while something is short](gathering-on-demand.md).
