@@ -6,12 +6,15 @@
 use std::time::Duration;
 
 use hyper::StatusCode;
-use shoal_base::{BrokerId, Work};
+use shoal_base::BrokerId;
 use shoal_metadata::BrokerState;
 use shoal_status::Sample;
 
 /// How old a sample may be. Each of the proxy's clients waits this much longer.
 pub const FRESH_FOR: Duration = Duration::from_millis(50);
+
+pub const OUT_OF_DATE: (StatusCode, &str) =
+    (StatusCode::SERVICE_UNAVAILABLE, "this broker's metadata may be out of date; ask another");
 
 /// The broker that a path of the form `/brokers/ID/verdict` asks about.
 pub fn subject(path: &str) -> Option<BrokerId> {
@@ -19,10 +22,8 @@ pub fn subject(path: &str) -> Option<BrokerId> {
 }
 
 pub fn answer(sample: &Sample, subject: BrokerId) -> (StatusCode, &'static str) {
-    let lacks_metadata =
-        sample.stall.is_some_and(|stall| matches!(stall.work, Work::Metadata | Work::MetadataDisk));
-    if !sample.registered || sample.quorum.controller.is_none() || lacks_metadata {
-        return (StatusCode::SERVICE_UNAVAILABLE, "this broker's metadata may be out of date; ask another");
+    if !sample.is_informed() {
+        return OUT_OF_DATE;
     }
     match sample.image.broker(subject).map(|broker| broker.health.broker_state) {
         Some(BrokerState::Fenced) => (StatusCode::GONE, "fenced"),
