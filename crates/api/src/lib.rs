@@ -536,6 +536,11 @@ impl Api {
         self.pace.wait(now)
     }
 
+    /// Whether the driver should leave syncs to another thread, and go on with its turns meanwhile.
+    pub fn hands_syncs_over(&self, now: Moment) -> bool {
+        self.pace.hands_syncs_over(now)
+    }
+
     /// To be called once a turn. `times` is asked at most ten times a second, and only while there are writes.
     pub fn review_pace(
         &mut self,

@@ -356,6 +356,11 @@ impl DataPlane {
         if self.is_shedding { Duration::ZERO } else { self.api.pace(now) }
     }
 
+    /// See [`Api::hands_syncs_over`].
+    pub fn hands_syncs_over(&self, now: Moment) -> bool {
+        self.api.hands_syncs_over(now)
+    }
+
     /// See [`Api::review_pace`].
     pub fn review_pace(&mut self, now: Moment, times: impl FnOnce() -> api::ThreadTimes) {
         self.api.review_pace(now, self.replicas.handle(), times);

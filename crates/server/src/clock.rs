@@ -39,12 +39,12 @@ impl ThreadAccount {
     }
 
     /// Since the thread began. Both are zero where the kernel keeps no account.
-    pub fn times(&self) -> ThreadTimes {
+    pub fn times(&self, has_helpers: bool) -> ThreadTimes {
         let mut line = [0; 64];
         let length = self.0.as_ref().and_then(|file| file.read_at(&mut line, 0).ok()).unwrap_or(0);
         let mut words = str::from_utf8(&line[..length]).unwrap_or_default().split(' ');
         let mut next = || Duration::from_nanos(words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
-        ThreadTimes { ran: next(), waited_for_a_core: next() }
+        ThreadTimes { ran: next(), waited_for_a_core: next(), has_helpers }
     }
 }
 

@@ -37,6 +37,7 @@ pub(crate) struct Pace {
     producers: FxHashSet<ConnectionId>,
     wait: Duration,
     between_trickles: Duration,
+    hands_syncs_over: bool,
     shortage: Shortage,
 }
 
@@ -71,6 +72,8 @@ impl Pace {
         let worthwhile =
             wait_for(self.requests, producers, partners, elapsed, limit.max(settings.longest_gathering));
         self.wait = worthwhile.min(limit);
+        // One producer's writes seldom overlap, so a hand-over would only delay them.
+        self.hands_syncs_over = self.shortage.has_cpu_to_spare && producers > 1;
         self.between_trickles = match worthwhile {
             Duration::ZERO => Duration::ZERO,
             _ => MOST_BETWEEN_TRICKLES.min(worthwhile.max(elapsed / self.turns.max(1)) * TURNS_A_TRICKLE),
@@ -86,6 +89,10 @@ impl Pace {
 
     pub fn wait(&self, now: Moment) -> Duration {
         if self.is_current(now) { self.wait } else { Duration::ZERO }
+    }
+
+    pub fn hands_syncs_over(&self, now: Moment) -> bool {
+        self.hands_syncs_over && self.is_current(now)
     }
 
     fn is_current(&self, now: Moment) -> bool {

@@ -77,8 +77,11 @@ impl DiskLanes {
 
     /// Unless they are large.
     pub fn are_syncs_quick(&self) -> bool {
-        let mean = Duration::from_micros(self.mean_sync_micros.load(Ordering::Relaxed));
-        mean <= QUICK_SYNC && self.old_data_until <= clock::moment()
+        self.mean_sync() <= QUICK_SYNC && self.old_data_until <= clock::moment()
+    }
+
+    pub fn mean_sync(&self) -> Duration {
+        Duration::from_micros(self.mean_sync_micros.load(Ordering::Relaxed))
     }
 
     /// For any thread to run.

@@ -3,7 +3,7 @@
 //! A [turn](shoal_node::turn) reads the links, starts a sync, serves the clients that the scheduler picks, polls the data plane once, and
 //! writes each socket once. The busier the broker, the more a turn gathers, and the less each message
 //! costs. A busy broker gives its sockets to [`IoThreads`], and then only decides. One with time to spare waits for a quick
-//! sync itself, while a [`Standby`] covers for it.
+//! sync itself, while a [`Standby`] covers for it, unless it is idle enough to afford a hand-over.
 
 mod bulk;
 mod clients;
@@ -57,6 +57,8 @@ use crate::{Error, certified_clients, clock};
 const SHORT_TURN: Duration = Duration::from_micros(900);
 /// About so many turns make that average.
 const RECENT_TURNS: u32 = 8;
+/// Handing over a shorter sync gains a write under a millisecond, and costs up to half as much CPU again.
+const WORTH_HANDING_OVER: Duration = Duration::from_micros(300);
 /// The longest that a disk can hold up clients and links.
 const PATIENCE_WITH_A_SYNC: Duration = Duration::from_millis(5);
 
@@ -160,9 +162,9 @@ impl DataLoop {
         loop {
             let now = clock::moment();
             this.io_threads.review(now, this.clients.scheduler.backlog());
-            this.plane.review_pace(now, || account.times());
+            this.plane.review_pace(now, || account.times(this.io_threads.are_employed()));
             match this.begin_turn() {
-                Some(sync) if this.has_time_to_spare() && this.disk.is_quick(&sync) => {
+                Some(sync) if this.may_wait_for_syncs() && this.disk.is_quick(&sync) => {
                     this = this.wait_for(sync, &standby);
                 }
                 sync => sync.into_iter().for_each(|sync| this.disk.run(sync)),
@@ -174,8 +176,10 @@ impl DataLoop {
     }
 
     /// The turns of one that has I/O threads are short too, but those would wait for it.
-    fn has_time_to_spare(&self) -> bool {
-        self.mean_turn < SHORT_TURN && !self.io_threads.are_employed()
+    fn may_wait_for_syncs(&self) -> bool {
+        let hands_over =
+            self.plane.hands_syncs_over(self.turn_began) && self.disk.mean_sync() > WORTH_HANDING_OVER;
+        self.mean_turn < SHORT_TURN && !self.io_threads.are_employed() && !hands_over
     }
 
     fn stand_by(standby: &Standby<Box<Self>>) {
@@ -202,7 +206,7 @@ impl DataLoop {
         // then passed on before the sync, and not after it.
         let is_put_off = !is_left_over
             && self.plane.wants_sync()
-            && self.has_time_to_spare()
+            && self.may_wait_for_syncs()
             && self.disk.are_syncs_quick()
             && self.plane.pace(self.turn_began).is_zero();
         if is_put_off { None } else { self.plane.next_sync(clock::now()) }
