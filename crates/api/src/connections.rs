@@ -23,9 +23,9 @@ use self::closing::Closed;
 pub(crate) use self::closing::Reason;
 use self::delayed::Timers;
 pub(crate) use self::delayed::{Awaited, Delayed, Timer};
-pub(crate) use self::profile::ClientProfile;
+pub(crate) use self::profile::{ClientProfile, FetchHabits};
 use crate::admin::{ReadIndexWait, unconfirmed};
-use crate::data::{Gaps, GivenUp, SplitSender};
+use crate::data::{FetchNotes, Gaps, GivenUp, SplitSender};
 use crate::failure::Failure;
 use crate::fence::{Fence, Point, Probe};
 use crate::lists::Listed;
@@ -115,8 +115,7 @@ struct Connection {
 pub(crate) struct Notes {
     pub read_index_wait: ReadIndexWait,
     pub split_sender: SplitSender,
-    /// Since when every response to a fetch has lacked some partition's end.
-    pub endless_since: Option<Moment>,
+    pub fetches: FetchNotes,
     /// The group coordinator of which it was last told, if it must hear when that is fenced.
     pub referred_to: Option<BrokerId>,
     /// How many requests it had made by then.
@@ -434,6 +433,14 @@ impl Connections {
         }
         if connection.rights.is_none() && connection.logged_in_as.is_some() {
             self.close(to.connection, Reason::CredentialRevoked);
+        }
+    }
+
+    /// Ends the only open request, which an I/O thread has answered.
+    pub fn release(&mut self, to: Responder) {
+        if let Some(connection) = self.open.get_mut(&to.connection).filter(|it| it.answered == to.turn) {
+            connection.answered += 1;
+            self.outputs.push(Output::Release(to.connection));
         }
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::{Now, ProducerEpoch};
+use shoal_kafka_codec::messages::FetchRequest;
 use shoal_metadata::Image;
 use shoal_partitions::{Prefetch, ReplicaHandle};
 
@@ -60,6 +61,10 @@ pub(crate) trait Handler: Guarded + Send {
     }
 
     fn as_produce(&mut self) -> Option<&mut Produce> {
+        None
+    }
+
+    fn as_fetch(&self) -> Option<&FetchRequest> {
         None
     }
 

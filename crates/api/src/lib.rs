@@ -59,8 +59,8 @@ use crate::security::{Lease, Logins, Rights};
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
 pub use connections::{ConnectionId, Origin};
-pub use data::Recompression;
-pub use request::{Expected, Request};
+pub use data::{Borrower, FromBorrower, Recompression, ToBorrower};
+pub use request::{Expected, Request, Seat};
 pub use security::{AuditProgress, CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_kafka_codec::Malformed;
 pub use shoal_partitions::{EVICTED_MESSAGE, GAP_MESSAGE};
@@ -97,6 +97,10 @@ pub enum Output {
     Excuse(Vec<shoal_metadata::Absence>),
     /// Slow work for another thread, one at a time. Each must get one [`Api::handle_checked_password`].
     CheckPassword(PasswordCheck),
+    /// In place of a `Reply`, for a fetch that an I/O thread has answered.
+    Release(ConnectionId),
+    /// For an I/O thread, after all else that this poll has for it. Only a request with a [`Seat`] leads to any.
+    ToBorrower(Box<ToBorrower>),
 }
 
 /// What the control thread knows to be wrong with this broker.
@@ -205,27 +209,31 @@ impl Api {
     pub fn handle_given_up(&mut self, now: Now, connection: ConnectionId, replicas: &mut ReplicaHandle) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.give_up(connection);
-        self.drop_request(connection);
+        self.drop_request(connection, replicas);
         replicas.send(now, Message::CancelLookup(connection));
     }
 
     /// From the parts that hold a request elsewhere than in its connection.
-    fn drop_request(&mut self, connection: ConnectionId) {
+    fn drop_request(&mut self, connection: ConnectionId, replicas: &mut ReplicaHandle) {
         self.arrivals.forget(connection);
         self.past_ends.forget(connection);
         self.groups.coordinator.handle_given_up(connection.0);
-        self.fetches.forget(connection);
+        self.fetches.forget(connection, replicas);
     }
 
     /// For every connection, whoever has closed it.
     fn forget_ended(&mut self, now: Now, replicas: &mut ReplicaHandle) {
         while let Some(connection) = self.connections.next_ended() {
-            self.drop_request(connection);
+            self.drop_request(connection, replicas);
             self.fetches.handle_gone(connection);
             self.logins.forget(connection);
             self.transactions.hang_ups.forget(connection);
             replicas.send(now, Message::Closed(connection));
         }
+    }
+
+    pub fn handle_borrower(&mut self, now: Now, report: FromBorrower, replicas: &mut ReplicaHandle) {
+        self.fetches.handle_report(now, report, replicas, &mut self.connections);
     }
 
     /// Answers [`Output::Probe`].
@@ -249,6 +257,11 @@ impl Api {
             && self.connections.profile(connection).may_rewind_sequences()
         {
             self.kafkajs_warnings.warn_of(&request.client_id);
+        }
+        if let Some(seat) = request.seat.filter(|_| request.header.key == ApiKey::Fetch)
+            && let Some(notes) = self.connections.notes(connection)
+        {
+            notes.fetches.seat = Some((seat, request.client_id.clone()));
         }
         let mut probe = None;
         if !request.pipelines()
@@ -508,6 +521,7 @@ impl Api {
         self.repeated_deletions.poll(now.at, self.quorum.controller);
         self.forget_ended(now, replicas);
         outputs.extend(self.connections.drain());
+        self.fetches.tell_borrowers(now, self.pace.between_trickles(now.at), replicas, outputs);
     }
 
     /// Those for which the last poll built a large answer, and whose users should pay for its time.

@@ -21,11 +21,21 @@ const OVERHEAD_BYTES: usize = 1024;
 
 const ABOUT_RECORDS: [ApiKey; 2] = [ApiKey::Produce, ApiKey::Fetch];
 
+/// Kept in place if it is of an ordinary length, since nearly every request only drops it again.
+pub(crate) type ClientId = SmallVec<[u8; 32]>;
+
+/// The I/O thread that has read a request.
+#[derive(Clone, Copy)]
+pub struct Seat {
+    pub thread: usize,
+    /// How many requests its connection has sent to the data thread, with this one. It wraps.
+    pub requests: u32,
+}
+
 pub struct Request {
     pub(crate) header: Header,
     pub(crate) handler: Box<dyn Handler>,
-    /// Kept in place if it is of an ordinary length, since nearly every request only drops it again.
-    pub(crate) client_id: SmallVec<[u8; 32]>,
+    pub(crate) client_id: ClientId,
     pub(crate) read_index_need: ReadIndexNeed,
     /// Whether its connection may have more to read behind it. The scheduler sets this.
     pub is_followed: bool,
@@ -39,6 +49,8 @@ pub struct Request {
     growth: usize,
     /// Whether it was too slow to parse on the data thread. The scheduler sets this.
     pub was_costly: bool,
+    /// Present while its connection is on an I/O thread.
+    pub seat: Option<Seat>,
 }
 
 /// What a connection's next frame may be.
@@ -111,6 +123,7 @@ impl Request {
             decoded_memory,
             growth: 0,
             was_costly: false,
+            seat: None,
             is_followed: false,
             was_sent_ahead: false,
             follows_outage: false,

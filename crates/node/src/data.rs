@@ -53,6 +53,8 @@ pub enum DataInput {
     ObjectStore(shoal_tier::Done),
     CheckedPassword(api::CheckedPassword),
     Control(ToData),
+    /// From the fetch sessions of an I/O thread.
+    Borrower(Box<api::FromBorrower>),
 }
 
 /// What one poll asks of the driver.
@@ -60,6 +62,8 @@ pub enum DataInput {
 pub struct DataOutputs {
     pub work: Vec<DataOutput>,
     pub clients: Vec<(ConnectionId, ToClient)>,
+    /// For the fetch sessions of I/O threads.
+    pub borrowers: Vec<api::ToBorrower>,
 }
 
 /// What is to be done to one client's connection.
@@ -76,6 +80,8 @@ pub enum ToClient {
     /// See [`api::Output::Dismiss`].
     Dismiss,
     Close,
+    /// See [`api::Output::Release`].
+    Release,
 }
 
 pub enum DataOutput {
@@ -193,6 +199,7 @@ impl DataPlane {
             DataInput::ClientGaveUp(connection) => api.handle_given_up(now, connection, replicas.handle()),
             DataInput::ClientAcknowledged(connection) => api.handle_acknowledged(connection),
             DataInput::ClientGone(connection) => api.handle_gone(now, connection, replicas.handle()),
+            DataInput::Borrower(report) => api.handle_borrower(now, *report, replicas.handle()),
             DataInput::CheckedPassword(checked) => api.handle_checked_password(now, checked),
             DataInput::LinkUp { link, dialed } => replicas.handle_link_up(now, link, dialed),
             DataInput::LinkFrame(link, frame) => replicas.handle_frame(now, link, frame),
@@ -265,7 +272,7 @@ impl DataPlane {
         }
     }
 
-    pub fn poll(&mut self, now: Now, DataOutputs { work, clients }: &mut DataOutputs) {
+    pub fn poll(&mut self, now: Now, DataOutputs { work, clients, borrowers }: &mut DataOutputs) {
         self.handle_writes(now);
         self.replicas.settle(now);
         self.api.poll(now, self.replicas.handle(), &mut self.from_api);
@@ -307,6 +314,8 @@ impl DataPlane {
                 api::Output::ResetOnClose(id) => clients.push((id, ToClient::ResetOnClose)),
                 api::Output::Dismiss(id) => clients.push((id, ToClient::Dismiss)),
                 api::Output::Close(id) => clients.push((id, ToClient::Close)),
+                api::Output::Release(id) => clients.push((id, ToClient::Release)),
+                api::Output::ToBorrower(message) => borrowers.push(*message),
                 api::Output::CheckPassword(check) => work.push(DataOutput::CheckPassword(check)),
                 api::Output::Admin { token, admin, fencing_token } => {
                     work.push(DataOutput::Control(FromData::Admin(token, admin, fencing_token)))

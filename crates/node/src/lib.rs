@@ -28,7 +28,7 @@ pub use scheduler::{
     Socket, Tenant, TenantId, line_of,
 };
 pub use shoal_api::{
-    AuditProgress, ConnectionId, Expected, Malformed, Origin, PasswordCheck, Passwords, Policy,
+    AuditProgress, ConnectionId, Expected, FromBorrower, Malformed, Origin, PasswordCheck, Passwords, Policy,
     Recompression, Request,
 };
 use shoal_base::{ClusterId, Versions};

@@ -65,6 +65,10 @@ pub fn serve<H: Host>(host: &mut H, now: Now, outputs: &mut DataOutputs) -> Resu
     host.observe(now.at, &outputs.clients);
     let Parts { clients, threads, .. } = host.parts();
     outputs.clients.drain(..).for_each(|(id, output)| clients.carry_out(now.at, id, output, threads));
+    outputs
+        .borrowers
+        .drain(..)
+        .for_each(|message| threads.orders(message.thread()).add_for_sessions(message));
     flush(host, now.at);
     Ok(())
 }

@@ -170,7 +170,7 @@ impl ReplicaHandle {
     /// The caller must then read the [replies](Self::next_reply) before its turn ends.
     #[inline]
     pub fn send(&mut self, now: Now, message: Message) {
-        let Self { replicas, writes, lookups } = self;
+        let Self { replicas, writes, lookups, .. } = self;
         match message {
             Message::Write(write) => writes.handle_write(now, write, replicas),
             Message::Copies(copies) => writes.handle_copies(now, copies, replicas),
@@ -214,22 +214,27 @@ impl ReplicaHandle {
     /// The partitions' side has acted on the notice first, which may have brought replies.
     #[inline]
     pub fn next_notice(&mut self, now: Now) -> Option<Notice> {
-        let Self { replicas, writes, lookups } = self;
+        let Self { replicas, writes, lookups, feed } = self;
         let notice = replicas.next_notice()?;
         match notice {
             Notice::Written(waiter, outcome) if waiter.owner == Owner::Markers => {
                 writes.participant.markers.handle_written(now, waiter, outcome.is_ok(), replicas)
             }
             Notice::Written(..) | Notice::Confirmed(..) => {}
-            Notice::Readable(id) | Notice::AtBarrier(id) => lookups.wake(id),
+            Notice::Readable(id) | Notice::AtBarrier(id) => {
+                lookups.wake(id);
+                feed.wake(id, matches!(notice, Notice::Readable(_)));
+            }
             Notice::Elected(id) => {
                 writes.participant.watch(now, id, replicas);
                 writes.participant.writers.handle_elected(id, replicas);
                 lookups.wake(id);
+                feed.wake(id, true);
             }
             Notice::Deposed(id) => {
                 writes.turn_away_parked(id);
                 lookups.wake(id);
+                feed.wake(id, true);
             }
         }
         Some(notice)

@@ -60,21 +60,7 @@ pub struct Leadership {
 impl ReplicaHandle {
     /// Fails unless this broker may serve the consumer. A [`Notice::Readable`](crate::Notice) comes whenever the answer may have changed.
     pub fn examine(&mut self, now: Now, at: FetchPosition) -> Result<Extent, ErrorCode> {
-        let (log, serving) = match leading_in(&self.replicas, at.id, at.epoch) {
-            Ok(leading) => {
-                let serving = Serving::AsLeader {
-                    is_settled: leading.is_settled(),
-                    settled_start: self.replicas.settled_start(now, at.id),
-                    must_compact_first: leading.log.must_compact_first(at.offset),
-                };
-                (leading.log, serving)
-            }
-            Err(error @ ErrorCode::NotLeaderOrFollower) if at.may_follow => {
-                (self.replicas.read_as_follower(now, at.id, at.offset).ok_or(error)?, Serving::AsFollower)
-            }
-            Err(error) => return Err(error),
-        };
-        Ok(Extent { offsets: Offsets::of(log), log_end: log.end(), serving })
+        examine(now, &mut self.replicas, at)
     }
 
     /// A quicker [`Self::examine`], which ignores the consumer's epoch.
@@ -171,6 +157,24 @@ impl ReplicaHandle {
     pub fn confirm(&mut self, now: Now, id: PartitionId, waiter: Waiter) -> Result<(), Refusal> {
         self.replicas.confirm(now, id, waiter)
     }
+}
+
+pub(crate) fn examine(now: Now, replicas: &mut Replicas, at: FetchPosition) -> Result<Extent, ErrorCode> {
+    let (log, serving) = match leading_in(replicas, at.id, at.epoch) {
+        Ok(leading) => {
+            let serving = Serving::AsLeader {
+                is_settled: leading.is_settled(),
+                settled_start: replicas.settled_start(now, at.id),
+                must_compact_first: leading.log.must_compact_first(at.offset),
+            };
+            (leading.log, serving)
+        }
+        Err(error @ ErrorCode::NotLeaderOrFollower) if at.may_follow => {
+            (replicas.read_as_follower(now, at.id, at.offset).ok_or(error)?, Serving::AsFollower)
+        }
+        Err(error) => return Err(error),
+    };
+    Ok(Extent { offsets: Offsets::of(log), log_end: log.end(), serving })
 }
 
 /// The partition, if we lead it in the epoch that the client believes in. A negative `epoch` is no belief.

@@ -10,15 +10,15 @@ use crate::cluster::write_broker;
 
 /// The hints of one response, which ends with the addresses of the leaders that they name.
 pub(super) struct Hints<'a> {
-    /// `None` if the response's version has no hints.
+    /// `None` if the response's version has no hints, or an I/O thread writes it, which refuses no partition for its leader.
     replicas: Option<&'a ReplicaHandle>,
     listener: Option<&'a str>,
     leaders: Vec<&'a Broker>,
 }
 
 impl<'a> Hints<'a> {
-    pub fn new(replicas: &'a ReplicaHandle, listener: Option<&'a str>, understood: bool) -> Self {
-        Self { replicas: understood.then_some(replicas), listener, leaders: Vec::new() }
+    pub fn new(replicas: Option<&'a ReplicaHandle>, listener: Option<&'a str>) -> Self {
+        Self { replicas, listener, leaders: Vec::new() }
     }
 
     /// Ends a partition's part of the response. Clients ignore a hint whose epoch is no news to them.

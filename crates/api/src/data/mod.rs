@@ -18,7 +18,8 @@ mod split_sends;
 mod throttling;
 mod timestamps;
 
-pub(crate) use fetch::{CLOSING_EPOCH, Fetches};
+pub use fetch::{Borrower, FromBorrower, ToBorrower};
+pub(crate) use fetch::{CLOSING_EPOCH, FetchNotes, Fetches};
 pub(crate) use gaps::Gaps;
 pub(crate) use given_up::GivenUp;
 pub(crate) use kafkajs_warnings::KafkajsWarnings;

@@ -661,7 +661,7 @@ impl Produce {
         replicas: &ReplicaHandle,
     ) -> Frame {
         let mut writer = Writer::responding(header, 16 + 72 * self.entries.len());
-        let mut hints = Hints::new(replicas, listener, header.version >= 10);
+        let mut hints = Hints::new((header.version >= 10).then_some(replicas), listener);
         let by_topic = || self.entries.chunk_by(|a, b| a.topic == b.topic);
         writer.length(by_topic().count());
         for entries in by_topic() {

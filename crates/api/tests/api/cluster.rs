@@ -248,6 +248,7 @@ impl Cluster {
                     self.replies.get_mut(&connection).unwrap().push_back(frame)
                 }
                 Output::ResetOnClose(_) => {}
+                Output::Release(_) | Output::ToBorrower(_) => unreachable!("no request has a seat"),
                 Output::Close(connection) | Output::Dismiss(connection) => self.closed.push(connection),
                 Output::Probe(connection, frame) => {
                     self.first_bytes += usize::from(frame.is_some());

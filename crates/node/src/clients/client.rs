@@ -6,6 +6,7 @@ use std::mem;
 use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::time::Duration;
 
+use shoal_api::Seat;
 use shoal_base::{Frame, Moment, mark};
 
 use super::messages::{Order, Reading, Status};
@@ -18,6 +19,8 @@ pub struct Client<T> {
     /// What an I/O thread has parsed, oldest first. It comes before all that is still in the connection.
     ahead: VecDeque<Request>,
     ahead_bytes: usize,
+    /// How many requests it has given the scheduler. It wraps.
+    taken: u32,
     /// How long I/O threads have taken to parse, until the scheduler charges for that.
     pub time_ahead: Duration,
     pub address: SocketAddr,
@@ -59,6 +62,7 @@ impl<T: Transport> Client<T> {
             place: Place::Here(connection),
             ahead: VecDeque::new(),
             ahead_bytes: 0,
+            taken: 0,
             time_ahead: Duration::ZERO,
             address,
             moved_at: now,
@@ -71,6 +75,11 @@ impl<T: Transport> Client<T> {
 
     fn here(&self) -> Option<&T> {
         if let Place::Here(connection) = &self.place { Some(connection) } else { None }
+    }
+
+    /// The I/O thread that has it, and is to keep it.
+    fn thread(&self) -> Option<usize> {
+        if let Place::Away(Away { thread, unsent: None, .. }) = self.place { Some(thread) } else { None }
     }
 
     pub(super) fn note(&mut self, change: impl FnOnce(&mut T)) {
@@ -98,7 +107,9 @@ impl<T: Transport> Client<T> {
     }
 
     pub fn take(&mut self, expected: Expected) -> io::Result<Option<Incoming>> {
-        if let Some(request) = self.ahead.pop_front() {
+        if let Some(mut request) = self.ahead.pop_front() {
+            self.taken = self.taken.wrapping_add(1);
+            request.seat = self.thread().map(|thread| Seat { thread, requests: self.taken });
             self.ahead_bytes -= request.memory();
             return Ok(Some(Incoming::Request(request)));
         }
@@ -106,6 +117,7 @@ impl<T: Transport> Client<T> {
         let was_costly = connection.has_frame() && mem::take(&mut self.was_costly);
         let incoming = connection.take(expected, if was_costly { SHORT_ALLOWANCE } else { ALLOWANCE })?;
         if let Some(incoming) = &incoming {
+            self.taken = self.taken.wrapping_add(1);
             self.is_streaming =
                 matches!(incoming, Incoming::Request(it) if it.is_about_records() && !was_costly);
         }
@@ -150,7 +162,8 @@ impl<T: Transport> Client<T> {
             unreachable!("it was here")
         };
         connection.deregister(registry);
-        threads.orders(thread).list.push(Order::Adopt(self.id, tenant, Box::new(connection)));
+        let requests = self.taken.wrapping_add(self.ahead.len() as u32);
+        threads.orders(thread).list.push(Order::Adopt(self.id, tenant, requests, Box::new(connection)));
     }
 
     /// Recalls it if its thread has stopped, or is the wrong one for the present load.

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Moment, prefetch_value};
+use shoal_api::Borrower;
+use shoal_base::{Moment, earliest, prefetch_value};
 use slab::Slab;
 
 use super::guest::Guest;
@@ -29,6 +30,7 @@ pub struct Guests<T> {
     last_wait: Duration,
     /// Those that have something to write, longest waiting first.
     unflushed: VecDeque<ConnectionId>,
+    fetches: Borrower,
     reports: Reports<T>,
 }
 
@@ -40,6 +42,7 @@ impl<T> Default for Guests<T> {
             unread: FairQueue::new(QUANTUM),
             last_wait: Duration::ZERO,
             unflushed: VecDeque::new(),
+            fetches: Borrower::default(),
             reports: Reports::default(),
         }
     }
@@ -59,13 +62,14 @@ impl<T: Transport> Guests<T> {
         }
     }
 
-    pub fn carry_out(&mut self, now: Moment, registry: &T::Registry, Orders { list, bytes }: Orders<T>) {
+    pub fn carry_out(&mut self, now: Moment, registry: &T::Registry, orders: Orders<T>) {
+        let Orders { list, bytes, for_sessions } = orders;
         let mut bytes = &bytes[..];
         for order in list {
             match order {
-                Order::Adopt(id, tenant, mut connection) => {
+                Order::Adopt(id, tenant, requests, mut connection) => {
                     connection.register(registry, id);
-                    let slot = self.guests.insert(Guest::new(now, id, tenant, *connection));
+                    let slot = self.guests.insert(Guest::new(now, id, tenant, requests, *connection));
                     self.slots.insert(id, slot);
                     self.settle(now, slot);
                 }
@@ -84,19 +88,34 @@ impl<T: Transport> Guests<T> {
                 Order::Recall(id) => self.hand_back(registry, id),
             }
         }
+        let mut seated = Vec::new();
+        for message in for_sessions {
+            self.fetches.handle(now, message, |id, seat| {
+                let slot = self.slots.get(&id).copied();
+                seated.extend(slot);
+                slot.is_some_and(|slot| self.guests[slot].take_seat(seat, &mut self.reports))
+            });
+        }
+        seated.into_iter().for_each(|slot| self.settle(now, slot));
     }
 
     /// Gives the clients their part of a turn.
     pub fn serve(&mut self, clock: &impl Fn() -> Moment, scratch: &mut T::Scratch) -> Reports<T> {
         let until = clock() + TURN;
         self.write_until(clock, until);
+        self.fetches.begin_turn(clock());
+        self.answer_until(clock, until.max(clock() + TURN / 4));
         self.read_until(clock, until.max(clock() + TURN / 8), scratch);
+        // The fetches that have just been read say here what they need of the data thread.
+        self.answer_until(clock, until.max(clock() + TURN / 8));
+        self.reports.of_sessions = self.fetches.take_report().map(Box::new);
         std::mem::take(&mut self.reports)
     }
 
-    /// Whether [`Self::serve`] has anything to do.
-    pub fn is_behind(&self) -> bool {
-        !self.unread.is_empty() || !self.unflushed.is_empty() || !self.reports.is_empty()
+    /// When [`Self::serve`] next has something to do.
+    pub fn deadline(&self) -> Option<Moment> {
+        let is_behind = !self.unread.is_empty() || !self.unflushed.is_empty() || !self.reports.is_empty();
+        earliest([is_behind.then_some(Moment::START), self.fetches.deadline()])
     }
 
     fn update(&mut self, now: Moment, id: ConnectionId, change: impl FnOnce(&mut Guest<T>)) {
@@ -120,6 +139,7 @@ impl<T: Transport> Guests<T> {
     }
 
     fn hand_back(&mut self, registry: &T::Registry, id: ConnectionId) {
+        self.fetches.give_back(id);
         let slot = self.slots.remove(&id).expect("a client is recalled once");
         let Guest { tenant, mut connection, queued_at, .. } = self.guests.remove(slot);
         if queued_at.is_some() {
@@ -141,6 +161,20 @@ impl<T: Transport> Guests<T> {
         }
     }
 
+    /// Looks at the fetches that have been woken. A response is written at once, while its records are in the cache.
+    fn answer_until(&mut self, clock: &impl Fn() -> Moment, until: Moment) {
+        while self.fetches.has_woken()
+            && let now = clock()
+            && now < until
+        {
+            if let Some((id, frame)) = self.fetches.attempt_next(now) {
+                let guest = &mut self.guests[self.slots[&id]];
+                guest.connection.send_own_answer(frame);
+                guest.write(&mut self.reports);
+            }
+        }
+    }
+
     fn read_until(&mut self, clock: &impl Fn() -> Moment, until: Moment, scratch: &mut T::Scratch) {
         let mut now = clock();
         while now < until
@@ -154,7 +188,7 @@ impl<T: Transport> Guests<T> {
             }
             if guest.wants_read() {
                 let allowance = if waited > LONG_WAIT { SHORT_ALLOWANCE } else { ALLOWANCE };
-                guest.read(clock, allowance, scratch, &mut self.reports);
+                guest.read(clock, allowance, scratch, &mut self.fetches, &mut self.reports);
             }
             let began = std::mem::replace(&mut now, clock());
             // An interrupt or another thread makes many a read look dear, which must not cost its connection a round.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shoal_api::{FromBorrower, ToBorrower};
 use shoal_base::Frame;
 
 use super::Transport;
@@ -14,10 +15,13 @@ pub struct Orders<T> {
     pub(super) list: Vec<Order<T>>,
     /// Those of every [`Order::ShortReply`], end to end.
     pub(super) bytes: Vec<u8>,
+    /// These come after the list, so that no session of a connection that is being closed gets another record.
+    pub(super) for_sessions: Vec<ToBorrower>,
 }
 
 pub enum Order<T> {
-    Adopt(ConnectionId, TenantId, Box<T>),
+    /// With its [count of requests](shoal_api::Seat::requests).
+    Adopt(ConnectionId, TenantId, u32, Box<T>),
     /// So many bytes. They are copied, since memory that another thread frees costs both more than that.
     ShortReply(ConnectionId, usize),
     Reply(ConnectionId, Box<Frame>),
@@ -28,19 +32,23 @@ pub enum Order<T> {
 
 impl<T> Default for Orders<T> {
     fn default() -> Self {
-        Self { list: Vec::new(), bytes: Vec::new() }
+        Self { list: Vec::new(), bytes: Vec::new(), for_sessions: Vec::new() }
     }
 }
 
 impl<T> Orders<T> {
     pub fn is_empty(&self) -> bool {
-        self.list.is_empty()
+        self.list.is_empty() && self.for_sessions.is_empty()
+    }
+
+    pub(crate) fn add_for_sessions(&mut self, message: ToBorrower) {
+        self.for_sessions.push(message);
     }
 
     /// Leaves room for as many.
     pub fn take(&mut self) -> Self {
         let (list, bytes) = (Vec::with_capacity(self.list.len()), Vec::with_capacity(self.bytes.len()));
-        std::mem::replace(self, Self { list, bytes })
+        std::mem::replace(self, Self { list, bytes, for_sessions: Vec::new() })
     }
 
     /// Returns what the frame adds to [`Status::received`].
@@ -63,17 +71,18 @@ pub struct Reports<T> {
     pub(super) clients: Vec<(ConnectionId, Status, usize)>,
     pub(super) requests: Vec<Request>,
     pub(super) returned: Vec<(ConnectionId, Box<T>)>,
+    pub(super) of_sessions: Option<Box<FromBorrower>>,
 }
 
 impl<T> Default for Reports<T> {
     fn default() -> Self {
-        Self { clients: Vec::new(), requests: Vec::new(), returned: Vec::new() }
+        Self { clients: Vec::new(), requests: Vec::new(), returned: Vec::new(), of_sessions: None }
     }
 }
 
 impl<T> Reports<T> {
     pub fn is_empty(&self) -> bool {
-        self.clients.is_empty() && self.returned.is_empty()
+        self.clients.is_empty() && self.returned.is_empty() && self.of_sessions.is_none()
     }
 }
 

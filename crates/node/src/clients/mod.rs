@@ -1,7 +1,7 @@
 //! Where each client's socket is: on the data thread, or on one of a busy broker's I/O threads.
 //!
-//! An I/O thread ([`Guests`]) reads, parses and checks writes and fetches, and writes what it is given. It decides nothing. At any
-//! other request, an error or a hang-up it stops, and the data thread ([`Clients`]) recalls the connection. So the rules for
+//! An I/O thread ([`Guests`]) reads, parses and checks writes and fetches, and writes what it is given. It also answers the fetches of
+//! the sessions that it is [lent](shoal_api::Borrower). At any other request, an error or a hang-up it stops, and the data thread ([`Clients`]) recalls the connection. So the rules for
 //! those are written once, and always see the socket itself. The server and the simulator drive both ends.
 
 mod client;
@@ -21,7 +21,7 @@ pub use self::client::Client;
 pub use self::guests::Guests;
 pub use self::messages::{Orders, Reports};
 pub use self::transport::{ALLOWANCE, Ahead, SHORT_ALLOWANCE, Threads, Transport};
-use crate::{ClientLimits, ConnectionId, Parsed, Request, Scheduler, Socket, ToClient};
+use crate::{ClientLimits, ConnectionId, DataInput, Parsed, Request, Scheduler, Socket, ToClient};
 
 /// Producers would wait behind such a write, so an I/O thread makes it even for a broker that is not busy.
 const LONG_WRITE_BYTES: usize = 2 << 20;
@@ -57,13 +57,15 @@ impl<T: Transport> Clients<T> {
         });
     }
 
+    /// Returns what is for the data plane, which must have it before the next [`Self::take_back`].
+    #[must_use]
     pub fn handle_reports(
         &mut self,
         now: Moment,
         registry: &T::Registry,
         reports: Reports<T>,
         threads: &mut impl Threads<T>,
-    ) {
+    ) -> Option<DataInput> {
         self.scheduler.expect(reports.clients.iter().map(|&(id, ..)| id));
         reports.requests.iter().for_each(Request::prefetch);
         let mut requests = reports.requests.into_iter();
@@ -76,6 +78,7 @@ impl<T: Transport> Clients<T> {
             connection.register(registry, id);
             self.returning.push((id, connection));
         }
+        reports.of_sessions.map(DataInput::Borrower)
     }
 
     /// To be called after each wait for events, before those are noted.
@@ -137,6 +140,7 @@ impl<T: Transport> Clients<T> {
             ToClient::ResetOnClose => self.note(now, id, T::reset_on_close),
             ToClient::Dismiss => self.dismiss(now, id, threads),
             ToClient::Close => self.close(now, id),
+            ToClient::Release => self.reply(now, id, Frame::default(), threads),
         }
     }
 

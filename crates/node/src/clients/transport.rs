@@ -34,6 +34,10 @@ pub trait Transport {
 
     /// Only queues the frame.
     fn send(&mut self, frame: Frame);
+    /// The same for the answer to a fetch that the data thread may never have seen.
+    fn send_own_answer(&mut self, frame: Frame) {
+        self.send(frame);
+    }
     /// The same for a short one that has its length before it.
     fn send_bytes(&mut self, bytes: &[u8]);
     fn flush(&mut self);

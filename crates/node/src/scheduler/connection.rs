@@ -17,7 +17,7 @@ use super::intake::Input;
 use super::light::Allowance;
 use super::tenants::TenantId;
 
-const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
+pub const MAX_UNWRITTEN_BYTES: usize = 64 << 10;
 /// In [`Request::memory`].
 const LARGEST_STEP_OF_A_LOGIN: usize = 4096;
 /// Of one connection's unanswered produce requests.

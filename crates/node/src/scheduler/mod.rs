@@ -42,6 +42,7 @@ use shoal_base::{Moment, Strangers, Threshold, TokenBucket, earliest, mark, pref
 use shoal_status::{Load, Shedding};
 use slab::Slab;
 
+pub use self::connection::MAX_UNWRITTEN_BYTES;
 use self::connection::{Connection, Resource, State};
 pub use self::driver::{Driver, Incoming, Lap, Socket};
 pub use self::fair_queue::{FairQueue, Key, Priority};

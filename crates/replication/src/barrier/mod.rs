@@ -27,7 +27,7 @@ use self::source::Source;
 use crate::notice::{Notice, Refusal, Waiter};
 
 /// A request's place among this broker's rounds. Whatever has this number or a later one began after it arrived.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Arrival(pub(crate) u64);
 
 /// What an answer says of the log.

@@ -30,6 +30,10 @@ impl<T> Source<T> {
         self.reached.as_ref().filter(|it| it.round >= round).map(|it| &it.with)
     }
 
+    pub fn answered_round(&self) -> Option<u64> {
+        self.reached.as_ref().map(|it| it.round)
+    }
+
     pub fn is_asked_for(&self, round: u64) -> bool {
         let answered = self.reached.iter().chain(&self.early).map(|it| it.round);
         self.is_wanted || answered.chain(self.in_flight.back().map(|&(asked, _)| asked)).any(|it| it >= round)

@@ -52,6 +52,17 @@ impl Replicas {
         if now.at < until { Passage::Pending { until } } else { Passage::Failed }
     }
 
+    /// A recent arrival that would pass with any claim, if one is known without asking.
+    pub fn last_passed(&mut self, id: PartitionId) -> Option<Arrival> {
+        let Context { broker, image, me, .. } = &self.cx;
+        let peers = image.partition(id)?.in_sync().filter(|&it| it != me.id);
+        let answered = peers.map(|it| broker.barrier.peers.get(&it)?.answered_round()).min();
+        let committed = self.roles.leader(id).map(|leader| leader.confirmed_round());
+        // This only guesses the round. Whether that has passed is judged as for any read.
+        let round = answered.unwrap_or(Some(broker.rounds)).max(committed).filter(|&round| round > 0)?;
+        (self.has_part_in(id) && self.is_current(id, round, Claim::Absence)).then_some(Arrival(round))
+    }
+
     /// Finds out whether we still lead. On `Ok`, exactly one [`Notice::Confirmed`] follows, in the order of the calls for
     /// that partition. It fails when writes do.
     pub fn confirm(&mut self, now: Now, id: PartitionId, waiter: Waiter) -> Result<(), Refusal> {

@@ -42,7 +42,7 @@ impl Offsets {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Isolation {
     ReadUncommitted,
     ReadCommitted,
@@ -72,6 +72,27 @@ impl Read {
 
 impl Replicas {
     pub fn read(&mut self, read: Read) -> Result<Poll<Span>, Refusal> {
+        let found = self.peek(read)?;
+        if let Poll::Ready(span) = &found {
+            self.count_read(read.id, span.pieces.iter().map(|piece| piece.len()).sum());
+        }
+        Ok(found)
+    }
+
+    /// Adds to the load by which leaders are balanced.
+    pub fn count_read(&mut self, id: PartitionId, bytes: usize) {
+        if let Some(leader) = self.roles.leader(id) {
+            leader.usage.count_read(bytes);
+        }
+    }
+
+    /// Whether some of the partition's records have been given up, and are hidden from readers.
+    pub fn has_skips(&self, id: PartitionId) -> bool {
+        self.cx.has_skips(id)
+    }
+
+    /// As [`Self::read`], for a caller that [counts](Self::count_read) the bytes when it serves them.
+    pub fn peek(&mut self, read: Read) -> Result<Poll<Span>, Refusal> {
         let (query, cx) = (self.query_for(read)?, &mut self.cx);
         let is_remote = query.offsets.start < cx.log(read.id).start();
         let (mut span, aborted) =
@@ -98,9 +119,6 @@ impl Replicas {
             let mut batches = Vec::from_iter(span.pieces.drain(..).flat_map(Batches::split));
             self.cx.hide_skipped(read.id, &mut batches);
             span.pieces.extend(batches.into_iter().map(Batches::from));
-        }
-        if let Some(Role::Leader(leader)) = self.roles.get_mut(&read.id) {
-            leader.usage.count_read(span.pieces.iter().map(|piece| piece.len()).sum());
         }
         Ok(Poll::Ready(span))
     }

@@ -310,7 +310,8 @@ impl DataLoop {
             DataMail::Reports(mut reports) => {
                 let registry = self.reactor.registry();
                 self.links.handle_reports(registry, &mut reports, inputs);
-                self.clients.handle_reports(clock::moment(), registry, reports.clients, &mut self.io_threads);
+                let (now, threads) = (clock::moment(), &mut self.io_threads);
+                inputs.extend(self.clients.handle_reports(now, registry, reports.clients, threads));
             }
             DataMail::Stop { until } => self.stop_by = Some(until),
         }

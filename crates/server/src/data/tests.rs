@@ -116,7 +116,12 @@ impl Broker {
             }
         }
         for reports in due {
-            self.clients.handle_reports(now.at, self.reactor.registry(), reports.clients, &mut self.threads);
+            _ = self.clients.handle_reports(
+                now.at,
+                self.reactor.registry(),
+                reports.clients,
+                &mut self.threads,
+            );
         }
         self.clients.serve(now, &mut self.scratch, &mut inputs, &mut self.threads);
         while let Some(job) = self.clients.scheduler.next_parse_job(now.at) {

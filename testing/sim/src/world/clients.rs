@@ -45,9 +45,7 @@ pub struct Port {
     is_flooder: bool,
     is_dismissed: bool,
     muted_until: Moment,
-    /// The correlation id of each request that has arrived and is unanswered, oldest first.
-    unanswered: VecDeque<Bytes>,
-    /// When each of those that have gone in did so, if it is a write.
+    /// When each of the unanswered requests that have gone in did so, if it is a write.
     handled: VecDeque<Option<Duration>>,
     /// Present while an honest client's request waits for nothing but its turn.
     pub wait: Option<Wait>,
@@ -99,7 +97,8 @@ impl Clients {
             ToClient::Reply(frame) => {
                 let answer = frame.to_bytes();
                 port.handled.pop_front();
-                let asked = port.unanswered.pop_front().expect("a reply answers a request");
+                let asked = port.kernel.borrow_mut().unanswered.pop_front();
+                let asked = asked.expect("a reply answers a request");
                 if !answer.is_empty() && !answer.starts_with(&asked) {
                     broken!(AnswerOrder, "broker {host} answered a later request before request {asked:x}");
                 }
@@ -110,6 +109,7 @@ impl Clients {
                 port.kernel.borrow_mut().probes += 1;
                 self.probes.push((id, byte.is_some()));
             }
+            ToClient::Release => _ = port.handled.pop_front(),
             ToClient::Mute(until) => port.muted_until = port.muted_until.max(*until),
             ToClient::Dismiss => (port.is_dismissed, port.wait) = (true, None),
             ToClient::Close => _ = self.ports.remove(&id),
@@ -232,12 +232,13 @@ impl World {
             (Some(port), Some(frame)) => {
                 if !port.is_flooder
                     && !port.is_dismissed
-                    && port.unanswered.is_empty()
+                    && port.handled.is_empty()
+                    && port.kernel.borrow().unanswered.is_empty()
                     && port.muted_until <= now
                 {
                     port.wait = Some(shares.begin_wait());
                 }
-                port.unanswered.push_back(frame.slice(4..8));
+                port.kernel.borrow_mut().unanswered.push_back(frame.slice(4..8));
                 port.kernel
                     .borrow_mut()
                     .unread
@@ -257,7 +258,8 @@ impl World {
         threads.take_turns(now.at, &mut self.dice);
         all.take_back(now.at);
         for reports in threads.take_reports(&mut self.dice) {
-            all.handle_reports(now.at, &(), reports, threads);
+            let input = all.handle_reports(now.at, &(), reports, threads);
+            input.into_iter().for_each(|input| process.data.handle(now, input));
         }
         for (_, took, job) in parsing.extract_if(.., |&mut (done, ..)| done <= now.at) {
             all.handle_parsed(now.at, job.run(&|| false), took);

@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 
-use shoal_base::Moment;
+use shoal_base::{Moment, earliest};
 use shoal_node::ConnectionId;
 use shoal_node::clients::{Guests, Orders, Reports, Threads};
 
@@ -31,8 +31,8 @@ struct IoThread {
 }
 
 impl IoThread {
-    fn has_work(&self) -> bool {
-        !self.orders.is_empty() || self.guests.is_behind()
+    fn deadline(&self) -> Option<Moment> {
+        earliest([(!self.orders.is_empty()).then_some(Moment::START), self.guests.deadline()])
     }
 }
 
@@ -46,7 +46,7 @@ impl IoThreads {
     }
 
     pub fn take_turns(&mut self, now: Moment, dice: &mut Dice) {
-        for thread in self.all.iter_mut().filter(|thread| thread.has_work()) {
+        for thread in self.all.iter_mut().filter(|thread| thread.deadline().is_some_and(|at| at <= now)) {
             if dice.chance(LATE) {
                 continue;
             }
@@ -63,7 +63,8 @@ impl IoThreads {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.all.iter().any(|thread| thread.has_work() || !thread.reports.is_empty()).then_some(Moment::START)
+        let of = |it: &IoThread| if it.reports.is_empty() { it.deadline() } else { Some(Moment::START) };
+        self.all.iter().filter_map(of).min()
     }
 }
 

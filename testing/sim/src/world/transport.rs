@@ -28,6 +28,8 @@ pub struct Kernel {
     pub is_shut: bool,
     /// The probes that the client has yet to acknowledge.
     pub probes: usize,
+    /// The correlation id of each request that has arrived and is unanswered, oldest first.
+    pub unanswered: VecDeque<Bytes>,
     /// The correlation id of each answer that is still on its way here, oldest first.
     pub unsent: VecDeque<Bytes>,
 }
@@ -111,6 +113,17 @@ impl Transport for Queues {
     /// A probe's byte belongs to a length, which no frame has here. A segment of its own stands for it.
     fn send(&mut self, frame: Frame) {
         self.unwritten.extend(Some(frame.to_bytes()).filter(|reply| !reply.is_empty()));
+    }
+
+    fn send_own_answer(&mut self, frame: Frame) {
+        {
+            let Kernel { unanswered, unsent, .. } = &mut *self.kernel.borrow_mut();
+            let Some(asked) = unanswered.pop_front() else {
+                broken!(AnswerOrder, "an I/O thread gave an answer that nobody had asked for");
+            };
+            unsent.push_back(asked);
+        }
+        self.send(frame);
     }
 
     fn send_bytes(&mut self, bytes: &[u8]) {

@@ -37,6 +37,11 @@ impl Budget {
         Self { min_bytes, max_bytes, share: 0, bytes: 0, copied: 0, largest_batch: None }
     }
 
+    /// Forgets what has been gathered.
+    pub fn reset(&mut self) {
+        *self = Self::new(self.min_bytes, self.max_bytes);
+    }
+
     pub fn left(&self) -> usize {
         if self.copied < MOST_COPIED { self.limit().saturating_sub(self.bytes) } else { 0 }
     }

@@ -8,14 +8,14 @@ use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::fetch_request::FetchPartition;
 use shoal_metadata::{Image, Operation, Topic};
 use shoal_partitions::{
-    Arrival, Claim, Extent, FetchPosition, Isolation, Offsets, Pick, Read, Reader, ReplicaHandle, Serving,
-    code_of,
+    Claim, Extent, FetchPosition, Isolation, Offsets, Pick, Read, Reader, ReplicaHandle, Serving, code_of,
 };
 
 use super::bookmarks::Asked;
 use super::budget::Budget;
-use super::racks::Whereabouts;
-use super::{Context, Place, Watch};
+use super::racks::{Racks, Whereabouts};
+use super::sessions::{Context, Place, Watch};
+use super::source::{Arrival, Source};
 use crate::connections::Responder;
 use crate::security::Rights;
 use crate::topics::{self, TopicKey};
@@ -24,7 +24,7 @@ pub(super) struct Cursor {
     place: Place,
     pub topic: TopicKey,
     pub index: i32,
-    /// Known exactly while the cursor watches the partition.
+    /// Known once the cursor watches the partition.
     pub id: Option<PartitionId>,
     offset: Offset,
     epoch: i32,
@@ -159,6 +159,8 @@ pub(super) enum Progress {
     },
     /// With an error, or with another replica to ask.
     Answered,
+    /// A view cannot serve it, and only the log can say why.
+    NeedsLogs,
 }
 
 impl Cursor {
@@ -194,23 +196,40 @@ impl Cursor {
     }
 
     pub fn unwatch(&mut self, watch: &mut Watch) {
-        if let Some(id) = self.id.take() {
+        self.leave(watch);
+        self.id = None;
+    }
+
+    /// It keeps its partition's id, so that it still notices if the topic is deleted and made anew.
+    pub fn leave(&self, watch: &mut Watch) {
+        if let Some(id) = self.id {
             watch.all.remove(&(id, self.place));
             watch.at_barrier.remove(&(id, self.place));
         }
     }
 
+    pub fn arrive(&mut self, watch: &mut Watch) {
+        watch.all.extend(self.id.map(|id| (id, self.place)));
+        (self.marked, self.part, self.is_read_ahead) = (false, None, false);
+    }
+
+    /// The partition that it watches, or is about to.
+    pub fn find(&self, image: &Image) -> Option<PartitionId> {
+        self.id.or_else(|| topics::partition_of(self.topic.find(image).ok()?, self.index).ok())
+    }
+
     /// If it has records to read and has yet to pass the read barrier, how long that may take.
     pub fn awaits_barrier(&mut self, cx: &mut Context<'_>, terms: &Terms) -> Option<Moment> {
-        let id = self.id.or_else(|| self.locate(cx.replicas.image(), cx.watch).ok())?;
-        if cx.replicas.offsets_for(cx.now, self.position(id, terms))?.end_for(terms.isolation) <= self.offset
+        let id = self.id.or_else(|| self.locate(cx.source.image(), cx.watch).ok())?;
+        if cx.source.offsets_for(self.position(id, terms), terms.isolation)?.end_for(terms.isolation)
+            <= self.offset
         {
             return None;
         }
-        self.pass(cx, id, terms.arrival, Claim::Presence).ok()?
+        self.pass(cx, id, terms, Claim::Presence).ok()?
     }
 
-    fn position(&self, id: PartitionId, terms: &Terms) -> FetchPosition {
+    pub fn position(&self, id: PartitionId, terms: &Terms) -> FetchPosition {
         let may_follow = matches!(terms.whereabouts, Whereabouts::Here);
         FetchPosition { id, offset: self.offset, epoch: self.epoch, may_follow }
     }
@@ -219,20 +238,20 @@ impl Cursor {
         &mut self,
         cx: &mut Context<'_>,
         id: PartitionId,
-        arrival: Arrival,
+        terms: &Terms,
         claim: Claim,
     ) -> Result<Option<Moment>, ErrorCode> {
-        let passage = cx.replicas.pass_barrier(cx.now, id, arrival, claim);
+        let passage = cx.source.pass_barrier(id, terms, claim);
         cx.watch.at_barrier.extend((passage != Ok(None)).then_some((id, self.place)));
         passage
     }
 
     pub fn ask_if_following(&mut self, cx: &mut Context<'_>, terms: &Terms) {
         if matches!(terms.whereabouts, Whereabouts::Here)
-            && let Some(id) = self.id.or_else(|| self.locate(cx.replicas.image(), cx.watch).ok())
-            && cx.replicas.serves_as_follower(cx.now, id, self.offset)
+            && let Some(id) = self.id.or_else(|| self.locate(cx.source.image(), cx.watch).ok())
+            && cx.source.serves_as_follower(self.position(id, terms), terms.isolation)
         {
-            _ = self.pass(cx, id, terms.arrival, Claim::Presence);
+            _ = self.pass(cx, id, terms, Claim::Presence);
         }
     }
 
@@ -246,19 +265,22 @@ impl Cursor {
         self.is_read_ahead |= part.expecting == Some(Expecting::ColdRead);
         (part.error, part.expecting) = (None, None);
         // Asked each time, since a session outlives any change to the ACLs.
-        let allowed = to.rights.on_topic_key(cx.replicas.image(), Operation::Read, &self.topic);
+        let allowed = to.rights.on_topic_key(cx.source.image(), Operation::Read, &self.topic);
         allowed.and_then(|()| self.try_gather(cx, to, part, terms)).unwrap_or_else(|error| {
+            let Some(replicas) = cx.source.logs() else { return Progress::NeedsLogs };
             part.fail(error, &mut terms.budget);
             match error {
                 // The client has heard of an election before us, and was probably sent here by a hint.
                 ErrorCode::UnknownLeaderEpoch => Progress::Waiting,
                 ErrorCode::NotLeaderOrFollower
-                    if terms.stays_behind_a_cut == Some(true) && self.is_led_in_vain(cx.replicas) =>
+                    if terms.stays_behind_a_cut == Some(true) && self.is_led_in_vain(replicas) =>
                 {
                     part.error = None;
                     Progress::Waiting
                 }
-                ErrorCode::NotLeaderOrFollower if let Some(leader) = self.way_back(cx, terms) => {
+                ErrorCode::NotLeaderOrFollower
+                    if let Some(leader) = self.way_back(replicas, cx.racks, terms) =>
+                {
                     (part.error, part.preferred_replica) = (None, Some(leader));
                     Progress::Answered
                 }
@@ -273,13 +295,13 @@ impl Cursor {
 
     /// The leader, for a consumer that may have us as its preferred replica. On an error it would ask for metadata, find
     /// no news there, and ask here again. Every client follows a preferred replica, if that comes without an error.
-    fn way_back(&self, cx: &mut Context<'_>, terms: &Terms) -> Option<BrokerId> {
-        let id = self.id.filter(|&id| cx.replicas.leading(id).is_err())?;
-        let (leader, epoch) = cx.replicas.leader_of(id)?;
+    fn way_back(&self, replicas: &ReplicaHandle, racks: &mut Racks, terms: &Terms) -> Option<BrokerId> {
+        let id = self.id.filter(|&id| replicas.leading(id).is_err())?;
+        let (leader, epoch) = replicas.leader_of(id)?;
         let would_find_no_news = match terms.whereabouts {
             Whereabouts::Unknown => false,
             // A broker that is cut off gives no metadata.
-            _ if self.epoch < 0 => cx.replicas.is_cut_off() || cx.racks.refuse((self.place.0, id), epoch),
+            _ if self.epoch < 0 => replicas.is_cut_off() || racks.refuse((self.place.0, id), epoch),
             _ => self.epoch == epoch.0,
         };
         would_find_no_news.then_some(leader)
@@ -305,8 +327,8 @@ impl Cursor {
         part: &mut Part,
         terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
-        let id = self.locate(cx.replicas.image(), cx.watch)?;
-        let extent @ Extent { offsets, .. } = cx.replicas.examine(cx.now, self.position(id, terms))?;
+        let id = self.locate(cx.source.image(), cx.watch)?;
+        let extent @ Extent { offsets, .. } = cx.source.examine(self.position(id, terms), terms.isolation)?;
         self.judge(cx, id, extent, part, terms)?;
         if let Whereabouts::Rack(rack) = &terms.whereabouts
             && offsets.local_start <= self.offset
@@ -314,9 +336,10 @@ impl Cursor {
             && part.expecting.is_none()
             && part.preferred_replica.is_none()
         {
+            let (now, replicas) =
+                (cx.source.now(), cx.source.logs_mut().expect("such a session is not lent"));
             let has_news = self.offset < offsets.high_watermark;
-            part.preferred_replica =
-                cx.racks.choose(cx.now.at, cx.replicas, to, rack, (id, self.offset), has_news);
+            part.preferred_replica = cx.racks.choose(now, replicas, to, rack, (id, self.offset), has_news);
         }
         if part.preferred_replica.is_some() {
             // This answer does not wait at the barrier.
@@ -324,7 +347,7 @@ impl Cursor {
             return Ok(Progress::Answered);
         }
         if self.offset < offsets.end_for(terms.isolation)
-            && let Some(until) = self.pass(cx, id, terms.arrival, Claim::Presence)?
+            && let Some(until) = self.pass(cx, id, terms, Claim::Presence)?
         {
             return Ok(Progress::Unconfirmed { until });
         }
@@ -340,17 +363,21 @@ impl Cursor {
         terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
         let (offset, &mut Terms { isolation, is_mirror, .. }) = (self.offset, &mut *terms);
-        let asked = |replicas: &ReplicaHandle| {
-            replicas.leader_of(id).filter(|_| !is_mirror).map(|(_, epoch)| Asked { offset, isolation, epoch })
+        let asked = |source: &Source<'_>| {
+            source.logs()?.leader_of(id).filter(|_| !is_mirror).map(|(_, epoch)| Asked {
+                offset,
+                isolation,
+                epoch,
+            })
         };
         if part.batches.is_empty() && cx.bookmarks.has_any(id) {
-            let last = asked(cx.replicas).and_then(|asked| cx.bookmarks.get(id, asked));
+            let last = asked(&cx.source).and_then(|asked| cx.bookmarks.get(id, asked));
             part.batches.extend(last.filter(|last| last.end_offset() <= end));
         }
-        let progress = self.read(id, end, cx.replicas, part, terms)?;
+        let progress = self.read(id, end, &mut cx.source, part, terms)?;
         if !part.has_records()
             && let Some(last) = part.batches.last().filter(|last| last.end_offset() < end)
-            && let Some(asked) = asked(cx.replicas)
+            && let Some(asked) = asked(&cx.source)
         {
             cx.bookmarks.set(id, asked, last);
         }
@@ -364,7 +391,7 @@ impl Cursor {
         id: PartitionId,
         extent @ Extent { offsets, log_end: end, serving }: Extent,
         part: &mut Part,
-        terms @ &Terms { arrival, isolation, .. }: &Terms,
+        terms @ &Terms { isolation, .. }: &Terms,
     ) -> Result<(), ErrorCode> {
         let Serving::AsLeader { is_settled, settled_start, must_compact_first } = serving else {
             return self.judge_as_follower(cx, id, extent, part, terms);
@@ -379,15 +406,15 @@ impl Cursor {
         // A new leader's high watermark may lag the last one's, and must not pass for the partition's end.
         let mut misleading = !is_settled;
         // Nor must a deposed leader's. An answer with records waits at the barrier for their sake.
-        if !misleading && self.offset >= offsets.end_for(isolation) && !self.may_tell_end(cx, id, arrival)? {
+        if !misleading && self.offset >= offsets.end_for(isolation) && !self.may_tell_end(cx, id, terms)? {
             (misleading, part.expecting) = (true, Some(Expecting::End));
         }
         let bounds = Bounds { start: settled_start.unwrap_or(-1), last_stable, high_watermark };
         part.bounds = if misleading { bounds.without_end() } else { bounds };
         // The offset may have come from a newer leader, and this error makes a consumer skip or repeat records.
         // In a mirrored topic it has come from the source, and its record is on the way.
-        if self.offset > end && !cx.replicas.image().topic(id.topic).is_some_and(Topic::is_mirrored) {
-            self.pass(cx, id, arrival, Claim::Absence)?.ok_or(ErrorCode::OffsetOutOfRange)?;
+        if self.offset > end && !cx.source.image().topic(id.topic).is_some_and(Topic::is_mirrored) {
+            self.pass(cx, id, terms, Claim::Absence)?.ok_or(ErrorCode::OffsetOutOfRange)?;
             part.expecting = Some(Expecting::Confirmation);
         }
         Ok(())
@@ -398,11 +425,11 @@ impl Cursor {
         &mut self,
         cx: &mut Context<'_>,
         id: PartitionId,
-        arrival: Arrival,
+        terms: &Terms,
     ) -> Result<bool, ErrorCode> {
-        match self.pass(cx, id, arrival, Claim::Absence) {
+        match self.pass(cx, id, terms, Claim::Absence) {
             Ok(wait) => Ok(wait.is_none()),
-            Err(_) => self.pass(cx, id, arrival, Claim::Presence).map(|_| false),
+            Err(_) => self.pass(cx, id, terms, Claim::Presence).map(|_| false),
         }
     }
 
@@ -413,12 +440,12 @@ impl Cursor {
         id: PartitionId,
         Extent { offsets, log_end: end, .. }: Extent,
         part: &mut Part,
-        &Terms { arrival, isolation, .. }: &Terms,
+        terms @ &Terms { isolation, .. }: &Terms,
     ) -> Result<(), ErrorCode> {
         let Offsets { start, last_stable, high_watermark, .. } = offsets;
         part.bounds = Bounds { start: if start == 0 { 0 } else { -1 }, last_stable, high_watermark };
         if self.offset >= offsets.end_for(isolation) {
-            let wait = self.pass(cx, id, arrival, Claim::Absence)?;
+            let wait = self.pass(cx, id, terms, Claim::Absence)?;
             part.expecting = wait.map(|_| Expecting::Confirmation);
             // Past the barrier it holds every acknowledged record, but may not have heard that of the last.
             if wait.is_some() || high_watermark < end {
@@ -446,7 +473,7 @@ impl Cursor {
         &mut self,
         id: PartitionId,
         end: Offset,
-        replicas: &mut ReplicaHandle,
+        source: &mut Source<'_>,
         part: &mut Part,
         terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
@@ -472,10 +499,10 @@ impl Cursor {
             }
             let expected = part.next_bytes.unwrap_or(budget.expected_bytes(room));
             let may_load = was_asked_for || terms.may_load && budget.is_worth_loading(0, expected);
-            if !may_load && !replicas.is_in_memory(id, from) {
+            if !may_load && !source.is_in_memory(id, from) {
                 return Ok(Progress::Deferred);
             }
-            let span = match replicas.read(self.read_of(id, from, room, terms)) {
+            let span = match source.read(self.read_of(id, from, room, terms)) {
                 Ok(Poll::Ready(span)) => span,
                 Ok(Poll::Pending) => {
                     part.expecting = Some(Expecting::ColdRead);

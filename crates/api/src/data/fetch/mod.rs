@@ -5,43 +5,46 @@
 //! A session (KIP-227) belongs to its connection. Clients start a new one whenever they reconnect, so
 //! sessions need no eviction policy, and no client can touch another's. A fetch without a session gets
 //! one that lasts until it is answered.
+//!
+//! This file is the data thread's: it opens sessions, and bounds their memory. It [lends](loans) those that keep up with their
+//! logs to the I/O threads that have their connections. Both kinds of thread run the same [`Sessions`].
 
 mod bookmarks;
+mod borrower;
 mod budget;
 mod cursor;
+mod loans;
 mod nudge;
 mod racks;
 mod rejoins;
 mod response;
 mod session;
+mod sessions;
 mod short_polls;
+mod source;
 
-use std::collections::{BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use shoal_base::{Account, Moment, Now, PartitionId, Shares, Threshold, earliest, mark, threshold};
+use shoal_base::{Moment, Now, PartitionId, Shares, Threshold, earliest, mark, threshold};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use shoal_kafka_codec::messages::{FetchRequest, FetchResponse};
-use shoal_metadata::{Delta, Image, MIRROR_TAG, QuotaKey};
+use shoal_metadata::{Delta, Image, QuotaKey, Quotas};
 use shoal_partitions::ReplicaHandle;
 
-use self::bookmarks::Bookmarks;
-use self::budget::{Budget, LargeResponses};
-use self::cursor::Terms;
+pub use self::borrower::Borrower;
+pub(crate) use self::loans::FetchNotes;
+use self::loans::{Consumer, Loan, Loans};
+pub use self::loans::{FromBorrower, ToBorrower};
 use self::nudge::Nudges;
-use self::racks::{Racks, Whereabouts};
+use self::racks::Whereabouts;
 use self::rejoins::Rejoins;
-use self::session::{GRACE_FOR_AN_END, Poll, Session, cursor_bytes};
-use self::short_polls::ShortPolls;
-use super::isolation_of;
-use crate::alarms::Alarms;
-use crate::connections::Connections;
+use self::session::{Circumstances, Poll, Session, cursor_bytes};
+use self::sessions::{Answer, Outcome, Sessions};
+use self::source::Source;
+use crate::connections::{Connections, Responder};
 use crate::handler::{Call, Handler};
-use crate::topic_meter::TopicMeter;
-use crate::{Api, ConnectionId};
+use crate::{Api, ConnectionId, Output};
 
 /// The memory of all sessions together, which is enough for about 250,000 partitions. Beyond this, consumers
 /// must name all their partitions in every fetch.
@@ -62,52 +65,27 @@ const NO_SESSION: i32 = 0;
 const OPENING_EPOCH: i32 = 0;
 pub(crate) const CLOSING_EPOCH: i32 = -1;
 
-/// A cursor's session, and its key there.
-type Place = (ConnectionId, usize);
-
-/// The way from a notice back to the cursors that it concerns.
-#[derive(Default)]
-struct Watch {
-    all: BTreeSet<(PartitionId, Place)>,
-    /// Those that the read barrier has held up, and has not woken since.
-    at_barrier: BTreeSet<(PartitionId, Place)>,
-}
-
-/// What all cursors work with.
-struct Context<'a> {
-    now: Now,
-    replicas: &'a mut ReplicaHandle,
-    watch: &'a mut Watch,
-    racks: &'a mut Racks,
-    bookmarks: &'a mut Bookmarks,
-    by_topic: &'a mut TopicMeter,
-}
-
 pub(crate) struct Fetches {
-    sessions: FxHashMap<ConnectionId, Session>,
-    /// The sum of [`Session::kept_bytes`].
+    sessions: Sessions,
+    loans: Loans,
+    /// The sum of [`Session::kept_bytes`], with those that are lent.
     session_bytes: Shares<MAX_SESSION_BYTES>,
-    /// The sum of [`Session::gathered_bytes`].
-    gathered_bytes: usize,
-    large_responses: LargeResponses,
     last_session: i32,
-    watch: Watch,
-    woken: VecDeque<ConnectionId>,
     /// The time of the last poll, if that left some of the woken.
     behind_since: Option<Moment>,
-    alarms: Alarms,
     nudges: Nudges,
     rejoins: Option<Rejoins>,
-    racks: Racks,
-    bookmarks: Bookmarks,
-    short_polls: ShortPolls,
+    /// Those under which the loans were made, and whether the image has others.
+    quotas: Quotas,
+    has_new_quotas: bool,
 }
 
 impl Handler for FetchRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
-        let (fetches, connection) = (&mut api.fetches, to.connection);
-        fetches.large_responses.forget(connection);
-        let habits = api.connections.profile(connection).of_fetch(&self, to.header.version);
+        let (fetches, connections, connection) = (&mut api.fetches, &mut api.connections, to.connection);
+        fetches.sessions.large_responses.forget(connection);
+        let profile = connections.profile(connection);
+        let habits = profile.of_fetch(&self, to.header.version);
         if let Some(rejoins) = &mut fetches.rejoins
             && !rejoins.are_over(now.at)
             && habits.rejoins_when_refused
@@ -115,45 +93,46 @@ impl Handler for FetchRequest {
         {
             return self.turn_away(api, Call { now, replicas, to });
         }
-        let whereabouts = match fetches.racks.locate(now.at, replicas, &self.rack_id) {
-            Whereabouts::Rack(_) if habits.clings_to_preferred_replica => Whereabouts::Ignored,
-            whereabouts => whereabouts,
-        };
-        let endless_since = api.connections.notes(connection).map(|it| &mut it.endless_since);
-        let are_ends_due =
-            endless_since.and_then(|it| it.take_if(|it| *it + ENDS_MAY_LAG <= now.at)).is_some();
-        // Small requests can grow a session until each fetch is a long one, and the room for sessions is shared.
-        let may_open = self.session_epoch == OPENING_EPOCH && !to.rights.are_none(replicas.image());
-        match fetches.session_for(&self, connection, to.rights.account(), to.header.version >= 13, may_open) {
-            Ok(session) => {
-                let wait = if self.min_bytes > 0 { self.max_wait_ms.max(0) } else { 0 };
-                let due = now.at + Duration::from_millis(wait as u64);
-                let terms = Terms {
-                    budget: Budget::new(self.min_bytes.max(1) as usize, self.max_bytes.max(0) as usize),
-                    isolation: isolation_of(self.isolation_level),
-                    is_throttled: false,
-                    is_mirror: self.unknown_tagged_fields.contains_key(&MIRROR_TAG),
-                    stays_behind_a_cut: (!habits.needs_every_partition).then_some(false),
-                    may_load: true,
-                    whereabouts,
-                    arrival: replicas.note_arrival(),
-                };
-                let mut poll = Poll::new(to, self.session_epoch > 0, due, terms);
-                poll.wants_only_records = habits.wants_only_records;
-                if are_ends_due {
-                    poll.awaits_ends_until = now.at + GRACE_FOR_AN_END;
-                }
-                if let Some(throttle) = api.connections.throttle(connection, QuotaKey::ConsumerByteRate) {
-                    let debt = api.connections.throttles.debt(now.at, &throttle);
-                    poll.throttle(now.at, debt, throttle.bytes_a_second());
-                }
-                session.begin(poll, api.pace.between_trickles(now.at));
-                fetches.attempt(now, connection, replicas, &mut api.connections);
-            }
+        let me = replicas.own_registration().map(|me| me.id());
+        let whereabouts = fetches.sessions.racks.locate(now.at, replicas.image(), me, &self.rack_id, habits);
+        let throttle = connections.throttle(connection, QuotaKey::ConsumerByteRate);
+        // Quotas, rejoins and the choice of a follower take what only this thread knows.
+        let must_stay = throttle.is_some()
+            || habits.rejoins_when_refused && fetches.rejoins.is_some()
+            || matches!(whereabouts, Whereabouts::Rack(_));
+        let Some(notes) = connections.notes(connection).map(|it| &mut it.fetches) else { return };
+        let seat = notes.take_seat(now.at).filter(|_| !must_stay);
+        let are_ends_due = take_due_ends(now.at, &mut notes.endless_since);
+        let endless_since = notes.endless_since;
+
+        let mut source = Source::Logs { now, replicas, by_topic: &mut connections.by_topic };
+        let session = match fetches.session_for(&self, &to, &mut source) {
+            Ok(session) => session,
             Err(error) => {
-                api.connections.respond(to, &FetchResponse::default().with_error_code(error.code()))
+                return connections.respond(to, &FetchResponse::default().with_error_code(error.code()));
+            }
+        };
+        let circumstances =
+            Circumstances { habits, whereabouts, are_ends_due, arrival: source.note_arrival() };
+        let mut poll = Poll::new(now.at, &self, to, circumstances);
+        if let Some(throttle) = throttle {
+            poll.throttle(now.at, connections.throttles.debt(now.at, &throttle), throttle.bytes_a_second());
+        }
+        session.begin(poll, api.pace.between_trickles(now.at));
+        match seat {
+            None => _ = fetches.attempt(now, connection, replicas, connections),
+            Some(_) if fetches.nudge(connection, connections).is_some() => {}
+            Some((seat, client_id)) => {
+                let session = fetches.sessions.remove(connection).expect("its fetch has begun");
+                let consumer =
+                    Consumer { connection, profile, client_id, endless_since, responder: None, answered: 0 };
+                fetches.loans.lend(seat, consumer, session, replicas);
             }
         }
+    }
+
+    fn as_fetch(&self) -> Option<&FetchRequest> {
+        Some(self)
     }
 
     fn turn_away(self: Box<Self>, api: &mut Api, call: Call<'_>) {
@@ -175,117 +154,196 @@ impl Handler for FetchRequest {
 impl Fetches {
     pub fn new(seed: u64) -> Self {
         Self {
-            sessions: FxHashMap::default(),
+            sessions: Sessions::new(MAX_GATHERED_BYTES),
+            loans: Loans::default(),
             session_bytes: Shares::default(),
-            gathered_bytes: 0,
-            large_responses: LargeResponses::default(),
             last_session: i32::MAX - (seed % SESSIONS_BEFORE_A_WRAP.get()) as i32,
-            watch: Watch::default(),
-            woken: VecDeque::new(),
             behind_since: None,
-            alarms: Alarms::default(),
             nudges: Nudges::default(),
             rejoins: None,
-            racks: Racks::default(),
-            bookmarks: Bookmarks::default(),
-            short_polls: ShortPolls::default(),
+            quotas: Quotas::default(),
+            has_new_quotas: false,
         }
     }
 
     pub fn handle_image(&mut self, now: Now, image: &Image, delta: &Delta) {
         self.session_bytes.set_users(image.access().most_users());
         self.nudges.handle_image(now.at, image, delta);
+        self.loans.note_new_image();
+        if !self.quotas.is_same_as(image.quotas()) {
+            self.has_new_quotas |= self.quotas != *image.quotas();
+            self.quotas = image.quotas().clone();
+        }
     }
 
     /// A partition has left this broker or come to it, and its consumers will follow, unless its topic was deleted.
     pub fn handle_leader_moved(&mut self, now: Now, image: &Image, id: PartitionId) {
         if let Some(topic) = image.topic(id.topic) {
-            self.short_polls.begin_for(now.at, topic);
+            self.sessions.short_polls.begin_for(now.at, topic);
+            self.loans.note_new_short_polls();
         }
     }
 
     pub fn wake(&mut self, id: PartitionId) {
-        let watchers = self.watch.all.range(watchers_of(id));
-        self.woken.extend(watchers.filter_map(|&(_, place)| mark_cursor(&mut self.sessions, place)));
+        self.sessions.wake(id);
     }
 
     pub fn wake_at_barrier(&mut self, id: PartitionId) {
-        let watchers = self.watch.at_barrier.extract_if(watchers_of(id), |_| true);
-        self.woken.extend(watchers.filter_map(|(_, place)| mark_cursor(&mut self.sessions, place)));
+        self.sessions.wake_at_barrier(id);
     }
 
     /// Its last response is no longer on its way.
     pub fn handle_gone(&mut self, connection: ConnectionId) {
-        self.large_responses.forget(connection);
+        self.sessions.large_responses.forget(connection);
     }
 
-    pub fn forget(&mut self, connection: ConnectionId) {
-        if let Some(session) = self.sessions.remove(&connection) {
-            self.session_bytes.change(session.account, session.kept_bytes(), 0);
-            self.gathered_bytes -= session.gathered_bytes();
-            session.end(&mut self.watch, &mut self.alarms);
+    /// Ends the connection's session, on whichever thread that is.
+    pub fn forget(&mut self, connection: ConnectionId, replicas: &mut ReplicaHandle) {
+        if let Some(lent) = self.loans.end(connection, replicas) {
+            self.session_bytes.change(lent.account, lent.kept_bytes, 0);
+        }
+        self.end_session(connection);
+    }
+
+    fn end_session(&mut self, connection: ConnectionId) -> Option<Session> {
+        let session = self.sessions.remove(connection)?;
+        self.session_bytes.change(session.account, session.kept_bytes(), 0);
+        Some(session)
+    }
+
+    pub fn handle_report(
+        &mut self,
+        now: Now,
+        FromBorrower { thread, asks, returned, response_bytes }: FromBorrower,
+        replicas: &mut ReplicaHandle,
+        connections: &mut Connections,
+    ) {
+        connections.fetched_bytes += response_bytes;
+        for &(id, bytes) in asks.served() {
+            connections.by_topic.of(id.topic, replicas.image()).bytes_out += bytes as u64;
+        }
+        replicas.handle_asks(now, thread, asks);
+        returned.into_iter().for_each(|loan| self.take_back(now, loan, replicas, connections));
+    }
+
+    fn take_back(
+        &mut self,
+        now: Now,
+        loan: Loan,
+        replicas: &mut ReplicaHandle,
+        connections: &mut Connections,
+    ) {
+        let Loan { consumer, session } = loan;
+        // Otherwise its client has hung up, or been hung up on.
+        let Some(lent) = self.loans.end(consumer.connection, replicas) else { return };
+        if let Some(notes) = connections.notes(consumer.connection) {
+            lent.review(now.at, &consumer, &mut notes.fetches);
+        }
+        if let Some(session) = session {
+            self.sessions
+                .insert(session, &mut Source::Logs { now, replicas, by_topic: &mut connections.by_topic });
+        }
+        match consumer.responder {
+            Some(to) => connections.release(to),
+            None => self.sessions.wake_fetch(consumer.connection),
         }
     }
 
     pub fn poll(&mut self, now: Now, replicas: &mut ReplicaHandle, connections: &mut Connections) {
-        self.woken.extend(std::iter::from_fn(|| self.alarms.take_due(now.at)));
+        self.sessions.wake_due(now.at);
         let are_nudges_due = self.nudges.poll(now.at);
         self.rejoins.take_if(|rejoins| rejoins.are_over(now.at));
         if are_nudges_due {
             self.rejoins = Some(Rejoins::new(now.at));
-            self.short_polls.begin_for_all(now.at);
+            self.sessions.short_polls.begin_for_all(now.at);
+            self.loans.note_new_short_polls();
         }
-        if self.short_polls.take_widening() || are_nudges_due {
-            self.woken.extend(self.sessions.keys());
+        if std::mem::take(&mut self.has_new_quotas) || are_nudges_due {
+            self.loans
+                .recall_all()
+                .into_iter()
+                .for_each(|loan| self.take_back(now, loan, replicas, connections));
+        }
+        if self.sessions.short_polls.take_widening() || are_nudges_due {
+            self.sessions.wake_all();
         }
         let mut handled_bytes = 0;
         while handled_bytes < BYTES_A_POLL.get()
-            && let Some(connection) = self.woken.pop_front()
+            && let Some(connection) = self.sessions.next_woken()
         {
             handled_bytes += self.attempt(now, connection, replicas, connections);
         }
-        mark!("api: fetches wait for the next poll", if !self.woken.is_empty());
-        self.behind_since = (!self.woken.is_empty()).then_some(now.at);
+        mark!("api: fetches wait for the next poll", if self.sessions.has_woken());
+        self.behind_since = self.sessions.has_woken().then_some(now.at);
+    }
+
+    /// To be called last in each poll.
+    pub fn tell_borrowers(
+        &mut self,
+        now: Now,
+        between_trickles: Duration,
+        replicas: &mut ReplicaHandle,
+        outputs: &mut Vec<Output>,
+    ) {
+        let conditions = (&self.sessions.short_polls, self.consumers(), between_trickles);
+        self.loans
+            .send(now, replicas, conditions, |message| outputs.push(Output::ToBorrower(Box::new(message))));
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.behind_since.or(earliest([self.alarms.next(), self.nudges.deadline()]))
+        self.behind_since.or(earliest([self.sessions.next_alarm(), self.nudges.deadline()]))
+    }
+
+    fn consumers(&self) -> usize {
+        self.sessions.len() + self.loans.len()
     }
 
     /// The connection's session, changed as the request says.
     fn session_for(
         &mut self,
         request: &FetchRequest,
-        connection: ConnectionId,
-        account: Account,
-        by_id: bool,
-        may_open: bool,
+        to: &Responder,
+        source: &mut Source<'_>,
     ) -> Result<&mut Session, ErrorCode> {
+        let (connection, account) = (to.connection, to.rights.account());
+        let by_id = names_topics_by_id(to.header.version);
         let named_bytes: usize =
             request.topics.iter().map(|topic| topic.partitions.len() * cursor_bytes(topic.topic.len())).sum();
         let afresh = matches!(request.session_epoch, OPENING_EPOCH | CLOSING_EPOCH);
         if afresh {
-            self.forget(connection);
+            self.end_session(connection);
+            // Small requests can grow a session until each fetch is a long one, and the room for sessions is shared.
+            let may_open = request.session_epoch == OPENING_EPOCH && !to.rights.are_none(source.image());
             let mut id = NO_SESSION;
             if may_open && named_bytes < self.session_bytes.room(account) {
                 self.last_session = successor(self.last_session);
                 id = self.last_session;
             }
-            self.sessions.insert(connection, Session::new(connection, account, id, by_id));
+            self.sessions.insert(Session::new(connection, account, id, by_id), source);
         } else if self.session_bytes.total() + named_bytes > 2 * MAX_SESSION_BYTES
             && named_bytes >= self.session_bytes.reserved(account)
         {
             // Sessions have grown far past the room that they were opened in, so this one starts over.
-            self.forget(connection);
+            self.end_session(connection);
         }
-        let session = self.sessions.get_mut(&connection).ok_or(ErrorCode::FetchSessionIdNotFound)?;
+        let (session, watch) = self.sessions.get_mut(connection).ok_or(ErrorCode::FetchSessionIdNotFound)?;
         if !afresh {
-            session.advance(request.session_id, request.session_epoch, by_id)?;
+            session.check_next(request, by_id)?;
         }
         let before = session.kept_bytes();
-        session.update(request, &mut self.watch);
+        session.update(request, watch);
         self.session_bytes.change(session.account, before, session.kept_bytes());
         Ok(session)
+    }
+
+    /// Answers the connection's fetch with a nudge, if it is owed one. Returns how many bytes that went through.
+    fn nudge(&mut self, connection: ConnectionId, connections: &mut Connections) -> Option<usize> {
+        let session = self.nudges.is_in_a_round().then(|| self.sessions.get(connection))??;
+        let nudge = self.nudges.take(connection, session.has_id(), || session.first_by_id())?;
+        let session = self.end_session(connection)?;
+        let dropped_bytes = session.kept_bytes();
+        connections.respond(session.give_up(), &nudge);
+        Some(dropped_bytes)
     }
 
     /// Answers the connection's fetch if it is time to. Returns how many bytes that went through.
@@ -296,68 +354,40 @@ impl Fetches {
         replicas: &mut ReplicaHandle,
         connections: &mut Connections,
     ) -> usize {
-        let consumers = self.sessions.len();
-        let Some(session) = self.sessions.get_mut(&connection) else { return 0 };
-        self.short_polls.limit(now.at, session, consumers).inspect(|&limit| session.answer_by(limit));
-        if let Some(nudge) = self.nudges.take(connection, session.id != NO_SESSION, || session.first_by_id())
-        {
-            self.gathered_bytes -= session.gathered_bytes();
-            connections.respond(session.give_up(&mut self.alarms), &nudge);
-            let dropped_bytes = session.kept_bytes();
-            self.forget(connection);
+        if let Some(dropped_bytes) = self.nudge(connection, connections) {
             return dropped_bytes;
         }
-        let marked_bytes = session.unchecked() * cursor_bytes(0);
-        let gathered_before = session.gathered_bytes();
-        self.gathered_bytes -= gathered_before;
-        let may_hold = MAX_GATHERED_BYTES.saturating_sub(self.gathered_bytes);
-        session.set_share(self.large_responses.share(now.at, self.gathered_bytes));
         let throttle = connections.throttle(connection, QuotaKey::ConsumerByteRate);
         let charge = |bytes| match throttle {
             Some(throttle) => connections.throttles.charge(now.at, &throttle, bytes),
             None => Duration::ZERO,
         };
-        let Some((to, frame)) = session.attempt(
-            &mut Context {
-                now,
-                replicas,
-                watch: &mut self.watch,
-                racks: &mut self.racks,
-                bookmarks: &mut self.bookmarks,
-                by_topic: &mut connections.by_topic,
-            },
-            may_hold,
-            &mut self.alarms,
-            charge,
-        ) else {
-            self.gathered_bytes += session.gathered_bytes();
-            return marked_bytes + session.gathered_bytes().saturating_sub(gathered_before);
-        };
-        if let Some(notes) = connections.notes(connection) {
-            notes.endless_since = session.lacks_an_end.then(|| notes.endless_since.unwrap_or(now.at));
+        let source = Source::Logs { now, replicas, by_topic: &mut connections.by_topic };
+        let (outcome, handled_bytes) = self.sessions.attempt(connection, source, self.consumers(), charge);
+        if let Outcome::Answered(Answer { to, frame, lacks_an_end, is_at_tail }) = outcome {
+            if let Some(notes) = connections.notes(connection).map(|it| &mut it.fetches) {
+                note_ends(now.at, &mut notes.endless_since, lacks_an_end);
+                notes.is_at_tail = is_at_tail;
+            }
+            self.rejoins.iter_mut().for_each(|rejoins| rejoins.note_answer(now.at, connection));
+            connections.fetched_bytes += frame.len() as u64;
+            connections.reply(to, frame);
         }
-        let response_bytes = frame.len();
-        self.large_responses.note(now.at, connection, response_bytes);
-        self.rejoins.iter_mut().for_each(|rejoins| rejoins.note_answer(now.at, connection));
-        connections.fetched_bytes += response_bytes as u64;
-        connections.reply(to, frame);
-        if session.id == NO_SESSION {
-            self.forget(connection);
-        }
-        marked_bytes + response_bytes
+        handled_bytes
     }
 }
 
-fn watchers_of(id: PartitionId) -> RangeInclusive<(PartitionId, Place)> {
-    (id, (ConnectionId(0), 0))..=(id, (ConnectionId(u64::MAX), usize::MAX))
+fn names_topics_by_id(version: i16) -> bool {
+    version >= 13
 }
 
-/// Gives the connection if this is the first news for its waiting fetch.
-fn mark_cursor(
-    sessions: &mut FxHashMap<ConnectionId, Session>,
-    (connection, key): Place,
-) -> Option<ConnectionId> {
-    sessions.get_mut(&connection).expect("cursors stop watching when they go").mark(key).then_some(connection)
+/// Whether responses have lacked some partition's end for so long that the next must wait for it.
+fn take_due_ends(now: Moment, endless_since: &mut Option<Moment>) -> bool {
+    endless_since.take_if(|since| *since + ENDS_MAY_LAG <= now).is_some()
+}
+
+fn note_ends(now: Moment, endless_since: &mut Option<Moment>, lacks_an_end: bool) {
+    *endless_since = lacks_an_end.then(|| endless_since.unwrap_or(now));
 }
 
 /// Sessions' ids and epochs are positive, and wrap to one.

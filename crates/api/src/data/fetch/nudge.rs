@@ -80,6 +80,10 @@ impl Nudges {
         true
     }
 
+    pub fn is_in_a_round(&self) -> bool {
+        self.round.is_some()
+    }
+
     pub fn deadline(&self) -> Option<Moment> {
         earliest([
             self.next_round_at,

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use shoal_base::{BrokerId, LeaderEpoch, Moment, Offset, PartitionId, Recent, mark};
-use shoal_metadata::Broker;
+use shoal_metadata::{Broker, Image};
 use shoal_partitions::ReplicaHandle;
 
 use crate::ConnectionId;
-use crate::connections::Responder;
+use crate::connections::{FetchHabits, Responder};
 
 const TIMES_ITS_ABSENCE: u32 = 20;
 const SHORTEST_STAY: Duration = Duration::from_secs(5);
@@ -46,16 +46,27 @@ fn is_in(broker: &Broker, rack: &str) -> bool {
 }
 
 impl Racks {
-    pub fn locate(&mut self, now: Moment, replicas: &ReplicaHandle, rack: &str) -> Whereabouts {
-        let (image, rack) = (replicas.image(), rack.trim());
+    /// `me` is this broker, while it is registered.
+    pub fn locate(
+        &mut self,
+        now: Moment,
+        image: &Image,
+        me: Option<BrokerId>,
+        rack: &str,
+        habits: FetchHabits,
+    ) -> Whereabouts {
+        let rack = rack.trim();
         if rack.is_empty() {
             Whereabouts::Unknown
         } else if !image.settings().fetch_from_followers {
             Whereabouts::Ignored
-        } else if replicas.own_registration().is_some_and(|me| is_in(me, rack)) {
+        } else if me.and_then(|me| image.broker(me)).is_some_and(|me| is_in(me, rack)) {
             Whereabouts::Here
         } else if image.brokers().any(|broker| is_in(broker, rack)) {
-            Whereabouts::Rack(rack.to_owned())
+            match habits.clings_to_preferred_replica {
+                true => Whereabouts::Ignored,
+                false => Whereabouts::Rack(rack.to_owned()),
+            }
         } else {
             if self.next_warning <= now {
                 self.next_warning = now + BETWEEN_WARNINGS;

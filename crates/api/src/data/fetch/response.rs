@@ -18,12 +18,12 @@ pub(super) fn encode(
     session: i32,
     parts: &[Part],
     cursors: &Slab<Cursor>,
-    replicas: &ReplicaHandle,
+    replicas: Option<&ReplicaHandle>,
 ) -> Frame {
     let batches = parts.iter().flat_map(|part| &part.batches);
     let copied: usize = batches.map(|batch| batch.len()).filter(|&size| size < Writer::SHARE_FROM).sum();
     let mut writer = Writer::responding(header, 48 + 64 * parts.len() + copied);
-    let mut hints = Hints::new(replicas, listener, header.version >= 16);
+    let mut hints = Hints::new(replicas.filter(|_| header.version >= 16), listener);
     writer.i32(throttle_time.as_millis() as i32);
     if header.version >= 7 {
         writer.error(None);

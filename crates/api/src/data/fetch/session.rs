@@ -7,21 +7,27 @@ use std::time::Duration;
 use shoal_base::{Account, Frame, Moment, mark};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::FetchRequest;
-use shoal_partitions::ReplicaHandle;
+use shoal_metadata::{Image, MIRROR_TAG};
+use shoal_partitions::{FetchPosition, Isolation, ReplicaHandle};
 use slab::Slab;
 use uuid::Uuid;
 
+use super::budget::Budget;
 use super::cursor::{Cursor, Expecting, Part, Progress, Terms};
-use super::{Context, NO_SESSION, Watch, rejoins, response, successor};
+use super::racks::Whereabouts;
+use super::sessions::{Answer, Context, Outcome, Watch};
+use super::source::{Arrival, Source};
+use super::{NO_SESSION, rejoins, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
-use crate::connections::Responder;
+use crate::connections::{FetchHabits, Responder};
+use crate::data::isolation_of;
 use crate::topics::TopicKey;
 
 /// How long past its time an empty response waits at the read barrier.
 const GRACE: Duration = Duration::from_secs(1);
 /// The same if all that it lacks is a leader's end, which it can go without.
-pub(super) const GRACE_FOR_AN_END: Duration = Duration::from_millis(500);
+const GRACE_FOR_AN_END: Duration = Duration::from_millis(500);
 /// The same for a disk. A consumer that pauses after an empty answer may never find what a slow disk brought meanwhile.
 /// This is less than any stock client's time-out.
 const GRACE_FOR_A_DISK: Duration = Duration::from_secs(8);
@@ -52,9 +58,9 @@ pub(super) fn cursor_bytes(name_bytes: usize) -> usize {
 }
 
 pub(super) struct Session {
-    connection: ConnectionId,
+    pub connection: ConnectionId,
     pub account: Account,
-    pub id: i32,
+    id: i32,
     next_epoch: i32,
     pub topics_by_id: bool,
     cursors: Slab<Cursor>,
@@ -71,8 +77,6 @@ pub(super) struct Session {
     poll: Option<Poll>,
     /// When it was last answered, if that was with a trickle of records.
     trickled_at: Option<Moment>,
-    /// Its last response left before some partition's end was confirmed.
-    pub lacks_an_end: bool,
     /// What the waiting fetch has gathered. It is kept here so that its memory is used again.
     parts: Vec<Part>,
 }
@@ -96,26 +100,50 @@ pub(super) struct Poll {
     /// It has not gathered from its marked cursors, so news of any of them must wake it.
     is_held_up: bool,
     /// Its client must not get a batch without records and nothing else, nor an answer that names no partition.
-    pub wants_only_records: bool,
+    wants_only_records: bool,
     /// Until then even records wait for the ends of its other partitions.
-    pub awaits_ends_until: Moment,
+    awaits_ends_until: Moment,
+    /// A view cannot answer it.
+    needs_logs: bool,
+}
+
+/// What is known of a fetch beside its request.
+pub(super) struct Circumstances {
+    pub habits: FetchHabits,
+    pub whereabouts: Whereabouts,
+    /// Its connection's responses have long lacked some partition's end.
+    pub are_ends_due: bool,
+    pub arrival: Arrival,
 }
 
 impl Poll {
-    pub fn new(to: Responder, incremental: bool, due: Moment, terms: Terms) -> Self {
+    pub fn new(now: Moment, request: &FetchRequest, to: Responder, circumstances: Circumstances) -> Self {
+        let Circumstances { habits, whereabouts, are_ends_due, arrival } = circumstances;
+        let wait = if request.min_bytes > 0 { request.max_wait_ms.max(0) } else { 0 };
+        let terms = Terms {
+            budget: Budget::new(request.min_bytes.max(1) as usize, request.max_bytes.max(0) as usize),
+            isolation: isolation_of(request.isolation_level),
+            is_throttled: false,
+            is_mirror: request.unknown_tagged_fields.contains_key(&MIRROR_TAG),
+            stays_behind_a_cut: (!habits.needs_every_partition).then_some(false),
+            may_load: true,
+            whereabouts,
+            arrival,
+        };
         Self {
             to,
-            incremental,
+            incremental: request.session_epoch > 0,
             rests_until: Moment::START,
-            due,
+            due: now + Duration::from_millis(wait as u64),
             alarm: None,
             terms,
             urgent: false,
             is_full: false,
             loading_since: None,
             is_held_up: false,
-            wants_only_records: false,
-            awaits_ends_until: Moment::START,
+            wants_only_records: habits.wants_only_records,
+            awaits_ends_until: if are_ends_due { now + GRACE_FOR_AN_END } else { Moment::START },
+            needs_logs: false,
         }
     }
 
@@ -166,14 +194,17 @@ impl Session {
             passed_over: Vec::new(),
             poll: None,
             trickled_at: None,
-            lacks_an_end: false,
             parts,
         }
     }
 
+    pub fn has_id(&self) -> bool {
+        self.id != NO_SESSION
+    }
+
     /// The memory that outlasts a fetch. Without an id nothing does, and the request's own memory covers it.
     pub fn kept_bytes(&self) -> usize {
-        if self.id == NO_SESSION { 0 } else { self.peak_bytes }
+        if self.has_id() { self.peak_bytes } else { 0 }
     }
 
     /// The records that the waiting fetch holds.
@@ -187,22 +218,33 @@ impl Session {
     }
 
     /// Checks that an incremental fetch follows on from the last.
-    pub fn advance(&mut self, id: i32, epoch: i32, topics_by_id: bool) -> Result<(), ErrorCode> {
-        if id != self.id {
+    pub fn check_next(&self, request: &FetchRequest, topics_by_id: bool) -> Result<(), ErrorCode> {
+        if request.session_id != self.id {
             return Err(ErrorCode::FetchSessionIdNotFound);
         }
-        if epoch != self.next_epoch {
+        if request.session_epoch != self.next_epoch {
             return Err(ErrorCode::InvalidFetchSessionEpoch);
         }
         if topics_by_id != self.topics_by_id {
             return Err(ErrorCode::FetchSessionTopicIdError);
         }
-        self.next_epoch = successor(epoch);
         Ok(())
+    }
+
+    /// Whether that is so, and the fetch names no partition that is new to the session.
+    pub fn goes_on_with(&self, request: &FetchRequest, topics_by_id: bool) -> bool {
+        self.check_next(request, topics_by_id).is_ok()
+            && request.topics.iter().all(|topic| {
+                let topic_key = self.topic_key(&topic.topic, topic.topic_id);
+                topic.partitions.iter().all(|it| self.keys.contains_key(&(topic_key.clone(), it.partition)))
+            })
     }
 
     pub fn update(&mut self, request: &FetchRequest, watch: &mut Watch) {
         assert!(self.poll.is_none(), "a connection has one fetch at a time");
+        if request.session_epoch > 0 {
+            self.next_epoch = successor(request.session_epoch);
+        }
         for topic in &request.topics {
             let topic_key = self.topic_key(&topic.topic, topic.topic_id);
             for asked in &topic.partitions {
@@ -259,9 +301,23 @@ impl Session {
         may_hold: usize,
         alarms: &mut Alarms,
         charge: impl FnOnce(usize) -> Duration,
-    ) -> Option<(Responder, Frame)> {
-        let (now, poll) = (cx.now, self.poll.as_mut()?);
-        if now.at < poll.rests_until {
+    ) -> Outcome {
+        match self.try_to_answer(cx, may_hold, alarms, charge) {
+            Some(answer) => Outcome::Answered(answer),
+            None if self.poll.as_ref().is_some_and(|poll| poll.needs_logs) => Outcome::NeedsLogs,
+            None => Outcome::Waits,
+        }
+    }
+
+    fn try_to_answer(
+        &mut self,
+        cx: &mut Context<'_>,
+        may_hold: usize,
+        alarms: &mut Alarms,
+        charge: impl FnOnce(usize) -> Duration,
+    ) -> Option<Answer> {
+        let (now, poll) = (cx.source.now(), self.poll.as_mut()?);
+        if now < poll.rests_until {
             // No write lets a follower pass the barrier, so it asks meanwhile.
             if poll.alarm.is_none() {
                 self.marked.iter().for_each(|&key| self.cursors[key].ask_if_following(cx, &poll.terms));
@@ -274,18 +330,18 @@ impl Session {
         let unchecked = self.marked.range(self.marked.len() - self.unchecked..);
         let waits = unchecked.filter_map(|&key| self.cursors[key].awaits_barrier(cx, &poll.terms));
         let held_until = waits.max().or_else(|| self.gather(cx));
-        let poll = self.poll.as_mut()?;
+        let poll = self.poll.as_mut().filter(|poll| !poll.needs_logs)?;
         poll.is_held_up = held_until.is_some();
         if poll.is_held_up {
             mark!("api: records wait for another partition's cold read", if poll.terms.budget.bytes > 0);
             poll.set_alarm(held_until, alarms);
-            self.read_ahead(now.at, cx.replicas);
+            cx.source.logs_mut().into_iter().for_each(|replicas| self.read_ahead(now, replicas));
             return None;
         }
         poll.urgent |= poll.terms.budget.bytes > may_hold;
 
         let mut until = poll.due;
-        if now.at >= until && poll.terms.budget.bytes == 0 {
+        if now >= until && poll.terms.budget.bytes == 0 {
             let graces = self.parts.iter().filter_map(|part| part.expecting).map(|it| match it {
                 Expecting::End => GRACE_FOR_AN_END,
                 Expecting::Confirmation => GRACE,
@@ -293,41 +349,40 @@ impl Session {
             });
             until = until + graces.max().unwrap_or_default();
         }
-        let alarm = (!poll.urgent && poll.terms.budget.bytes < poll.terms.budget.min_bytes && now.at < until)
+        let alarm = (!poll.urgent && poll.terms.budget.bytes < poll.terms.budget.min_bytes && now < until)
             .then_some(until);
-        let for_ends = Some(poll.awaits_ends_until)
-            .filter(|&until| now.at < until && poll.terms.budget.bytes <= may_hold);
-        self.lacks_an_end =
+        let for_ends =
+            Some(poll.awaits_ends_until).filter(|&until| now < until && poll.terms.budget.bytes <= may_hold);
+        let lacks_an_end =
             alarm.is_none() && self.parts.iter().any(|part| part.expecting == Some(Expecting::End));
-        poll.set_alarm(alarm.or(for_ends.filter(|_| self.lacks_an_end)), alarms);
+        poll.set_alarm(alarm.or(for_ends.filter(|_| lacks_an_end)), alarms);
         let mut poll = self.poll.take_if(|poll| poll.alarm.is_none())?;
         for part in self.parts.iter_mut().filter(|part| !part.batches.is_empty()) {
             self.cursors[part.cursor].withhold_unless_allowed(
-                cx.replicas.image(),
+                cx.source.image(),
                 &poll.to.rights,
                 part,
                 &mut poll.terms.budget,
             );
             if let Some(id) = self.cursors[part.cursor].id.filter(|_| part.has_records()) {
-                cx.by_topic.of(id.topic, cx.replicas.image()).bytes_out += part.bytes as u64;
+                cx.source.count_served(id, part.bytes);
             }
         }
         self.trickled_at =
-            (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.terms.budget.bytes)).then_some(now.at);
-        let frame = self.respond(&poll, charge(poll.terms.budget.bytes), cx.replicas);
-        Some((poll.to, frame))
+            (!poll.urgent && (1..TRICKLE_BYTES).contains(&poll.terms.budget.bytes)).then_some(now);
+        let frame = self.respond(&poll, charge(poll.terms.budget.bytes), cx.source.logs());
+        let is_at_tail = !poll.urgent && poll.loading_since.is_none();
+        Some(Answer { to: poll.to, frame, lacks_an_end, is_at_tail })
     }
 
     /// Takes the marked cursors in their order, so that the first with records is sure of room. If one waits for the
     /// disk, returns until when those behind it wait too.
     fn gather(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
-        let (now, poll) = (cx.now, self.poll.as_mut()?);
+        let (now, poll) = (cx.source.now(), self.poll.as_mut()?);
         self.unchecked = 0;
-        if !cx.replicas.beyond_a_cut().is_empty() {
+        if let Some(replicas) = cx.source.logs().filter(|it| !it.beyond_a_cut().is_empty()) {
             let topics = self.keys.keys().map(|(topic, _)| topic);
-            poll.terms
-                .stays_behind_a_cut
-                .get_or_insert_with(|| rejoins::has_nowhere_to_go(topics, cx.replicas));
+            poll.terms.stays_behind_a_cut.get_or_insert_with(|| rejoins::has_nowhere_to_go(topics, replicas));
         }
         while let Some(&key) = self.marked.front() {
             let cursor = &mut self.cursors[key];
@@ -336,18 +391,22 @@ impl Session {
                 self.parts.len() - 1
             });
             let part = &mut self.parts[position];
-            poll.terms.may_load = poll.may_load(now.at);
+            poll.terms.may_load = poll.may_load(now);
             let progress = cursor.gather(cx, &poll.to, part, &mut poll.terms);
             if let Progress::Unconfirmed { until } = progress {
                 return Some(until);
             }
+            if progress == Progress::NeedsLogs {
+                poll.needs_logs = true;
+                return None;
+            }
             if part.expecting == Some(Expecting::ColdRead)
-                && let Some(until) = poll.awaits_reads(now.at)
+                && let Some(until) = poll.awaits_reads(now)
             {
                 return Some(until);
             }
             if part.error == Some(ErrorCode::UnknownLeaderEpoch) {
-                poll.due = poll.due.min(now.at + EPOCH_WAIT);
+                poll.due = poll.due.min(now + EPOCH_WAIT);
             }
             poll.is_full |= progress == Progress::Crowded;
             poll.urgent |= progress != Progress::Waiting
@@ -390,21 +449,44 @@ impl Session {
         }
     }
 
-    /// Leaves the waiting fetch to the caller to answer. After this the session can only be ended.
-    pub fn give_up(&mut self, alarms: &mut Alarms) -> Responder {
-        let mut poll = self.poll.take().expect("a fetch is waiting");
-        poll.set_alarm(None, alarms);
-        poll.to
+    /// Ends a session that has [left](Self::leave), and leaves its waiting fetch to the caller to answer.
+    pub fn give_up(self) -> Responder {
+        self.poll.expect("a fetch is waiting").to
     }
 
-    pub fn end(mut self, watch: &mut Watch, alarms: &mut Alarms) {
-        self.cursors.iter_mut().for_each(|(_, cursor)| cursor.unwatch(watch));
-        if let Some(at) = self.poll.and_then(|poll| poll.alarm) {
-            alarms.cancel(at, self.connection);
+    /// Takes it out of its thread's indexes, because it ends or goes to another thread.
+    pub fn leave(&mut self, watch: &mut Watch, alarms: &mut Alarms) {
+        self.cursors.iter().for_each(|(_, cursor)| cursor.leave(watch));
+        self.poll.iter_mut().for_each(|poll| poll.set_alarm(None, alarms));
+    }
+
+    /// Enters it in a thread's indexes. News may have come while it was in none, so all its cursors are marked. A waiting fetch
+    /// begins again but for its times, since what it has gathered and passed was another source's.
+    pub fn arrive(&mut self, watch: &mut Watch, source: &mut Source<'_>) {
+        let gathered = self.parts.drain(..).map(|part| part.cursor);
+        let longest_waiting = Vec::from_iter(gathered.chain(self.marked.drain(..)));
+        let all = Vec::from_iter(self.cursors.iter_mut().map(|(key, cursor)| {
+            cursor.arrive(watch);
+            key
+        }));
+        self.passed_over.clear();
+        self.unchecked = 0;
+        longest_waiting.into_iter().chain(all).for_each(|key| _ = self.mark(key));
+        if let Some(poll) = &mut self.poll {
+            (poll.urgent, poll.is_full, poll.is_held_up, poll.needs_logs) = Default::default();
+            poll.terms.budget.reset();
+            poll.terms.arrival = source.note_arrival();
         }
     }
 
-    fn respond(&mut self, poll: &Poll, throttle_time: Duration, replicas: &ReplicaHandle) -> Frame {
+    /// How the waiting fetch reads, and where it stands in each partition that exists.
+    pub fn positions(&self, image: &Image) -> (Isolation, Vec<FetchPosition>) {
+        let terms = &self.poll.as_ref().expect("a fetch is waiting").terms;
+        let positions = self.cursors.iter().filter_map(|(_, it)| Some(it.position(it.find(image)?, terms)));
+        (terms.isolation, positions.collect())
+    }
+
+    fn respond(&mut self, poll: &Poll, throttle_time: Duration, replicas: Option<&ReplicaHandle>) -> Frame {
         let mut parts = mem::take(&mut self.parts);
         // Those that are left without their records go first next time, in the order that they had.
         parts.iter().filter(|part| part.is_loading()).for_each(|part| _ = self.mark(part.cursor));

@@ -28,7 +28,7 @@ const BYSTANDERS_POLL: Duration = Duration::from_millis(500);
 /// Each fetch is compared with each moved topic, so more than these count as all.
 const MOST_TOPICS: usize = 16;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct ShortPolls {
     for_all_until: Option<Moment>,
     /// Each by its name and its id, with the end of its time.
@@ -54,6 +54,17 @@ impl ShortPolls {
         } else {
             self.begin_for_all(now);
         }
+    }
+
+    /// Takes over the data thread's. Returns whether some fetch that is already waiting may have to be cut short.
+    pub fn follow(&mut self, now: Moment, theirs: Self) -> bool {
+        let is_known = |(keys, _): &([TopicKey; 2], _)| {
+            self.topics.iter().any(|(known, until)| known == keys && now < *until)
+        };
+        let has_widened =
+            !self.is_for_all(now) && (theirs.is_for_all(now) || !theirs.topics.iter().all(is_known));
+        *self = theirs;
+        has_widened
     }
 
     pub fn take_widening(&mut self) -> bool {

@@ -49,21 +49,24 @@ impl IoThread {
         crate::recycling::begin_on_this_thread();
         let (mut cpu, mut published_at) = (Duration::ZERO, Moment::START);
         loop {
-            let began = self.turn(self.deadline().or_else(|| self.links.next_look_at_windows()), &mut report);
+            let began = self.turn(self.deadline(), &mut report);
             if began - published_at >= PUBLISH_CPU_EVERY {
                 let before = std::mem::replace(&mut cpu, clock::thread_cpu());
                 cpu_nanos.fetch_add((cpu - before).as_nanos() as u64, Ordering::Relaxed);
                 published_at = began;
             }
             // It sleeps rather than waits for events, so that nobody pays for waking it.
-            if self.deadline().is_none() {
+            if self.links.deadline().is_none() && self.guests.deadline().is_none_or(|at| at > began) {
                 thread::sleep(began + self.pace - clock::moment());
             }
         }
     }
 
     fn deadline(&self) -> Option<Moment> {
-        earliest([self.links.deadline(), self.guests.is_behind().then_some(Moment::START)])
+        earliest([
+            self.links.deadline().or_else(|| self.links.next_look_at_windows()),
+            self.guests.deadline(),
+        ])
     }
 
     /// Returns when its work began.
