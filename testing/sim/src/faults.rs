@@ -169,6 +169,12 @@ impl Sim {
         self.world().machine_mut(broker).loses_request = is_lost;
     }
 
+    /// For this long the broker's I/O threads hear nothing from its data thread. A later call replaces the time.
+    pub fn hold_orders(&self, broker: BrokerId, time: Duration) {
+        info!("* b{broker}'s I/O threads get no orders for {time:?}");
+        self.world().hold_orders(broker, time);
+    }
+
     /// Control messages, and so the metadata log, reach the broker this late. Gossip and links do not.
     pub fn delay_metadata(&self, broker: BrokerId, lag: Duration) {
         info!("* b{broker}'s metadata is {lag:?} late");

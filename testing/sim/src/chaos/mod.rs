@@ -107,6 +107,8 @@ fn draw_setup(seed: u64) -> Setup {
         strangers_addresses: 2,
         has_object_store,
         versions,
+        io_threads: dice.pick(&[None, None, None, Some(1), Some(2)]),
+        io_delay: dice.pick(&[ms(0), ms(1), ms(5), ms(20)]),
     }
 }
 

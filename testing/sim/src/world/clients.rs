@@ -22,7 +22,7 @@ use shoal_node::{
 use super::io_threads::IoThreads;
 use super::streams::Segment;
 use super::transport::{Asked, Kernel, Queues, Sent, Written};
-use super::{Plane, Socket, World};
+use super::{Plane, Setup, Socket, World};
 use crate::check::{Shares, Wait};
 use crate::dice::micros;
 use crate::ms;
@@ -71,13 +71,13 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new() -> Self {
-        let (ports, shares, threads, written, probes, parsing) = Default::default();
+    pub fn new(setup: &Setup) -> Self {
+        let (ports, shares, written, probes, parsing) = Default::default();
         Self {
             all: clients::Clients::new(ClientLimits::default()),
             ports,
             shares,
-            threads,
+            threads: IoThreads::new(setup),
             written,
             probes,
             parsing,
@@ -257,7 +257,7 @@ impl World {
         let Clients { all, ports, shares, threads, parsing, .. } = &mut process.clients;
         threads.take_turns(now.at, &mut self.dice);
         all.take_back(now.at);
-        for reports in threads.take_reports(&mut self.dice) {
+        for reports in threads.take_reports(now.at, &mut self.dice) {
             let input = all.handle_reports(now.at, &(), reports, threads);
             input.into_iter().for_each(|input| process.data.handle(now, input));
         }
@@ -319,6 +319,11 @@ impl World {
                 .get(&ConnectionId(socket.number()))
                 .inspect(|port| port.kernel.borrow_mut().probes -= 1);
         });
+    }
+
+    pub(crate) fn hold_orders(&mut self, host: BrokerId, time: Duration) {
+        self.with_clients(host, |clients, now| clients.threads.hold_orders(now + time));
+        self.nudge(host, Plane::Data);
     }
 
     fn with_clients<T>(&mut self, host: BrokerId, change: impl FnOnce(&mut Clients, Moment) -> T) {

@@ -117,6 +117,7 @@ impl World {
         let (config, now, limits) = (self.config(broker), self.now, self.setup.storage);
         let is_new = self.process(broker).is_none() && self.setup.has_object_store;
         let store = is_new.then(|| self.bucket.location_for(broker));
+        let clients = Clients::new(&self.setup);
         let machine = self.machine_mut(broker);
         machine.powered = true;
         if machine.process.is_some() || machine.devices.iter().any(|device| device.hung) {
@@ -165,7 +166,7 @@ impl World {
                     control_inbox: Vec::new(),
                     control_outbox: None,
                     data_inbox: Vec::new(),
-                    clients: Clients::new(),
+                    clients,
                     callers: BTreeMap::new(),
                 }));
                 self.checks.handle_start(broker);

@@ -76,6 +76,10 @@ pub struct Setup {
     pub versions: shoal_base::Versions,
     /// Whether the brokers are given an object store.
     pub has_object_store: bool,
+    /// How many I/O threads each broker keeps, up to two. Otherwise they come and go.
+    pub io_threads: Option<usize>,
+    /// The longest that the messages between a data thread and an I/O thread are now and then held up.
+    pub io_delay: Duration,
 }
 
 impl Setup {
@@ -95,6 +99,8 @@ impl Setup {
             largest_frame: shoal_node::LARGEST_FRAME,
             versions: shoal_base::Versions::SUPPORTED,
             has_object_store: false,
+            io_threads: None,
+            io_delay: Duration::ZERO,
         }
     }
 }

@@ -24,6 +24,7 @@ mod going_on;
 mod histories;
 mod last_writes;
 mod late_requests;
+mod lent_sessions;
 mod load;
 mod lost_decisions;
 mod lost_leaders;
