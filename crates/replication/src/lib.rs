@@ -39,7 +39,7 @@ mod timeouts;
 mod usage;
 mod verification;
 
-pub use barrier::{Arrival, Claim, Passage};
+pub use barrier::{Arrival, Claim, Passage, Peers};
 pub use link::LARGEST_FRAME;
 pub use message::Inquiry;
 pub use notice::{LinkId, Notice, Output, Owner, Refusal, Shown, Waiter, Written};

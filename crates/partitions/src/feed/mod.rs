@@ -8,6 +8,9 @@
 //! which the view was made. So a fetch that a view lets pass gets what the log itself would have given at that instant, which
 //! lies between the request and its response. A view never refuses: whatever it cannot serve is left to the partition's owner.
 //!
+//! Most fetches begin at the end of their logs, and need no pass until a record comes. They only have the peers asked, which
+//! costs the feed nothing for each fetch, and the view that brings the record then covers them.
+//!
 //! Views and passes are about one partition each, so a subscriber may have its partitions from several feeds. See
 //! `journal/fetch-sessions.md`.
 
@@ -17,7 +20,7 @@ mod views;
 use std::ops::Range;
 
 use shoal_base::{Batches, LeaderEpoch, Offset, PartitionId, Threshold, threshold};
-use shoal_replication::{Claim, Isolation};
+use shoal_replication::{Claim, Isolation, Peers};
 
 pub(crate) use self::publisher::Feed;
 pub use self::views::{Views, Woken};
@@ -61,6 +64,8 @@ struct View {
     /// The records before this offset may have been deleted or compacted since they were pushed.
     intact_from: Offset,
     passed: Tickets,
+    /// Those whose answers let a read pass, as a rule.
+    peers: Peers,
 }
 
 struct Update {
@@ -94,6 +99,8 @@ impl Pushes {
 pub struct Asks {
     /// The fetches up to this one have arrived.
     last_ticket: Ticket,
+    /// To be asked now, so that the next commits' views cover the last ticket although nobody has asked for a pass.
+    peers: Peers,
     /// Each is answered by a view that covers it, or by the end of the stream's views.
     passes: Vec<(Stream, Ticket, Claim)>,
     /// Of the [`WINDOW`], since the last.

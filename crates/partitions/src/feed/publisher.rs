@@ -7,7 +7,8 @@ use std::task::Poll;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{Batches, LeaderEpoch, Now, Offset, PartitionId, Threshold, mark, threshold};
-use shoal_replication::{Arrival, Claim, Isolation, Offsets, Passage, Pick, Read, Reader, Replicas};
+use shoal_replication::{Arrival, Claim, Isolation, Offsets, Passage, Peers, Pick, Read, Reader, Replicas};
+use smallvec::SmallVec;
 
 use super::{Asks, Pushes, Stream, Subscriber, Ticket, Tickets, UPDATE_BYTES, Update, View, WINDOW};
 use crate::reads::examine;
@@ -18,9 +19,15 @@ const LARGEST_PUSH: Threshold<usize> = threshold!("partitions: bytes of one push
 /// A ticket that is older counts as having arrived with the oldest that is kept.
 const ARRIVALS_KEPT: Threshold<usize> = threshold!("partitions: arrivals kept for a subscriber", 1024, 1);
 
+/// So many pushes ahead, the memory that one needs is asked for.
+const FETCHED_AHEAD: usize = 3;
+
+/// Most partitions have one, which then lies in the table itself.
+type Subscriptions = FxHashMap<PartitionId, SmallVec<[Subscription; 1]>>;
+
 #[derive(Default)]
 pub(crate) struct Feed {
-    subscriptions: FxHashMap<PartitionId, Vec<Subscription>>,
+    subscriptions: Subscriptions,
     /// By [`Subscriber`].
     channels: Vec<Channel>,
 }
@@ -50,6 +57,7 @@ struct Subscription {
     /// Of the subscriber's view, if it has one: the leader's epoch, and whether this broker leads.
     role: Option<(LeaderEpoch, bool)>,
     passed: Tickets,
+    peers: Peers,
     /// The passes that have been asked for and are pending, oldest first.
     wanted: Vec<(Ticket, Claim)>,
 }
@@ -86,7 +94,7 @@ impl Feed {
 }
 
 fn find(
-    subscriptions: &mut FxHashMap<PartitionId, Vec<Subscription>>,
+    subscriptions: &mut Subscriptions,
     subscriber: Subscriber,
     (id, isolation): Stream,
 ) -> Option<&mut Subscription> {
@@ -101,9 +109,7 @@ impl ReplicaHandle {
         let Feed { subscriptions, channels } = &mut self.feed;
         channels.resize_with(channels.len().max(subscriber + 1), Channel::default);
         if find(subscriptions, subscriber, (at.id, isolation)).is_none() {
-            let all = subscriptions.entry(at.id).or_default();
-            all.reserve_exact(1);
-            all.push(Subscription::new(subscriber, isolation));
+            subscriptions.entry(at.id).or_default().push(Subscription::new(subscriber, isolation));
         }
         let it = find(subscriptions, subscriber, (at.id, isolation)).expect("it was added");
         it.sessions += 1;
@@ -131,6 +137,7 @@ impl ReplicaHandle {
             channel.arrivals.drain(..(channel.arrivals.len() + 1).saturating_sub(ARRIVALS_KEPT.get()));
             channel.arrivals.push_back((asks.last_ticket, replicas.note_arrival()));
         }
+        replicas.ask_peers(asks.peers, channel.arrival_of(asks.last_ticket));
         for (stream @ (id, _), ticket, claim) in asks.passes {
             // Without a view, the end of the views is on its way to the subscriber, and answers this.
             let Some(it) = find(subscriptions, subscriber, stream).filter(|it| it.role.is_some()) else {
@@ -158,7 +165,8 @@ impl ReplicaHandle {
         };
         let mut due = mem::take(&mut channel.due);
         pushes.updates.reserve(due.len());
-        for stream @ (id, _) in due.drain(..) {
+        for (position, &stream @ (id, _)) in due.iter().enumerate() {
+            due.get(position + FETCHED_AHEAD).inspect(|&&(coming, _)| replicas.expect_read(coming));
             let it = find(subscriptions, subscriber, stream).expect("only a push ends a subscription");
             it.push(now, id, channel, room.saturating_sub(pushes.bytes), replicas, &mut pushes);
             if it.sessions == 0
@@ -170,6 +178,7 @@ impl ReplicaHandle {
                 }
             }
         }
+        due.clear();
         channel.due = due;
         channel.unacknowledged_bytes += pushes.bytes;
         pushes
@@ -188,6 +197,7 @@ impl Subscription {
             pushed_until: None,
             role: None,
             passed: Tickets::default(),
+            peers: Peers::default(),
             wanted: Vec::new(),
         }
     }
@@ -204,7 +214,7 @@ impl Subscription {
     ) {
         let (is_news, passed_before) = (mem::take(&mut self.has_news), self.passed);
         self.is_due = false;
-        let view = self.view(now, id, channel, is_news, replicas);
+        let view = self.view(now, id, channel, replicas);
         let (offsets, pieces) = match view {
             Some(view) if !is_news && view.passed == passed_before => return,
             Some(view) => self.new_batches(id, view, room, replicas),
@@ -234,7 +244,6 @@ impl Subscription {
         now: Now,
         id: PartitionId,
         channel: &Channel,
-        is_news: bool,
         replicas: &mut Replicas,
     ) -> Option<View> {
         // A skip hides batches that may have been pushed already.
@@ -253,9 +262,13 @@ impl Subscription {
         if self.role.is_some_and(|known| known != role) {
             return None;
         }
-        self.review_passes(now, id, channel, is_news, replicas)?;
+        // A pass is asked for when the peers' answers have not been enough, which may be because they are others now.
+        if self.role.is_none() || !self.wanted.is_empty() {
+            self.peers = replicas.peers_of(id);
+        }
+        self.review_passes(now, id, channel, replicas)?;
         self.role = Some(role);
-        Some(View { epoch, extent, intact_from, passed: self.passed })
+        Some(View { epoch, extent, intact_from, passed: self.passed, peers: self.peers })
     }
 
     /// `None` if the barrier has failed.
@@ -264,14 +277,12 @@ impl Subscription {
         now: Now,
         id: PartitionId,
         channel: &Channel,
-        is_news: bool,
         replicas: &mut Replicas,
     ) -> Option<()> {
-        // The fetches that these records wake would otherwise have to ask, and wait for the answer.
+        // The fetches that this view wakes would otherwise have to ask, and wait for the answer.
         let is_any_waiting =
             channel.arrivals.back().is_some_and(|&(last, _)| !self.passed.covers(last, Claim::Absence));
-        if is_news
-            && is_any_waiting
+        if is_any_waiting
             && let Some(ticket) = replicas.last_passed(id).and_then(|arrival| channel.ticket_by(arrival))
         {
             self.passed.raise(ticket, Claim::Absence);

@@ -34,6 +34,8 @@ pub struct Views {
 struct Mirror {
     view: View,
     asked: Tickets,
+    /// The last ticket that has wanted to pass since the view came without asking, and since when any has.
+    put_off: Option<(Ticket, Moment)>,
     /// Every batch with one of these offsets is among the pieces.
     offsets: Range<Offset>,
     pieces: VecDeque<Batches>,
@@ -65,10 +67,12 @@ impl Views {
             let mirror = self.streams.entry(stream).or_insert_with(|| Mirror {
                 view,
                 asked: Tickets::default(),
+                put_off: None,
                 offsets: offsets.start..offsets.start,
                 pieces: VecDeque::new(),
             });
-            mirror.view = view;
+            // The readers that are woken say again what they want.
+            (mirror.view, mirror.put_off) = (view, None);
             let (end, bytes) = (offsets.end, mirror.extend(offsets, pieces.by_ref().take(count)));
             if bytes > 0 {
                 self.kept.push_back(Kept { since: now, stream, end, bytes: UPDATE_BYTES + bytes });
@@ -113,14 +117,39 @@ impl Views {
     /// Whether the ticket has passed the read barrier, if there is a view. If it has not, the feed is asked, and the
     /// partition's readers are woken once that has answered.
     pub fn pass_barrier(&mut self, stream: Stream, ticket: Ticket, claim: Claim) -> Option<bool> {
-        let Mirror { view, asked, .. } = self.streams.get_mut(&stream)?;
-        let has_passed = view.passed.covers(ticket, claim);
-        // An absence can wait for a peer for which a presence would not, so each claim is asked for by itself.
-        if !has_passed && !asked.covers(ticket, claim) {
-            asked.0[claim as usize] = ticket;
-            self.asks.passes.push((stream, ticket, claim));
+        let mirror = self.streams.get_mut(&stream)?;
+        let has_passed = mirror.view.passed.covers(ticket, claim);
+        if !has_passed {
+            mirror.ask(stream, ticket, claim, &mut self.asks);
         }
         Some(has_passed)
+    }
+
+    /// The same for a fetch that can wait. The feed is asked only by [`Self::ask_for_put_off`], unless a view covers it before.
+    pub fn pass_barrier_soon(
+        &mut self,
+        now: Moment,
+        stream: Stream,
+        ticket: Ticket,
+        claim: Claim,
+    ) -> Option<bool> {
+        let Mirror { view, put_off, .. } = self.streams.get_mut(&stream)?;
+        let has_passed = view.passed.covers(ticket, claim);
+        if !has_passed {
+            let (last, _) = put_off.get_or_insert((ticket, now));
+            *last = ticket.max(*last);
+            self.asks.peers.add(view.peers);
+        }
+        Some(has_passed)
+    }
+
+    /// Asks for the passes that will have been put off for so long by then.
+    pub fn ask_for_put_off(&mut self, by: Moment, longest: Duration) {
+        for (&stream, mirror) in &mut self.streams {
+            if let Some((ticket, _)) = mirror.put_off.take_if(|(_, since)| *since + longest <= by) {
+                mirror.ask(stream, ticket, Claim::Absence, &mut self.asks);
+            }
+        }
     }
 
     /// `None` if the batches from that offset on are not here.
@@ -141,8 +170,9 @@ impl Views {
     }
 
     pub fn has_asks(&self) -> bool {
-        let Asks { last_ticket, passes, received_bytes, served } = &self.asks;
+        let Asks { last_ticket, peers, passes, received_bytes, served } = &self.asks;
         self.told_ticket < *last_ticket
+            || !peers.is_empty()
             || !passes.is_empty()
             || *received_bytes >= WINDOW.get() / 4
             || !served.is_empty()
@@ -155,6 +185,14 @@ impl Views {
 }
 
 impl Mirror {
+    /// An absence can wait for a peer for which a presence would not, so each claim is asked for by itself.
+    fn ask(&mut self, stream: Stream, ticket: Ticket, claim: Claim, asks: &mut Asks) {
+        if !self.asked.covers(ticket, claim) {
+            self.asked.0[claim as usize] = ticket;
+            asks.passes.push((stream, ticket, claim));
+        }
+    }
+
     /// Takes the batches of these offsets, and returns how many bytes of them are new.
     fn extend(&mut self, offsets: Range<Offset>, pieces: impl Iterator<Item = Batches>) -> usize {
         if !(self.offsets.start..=self.offsets.end).contains(&offsets.start) || offsets.end < self.offsets.end

@@ -30,6 +30,28 @@ use crate::notice::{Notice, Refusal, Waiter};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Arrival(pub(crate) u64);
 
+/// Some brokers, and maybe others: those whose ids are equal modulo 64 are not told apart.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Peers(u64);
+
+impl Peers {
+    pub(crate) fn of(broker: BrokerId) -> Self {
+        Self(1u64.rotate_left(broker.0 as u32))
+    }
+
+    pub fn add(&mut self, others: Self) {
+        self.0 |= others.0;
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub(crate) fn has(self, broker: BrokerId) -> bool {
+        self.0 & Self::of(broker).0 != 0
+    }
+}
+
 /// What an answer says of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Claim {

@@ -7,7 +7,7 @@ use shoal_base::{BrokerId, Now, PartitionId, mark};
 use shoal_metadata::{Delta, Issued, Request};
 
 use super::Replicas;
-use crate::barrier::{Answer, Arrival, Barrier, Claim, Passage, Waiting};
+use crate::barrier::{Answer, Arrival, Barrier, Claim, Passage, Peers, Waiting};
 use crate::context::{BrokerContext, Context};
 use crate::message::{Message, News};
 use crate::notice::{Notice, Output, Refusal, Waiter};
@@ -50,6 +50,20 @@ impl Replicas {
         let until = *since + GIVE_UP;
         self.cx.broker.barrier.review_by(now.at + QUICK);
         if now.at < until { Passage::Pending { until } } else { Passage::Failed }
+    }
+
+    /// The other in-sync replicas.
+    pub fn peers_of(&self, id: PartitionId) -> Peers {
+        let (mut peers, partition) = (Peers::default(), self.cx.image.partition(id));
+        let others = partition.into_iter().flat_map(|it| it.in_sync()).filter(|&it| it != self.cx.me.id);
+        others.for_each(|peer| peers.add(Peers::of(peer)));
+        peers
+    }
+
+    /// Has the questions asked that reads are likely to need. Nothing waits for them, and no notice follows.
+    pub fn ask_peers(&mut self, peers: Peers, Arrival(round): Arrival) {
+        let sources = self.cx.broker.barrier.peers.iter_mut().take_while(|_| !peers.is_empty());
+        sources.filter(|(peer, _)| peers.has(**peer)).for_each(|(_, source)| source.want(round));
     }
 
     /// A recent arrival that would pass with any claim, if one is known without asking.

@@ -16,13 +16,15 @@ use super::loans::{Consumer, FromBorrower, Loan, ToBorrower};
 use super::racks::Whereabouts;
 use super::session::{Circumstances, Poll, Session};
 use super::sessions::{Answer, Outcome, Sessions};
-use super::source::Source;
+use super::source::{LONGEST_PUT_OFF, Source};
 use super::{CLOSING_EPOCH, MAX_GATHERED_BYTES, NO_SESSION, names_topics_by_id, note_ends, take_due_ends};
 use crate::request::Seat;
 use crate::{ConnectionId, LARGEST_WITHOUT_RIGHTS, Request};
 
-/// What has been served is reported, and old batches are dropped, this often.
-const UPKEEP_EVERY: Duration = Duration::from_millis(250);
+/// What has been put off is asked for, and old batches are dropped, this often.
+const UPKEEP_EVERY: Duration = Duration::from_millis(100);
+/// What has been served is reported with every so many of those, since it costs the data thread a look-up for each partition.
+const UPKEEPS_A_REPORT: u8 = 4;
 /// A consumer that has stopped fetching is pushed records for no longer than this.
 const LONGEST_IDLE: Duration = Duration::from_secs(2);
 /// All of a broker's I/O threads together may gather as much as its data thread.
@@ -38,6 +40,7 @@ pub struct Borrower {
     sessions: Sessions,
     borrowed: FxHashMap<ConnectionId, Borrowed>,
     upkeep_at: Option<Moment>,
+    upkeeps: u8,
     returned: Vec<Loan>,
     response_bytes: u64,
     /// Whether those must be reported even if nothing else is.
@@ -60,6 +63,7 @@ impl Default for Borrower {
             sessions: Sessions::new(MAX_GATHERED_BYTES / MOST_THREADS),
             borrowed: FxHashMap::default(),
             upkeep_at: None,
+            upkeeps: 0,
             returned: Vec::new(),
             response_bytes: 0,
             is_report_due: false,
@@ -102,6 +106,7 @@ impl Borrower {
         if let Some(short_polls) = short_polls
             && self.sessions.short_polls.follow(now, short_polls)
         {
+            self.views.ask_for_put_off(now, Duration::ZERO);
             self.sessions.wake_all();
         }
         self.views.handle_pushes(now, pushes, |id, woken| match woken {
@@ -183,8 +188,12 @@ impl Borrower {
         let idle = self.borrowed.iter().filter(|(_, it)| is_idle(it));
         Vec::from_iter(idle.map(|(&connection, _)| connection)).into_iter().for_each(|it| self.give_back(it));
         self.views.expire(now);
-        self.views.report_served();
-        self.is_report_due = self.response_bytes > 0;
+        self.views.ask_for_put_off(now + UPKEEP_EVERY, LONGEST_PUT_OFF);
+        self.upkeeps = self.upkeeps.wrapping_add(1);
+        if self.upkeeps.is_multiple_of(UPKEEPS_A_REPORT) || self.borrowed.is_empty() {
+            self.views.report_served();
+            self.is_report_due = self.response_bytes > 0;
+        }
         self.upkeep_at =
             (!self.borrowed.is_empty() || self.views.keeps_batches()).then_some(now + UPKEEP_EVERY);
     }

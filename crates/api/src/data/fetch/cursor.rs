@@ -140,6 +140,8 @@ pub(super) struct Terms {
     pub stays_behind_a_cut: Option<bool>,
     /// Whether it may ask the disk for more than it has already.
     pub may_load: bool,
+    /// Its client needs no partition's end for [some time](super::source::LONGEST_PUT_OFF).
+    pub may_put_off_ends: bool,
     pub whereabouts: Whereabouts,
     pub arrival: Arrival,
 }
@@ -249,9 +251,8 @@ impl Cursor {
     pub fn ask_if_following(&mut self, cx: &mut Context<'_>, terms: &Terms) {
         if matches!(terms.whereabouts, Whereabouts::Here)
             && let Some(id) = self.id.or_else(|| self.locate(cx.source.image(), cx.watch).ok())
-            && cx.source.serves_as_follower(self.position(id, terms), terms.isolation)
         {
-            _ = self.pass(cx, id, terms, Claim::Presence);
+            cx.source.ask_if_following(self.position(id, terms), terms);
         }
     }
 

@@ -16,7 +16,7 @@ use super::budget::Budget;
 use super::cursor::{Cursor, Expecting, Part, Progress, Terms};
 use super::racks::Whereabouts;
 use super::sessions::{Answer, Context, Outcome, Watch};
-use super::source::{Arrival, Source};
+use super::source::{Arrival, LONGEST_PUT_OFF, Source};
 use super::{NO_SESSION, rejoins, response, successor};
 use crate::ConnectionId;
 use crate::alarms::Alarms;
@@ -127,6 +127,7 @@ impl Poll {
             is_mirror: request.unknown_tagged_fields.contains_key(&MIRROR_TAG),
             stays_behind_a_cut: (!habits.needs_every_partition).then_some(false),
             may_load: true,
+            may_put_off_ends: false,
             whereabouts,
             arrival,
         };
@@ -380,6 +381,9 @@ impl Session {
     fn gather(&mut self, cx: &mut Context<'_>) -> Option<Moment> {
         let (now, poll) = (cx.source.now(), self.poll.as_mut()?);
         self.unchecked = 0;
+        // A response that names every partition should have their ends, since its client keeps none from an earlier one.
+        poll.terms.may_put_off_ends =
+            poll.incremental && poll.awaits_ends_until <= now && now + LONGEST_PUT_OFF < poll.due;
         if let Some(replicas) = cx.source.logs().filter(|it| !it.beyond_a_cut().is_empty()) {
             let topics = self.keys.keys().map(|(topic, _)| topic);
             poll.terms.stays_behind_a_cut.get_or_insert_with(|| rejoins::has_nowhere_to_go(topics, replicas));

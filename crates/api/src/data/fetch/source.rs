@@ -17,6 +17,8 @@ use crate::topic_meter::TopicMeter;
 
 /// A feed answers every ask, so a fetch that waits for one looks again only this often.
 const BETWEEN_LOOKS_AT_A_VIEW: Duration = Duration::from_secs(1);
+/// A pass that an end needs is asked for within this time, unless a view has brought it.
+pub(super) const LONGEST_PUT_OFF: Duration = Duration::from_millis(250);
 /// Stands for any question that a view cannot answer. No client is told it, since the session goes back to the logs.
 const NOT_IN_VIEW: ErrorCode = ErrorCode::NotLeaderOrFollower;
 
@@ -84,12 +86,27 @@ impl Source<'_> {
         }
     }
 
-    pub fn serves_as_follower(&mut self, at: FetchPosition, isolation: Isolation) -> bool {
-        match self {
-            Self::Logs { now, replicas, .. } => replicas.serves_as_follower(*now, at.id, at.offset),
-            Self::Views { views, .. } => {
-                views.examine(at, isolation).is_some_and(|it| matches!(it.serving, Serving::AsFollower))
+    /// Has the questions of the read barrier asked early, if a follower would serve the consumer.
+    pub fn ask_if_following(&mut self, at: FetchPosition, terms: &Terms) {
+        match (self, terms.arrival) {
+            (Self::Logs { now, replicas, .. }, Arrival::Round(arrival)) => {
+                if replicas.serves_as_follower(*now, at.id, at.offset) {
+                    _ = replicas.pass_barrier(*now, at.id, arrival, Claim::Presence);
+                }
             }
+            (Self::Views { now, views, .. }, Arrival::Ticket(ticket)) => {
+                let (stream, claim) = ((at.id, terms.isolation), Claim::Presence);
+                match views
+                    .examine(at, terms.isolation)
+                    .filter(|it| matches!(it.serving, Serving::AsFollower))
+                {
+                    Some(it) if at.offset < it.offsets.end_for(terms.isolation) => {
+                        views.pass_barrier(stream, ticket, claim)
+                    }
+                    _ => views.pass_barrier_soon(*now, stream, ticket, claim),
+                };
+            }
+            _ => unreachable!("a fetch arrives anew on each thread"),
         }
     }
 
@@ -104,8 +121,14 @@ impl Source<'_> {
                 replicas.pass_barrier(*now, id, arrival, claim)
             }
             (Self::Views { now, views, .. }, Arrival::Ticket(ticket)) => {
-                let has_passed =
-                    views.pass_barrier((id, terms.isolation), ticket, claim).ok_or(NOT_IN_VIEW)?;
+                let stream = (id, terms.isolation);
+                let has_passed = match claim {
+                    Claim::Absence if terms.may_put_off_ends => {
+                        views.pass_barrier_soon(*now, stream, ticket, claim)
+                    }
+                    _ => views.pass_barrier(stream, ticket, claim),
+                };
+                let has_passed = has_passed.ok_or(NOT_IN_VIEW)?;
                 Ok((!has_passed).then(|| *now + BETWEEN_LOOKS_AT_A_VIEW))
             }
             _ => unreachable!("a fetch arrives anew on each thread"),
