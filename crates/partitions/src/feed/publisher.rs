@@ -6,8 +6,11 @@ use std::ops::Range;
 use std::task::Poll;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Batches, LeaderEpoch, Now, Offset, PartitionId, Threshold, mark, threshold};
+use shoal_base::{
+    Batches, LeaderEpoch, Now, Offset, PartitionId, Threshold, mark, prefetch_value, threshold,
+};
 use shoal_replication::{Arrival, Claim, Isolation, Offsets, Passage, Peers, Pick, Read, Reader, Replicas};
+use shoal_storage::Log;
 use smallvec::SmallVec;
 
 use super::{Asks, Pushes, Stream, Subscriber, Ticket, Tickets, UPDATE_BYTES, Update, View, WINDOW};
@@ -20,7 +23,7 @@ const LARGEST_PUSH: Threshold<usize> = threshold!("partitions: bytes of one push
 const ARRIVALS_KEPT: Threshold<usize> = threshold!("partitions: arrivals kept for a subscriber", 1024, 1);
 
 /// So many pushes ahead, the memory that one needs is asked for.
-const FETCHED_AHEAD: usize = 3;
+const FETCHED_AHEAD: usize = 2;
 
 /// Most partitions have one, which then lies in the table itself.
 type Subscriptions = FxHashMap<PartitionId, SmallVec<[Subscription; 1]>>;
@@ -166,7 +169,9 @@ impl ReplicaHandle {
         let mut due = mem::take(&mut channel.due);
         pushes.updates.reserve(due.len());
         for (position, &stream @ (id, _)) in due.iter().enumerate() {
-            due.get(position + FETCHED_AHEAD).inspect(|&&(coming, _)| replicas.expect_read(coming));
+            let coming = |distance: usize| replicas.store().log(due.get(position + distance)?.0);
+            coming(2 * FETCHED_AHEAD).into_iter().for_each(prefetch_value);
+            coming(FETCHED_AHEAD).into_iter().for_each(Log::expect_read);
             let it = find(subscriptions, subscriber, stream).expect("only a push ends a subscription");
             it.push(now, id, channel, room.saturating_sub(pushes.bytes), replicas, &mut pushes);
             if it.sessions == 0

@@ -79,11 +79,6 @@ impl Replicas {
         Ok(found)
     }
 
-    /// A hint that the end of the log will soon be examined and read.
-    pub fn expect_read(&self, id: PartitionId) {
-        self.cx.disk.store.log(id).into_iter().for_each(shoal_base::prefetch_value);
-    }
-
     /// Adds to the load by which leaders are balanced.
     pub fn count_read(&mut self, id: PartitionId, bytes: usize) {
         if let Some(leader) = self.roles.leader(id) {
