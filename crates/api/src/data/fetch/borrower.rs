@@ -116,7 +116,6 @@ impl Borrower {
         for (seat, loan) in loans {
             let connection = loan.consumer.connection;
             if !accept(connection, seat) {
-                mark!("api: a lent fetch session finds its connection gone or ahead");
                 self.returned.push(loan);
                 continue;
             }
