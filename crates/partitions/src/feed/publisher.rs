@@ -6,11 +6,8 @@ use std::ops::Range;
 use std::task::Poll;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{
-    Batches, LeaderEpoch, Now, Offset, PartitionId, Threshold, mark, prefetch_value, threshold,
-};
+use shoal_base::{Batches, LeaderEpoch, Now, Offset, PartitionId, Threshold, mark, threshold};
 use shoal_replication::{Arrival, Claim, Isolation, Offsets, Passage, Peers, Pick, Read, Reader, Replicas};
-use shoal_storage::Log;
 use smallvec::SmallVec;
 
 use super::{Asks, Pushes, Stream, Subscriber, Ticket, Tickets, UPDATE_BYTES, Update, View, WINDOW};
@@ -21,9 +18,6 @@ use crate::{FetchPosition, ReplicaHandle, Serving};
 const LARGEST_PUSH: Threshold<usize> = threshold!("partitions: bytes of one push", 4 << 20, 1024);
 /// A ticket that is older counts as having arrived with the oldest that is kept.
 const ARRIVALS_KEPT: Threshold<usize> = threshold!("partitions: arrivals kept for a subscriber", 1024, 1);
-
-/// So many pushes ahead, the memory that one needs is asked for.
-const FETCHED_AHEAD: usize = 2;
 
 /// Most partitions have one, which then lies in the table itself.
 type Subscriptions = FxHashMap<PartitionId, SmallVec<[Subscription; 1]>>;
@@ -168,10 +162,7 @@ impl ReplicaHandle {
         };
         let mut due = mem::take(&mut channel.due);
         pushes.updates.reserve(due.len());
-        for (position, &stream @ (id, _)) in due.iter().enumerate() {
-            let coming = |distance: usize| replicas.store().log(due.get(position + distance)?.0);
-            coming(2 * FETCHED_AHEAD).into_iter().for_each(prefetch_value);
-            coming(FETCHED_AHEAD).into_iter().for_each(Log::expect_read);
+        for stream @ (id, _) in due.drain(..) {
             let it = find(subscriptions, subscriber, stream).expect("only a push ends a subscription");
             it.push(now, id, channel, room.saturating_sub(pushes.bytes), replicas, &mut pushes);
             if it.sessions == 0
@@ -183,7 +174,6 @@ impl ReplicaHandle {
                 }
             }
         }
-        due.clear();
         channel.due = due;
         channel.unacknowledged_bytes += pushes.bytes;
         pushes

@@ -324,11 +324,6 @@ impl Log {
         prefetch_value(&self.state.transactions);
     }
 
-    /// A hint that the last batch will soon be read. It touches the log itself, which is best fetched some time before.
-    pub fn expect_read(&self) {
-        self.tail.expect_read();
-    }
-
     pub(crate) fn producer_bytes(&self) -> TierBytes {
         self.state.producers.bytes()
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::{iter, mem, ptr};
 
 use bytes::Bytes;
-use shoal_base::{Batch, BatchHeader, Batches, Offset, Threshold, prefetch, prefetch_value, threshold};
+use shoal_base::{Batch, BatchHeader, Batches, Offset, Threshold, prefetch, threshold};
 
 use super::Fingerprint;
 use crate::wal::Spot;
@@ -101,16 +101,6 @@ impl Tail {
         self.batches.back().inspect(|&last| prefetch(ptr::from_ref(last).cast(), 2 * size_of::<Slot>()));
         if bytes <= self.open.capacity() - self.open.len() {
             prefetch(self.open.as_ptr_range().end, bytes);
-        }
-    }
-
-    /// A hint that the last batch will soon be read.
-    pub fn expect_read(&self) {
-        const USUAL_BATCH: usize = 640;
-        self.batches.back().into_iter().for_each(prefetch_value);
-        match self.open.len().min(USUAL_BATCH) {
-            0 => self.packs.back().into_iter().for_each(prefetch_value),
-            bytes => prefetch(self.open[self.open.len() - bytes..].as_ptr(), bytes),
         }
     }
 

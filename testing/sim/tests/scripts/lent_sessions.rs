@@ -53,7 +53,7 @@ impl Tail {
 
     fn send(&mut self, max_wait: Duration) {
         self.request.max_wait_ms = max_wait.as_millis() as i32;
-        self.request.topics[0].partitions[0].fetch_offset = self.position;
+        self.request.topics[0].partitions.iter_mut().for_each(|it| it.fetch_offset = self.position);
         self.connection.send(&self.request, VERSION);
         self.request.session_epoch += 1;
     }
@@ -114,6 +114,34 @@ fn a_consumer_that_keeps_up_stays_on_its_io_thread_and_is_metered() {
             assert!(sim.traffic_of(broker).bytes_out > bytes + 50 * 100);
         });
     }
+}
+
+#[test]
+fn a_long_poll_without_records_ends_on_time() {
+    for broker in [A, C] {
+        tailing_at(broker, async |sim, _, _, mut tail| {
+            sim.within(ms(510), "the fetch is answered", tail.fetch(ms(500))).await;
+        });
+    }
+}
+
+#[test]
+fn a_record_that_comes_while_its_session_is_between_threads_is_not_missed() {
+    tailing_at(A, async |sim, _, mut producer, mut tail| {
+        // It leaves the cursor with nothing to say, and no later fetch names the partition.
+        tail.fetch(ms(50)).await;
+        tail.request.topics[0].partitions.clear();
+        // The I/O thread gives back a session that is idle for so long, and the next fetch is lent with it again.
+        sim.sleep(secs(20)).await;
+        tail.send(secs(1));
+        sim.sleep(ms(20)).await;
+        // The push is made, but the connection is recalled before its thread reads that.
+        sim.hold_orders(A, ms(100));
+        tail.connection.send(&ApiVersionsRequest::default(), 0);
+        let offset = producer.write().await;
+        tail.receive().await;
+        assert_eq!(tail.position, offset + 1);
+    });
 }
 
 #[test]
