@@ -109,6 +109,7 @@ fn draw_setup(seed: u64) -> Setup {
         versions,
         io_threads: dice.pick(&[None, None, None, Some(1), Some(2)]),
         io_delay: dice.pick(&[ms(0), ms(1), ms(5), ms(20)]),
+        costly_requests: 0.02,
     }
 }
 

@@ -33,7 +33,6 @@ const CALL: Duration = micros(3);
 /// A write's bytes are only copied, and those of any other request are decoded and answered.
 const NANOS_A_BYTE_WRITTEN: u32 = 1;
 const NANOS_A_BYTE_ASKED: u32 = 4;
-const COSTLY: f64 = 0.02;
 const LONGEST_PARSE: Duration = ms(3);
 /// To look at a waiting request counts as work, if it is then left alone for this long.
 const SHORTEST_REST: Duration = ms(1);
@@ -242,7 +241,7 @@ impl World {
                 port.kernel
                     .borrow_mut()
                     .unread
-                    .push_back(Asked { frame, is_costly: self.dice.chance(COSTLY) });
+                    .push_back(Asked { frame, is_costly: self.dice.chance(self.setup.costly_requests) });
             }
         }
         all.note(now, id, |_| {});

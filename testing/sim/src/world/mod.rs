@@ -80,6 +80,8 @@ pub struct Setup {
     pub io_threads: Option<usize>,
     /// The longest that the messages between a data thread and an I/O thread are now and then held up.
     pub io_delay: Duration,
+    /// The share of requests that stand for one that takes long to parse. Each brings its connection back from an I/O thread.
+    pub costly_requests: f64,
 }
 
 impl Setup {
@@ -101,6 +103,7 @@ impl Setup {
             has_object_store: false,
             io_threads: None,
             io_delay: Duration::ZERO,
+            costly_requests: 0.02,
         }
     }
 }

@@ -16,7 +16,7 @@ const ANSWERED_THERE: &str = "api: an I/O thread answers a fetch";
 const VERSION: i16 = 13;
 
 fn busy() -> Setup {
-    Setup { io_threads: Some(1), storage: Default::default(), ..Setup::of(8) }
+    Setup { io_threads: Some(1), costly_requests: 0.0, storage: Default::default(), ..Setup::of(8) }
 }
 
 /// A consumer of one partition, with a session.
@@ -108,8 +108,7 @@ fn a_consumer_that_keeps_up_stays_on_its_io_thread_and_is_metered() {
                 sim.within(ms(5), "the record is read", tail.receive()).await;
             }
             assert_eq!(tail.position, 61);
-            // One request in fifty stands for a costly one, and brings its connection back.
-            assert!(marks::times_reached(ANSWERED_THERE) >= answers + 40);
+            assert_eq!(marks::times_reached(ANSWERED_THERE), answers + 50);
             sim.sleep(secs(2)).await;
             assert!(sim.traffic_of(broker).bytes_out > bytes + 50 * 100);
         });
