@@ -154,6 +154,38 @@ fn a_late_view_does_not_pass_for_the_end_of_the_partition() {
     });
 }
 
+/// A session's response names a partition without records only if its end is news to the consumer.
+#[test]
+fn nor_does_it_when_a_long_poll_ends() {
+    tailing_at(C, async |sim, _, mut producer, mut tail| {
+        tail.position = producer.write().await + 1;
+        sim.sleep(ms(50)).await;
+        sim.hold_orders(C, ms(700));
+        let offset = producer.write().await;
+        assert_eq!(tail.fetch(ms(400)).await.high_watermark, offset + 1);
+    });
+}
+
+#[test]
+fn a_view_that_is_made_for_one_consumer_does_not_let_another_pass() {
+    tailing_at(A, async |sim, partition, mut producer, mut tail| {
+        let mut other = Tail::lent(sim, sim.connect(A), &partition, &mut producer).await;
+        tail.read_to(other.position).await;
+        sim.pause(A);
+        sim.isolate(&[A]);
+        sim.expect(FAILOVER, "another leads", || sim.leader_of(&partition).is_some_and(|it| it != A)).await;
+        sim.sleep(secs(3)).await;
+        sim.delete_records(sim.leader_of(&partition).unwrap(), &partition, tail.position).await.unwrap();
+        sim.resume(A);
+        sim.sleep(ms(200)).await;
+        tail.position -= 1;
+        tail.send(ms(100));
+        sim.sleep(ms(20)).await;
+        other.send(ms(100));
+        assert!(part_of(&tail.receive().await).records.is_none_or(|it| it.is_empty()));
+    });
+}
+
 #[test]
 fn a_pushed_record_is_not_served_once_it_is_deleted() {
     for (broker, lateness) in [(A, ms(0)), (A, ms(300)), (C, ms(0)), (C, ms(300))] {
@@ -260,7 +292,7 @@ fn requests_behind_a_fetch_are_answered_after_it() {
                 sim.sleep(ms(5)).await;
             }
             for _ in 0..3 {
-                assert_eq!(tail.receive().await.error_code, 0);
+                assert_eq!(sim.within(ms(100), "it is answered", tail.receive()).await.error_code, 0);
             }
         }
         sim.sleep(secs(20)).await;
