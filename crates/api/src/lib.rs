@@ -465,7 +465,11 @@ impl Api {
             refused_after_eviction: self.produces.refused_after_eviction,
             cannot_read_groups: self.groups.coordinator.has_unreadable_log(),
             cannot_read_transactions: self.transactions.coordinator.has_unreadable_log(),
-            modes: Modes { stretched_gatherings: self.pace.stretched_gatherings(), ..modes },
+            modes: Modes {
+                stretched_gatherings: self.pace.stretched_gatherings(),
+                io_thread_fetches: self.fetches.answered_by_io_threads,
+                ..modes
+            },
             transactions: self.transactions.coordinator.tally(now.at),
             throttling: self.connections.throttles.report(now.at),
             ..replicas.load(now)

@@ -161,6 +161,8 @@ pub struct Modes {
     pub congested_turns: u64,
     /// How often the data thread gave socket work to another thread.
     pub socket_jobs: u64,
+    /// Fetches that an I/O thread has answered from what was pushed to it.
+    pub io_thread_fetches: u64,
     /// Of batches that were large enough to stay where the WAL put them.
     pub bytes_written_once: u64,
     /// Of the segments that its logs have adopted from their leaders.

@@ -42,6 +42,7 @@ pub struct Borrower {
     upkeep_at: Option<Moment>,
     upkeeps: u8,
     returned: Vec<Loan>,
+    responses: u64,
     response_bytes: u64,
     /// Whether those must be reported even if nothing else is.
     is_report_due: bool,
@@ -65,6 +66,7 @@ impl Default for Borrower {
             upkeep_at: None,
             upkeeps: 0,
             returned: Vec::new(),
+            responses: 0,
             response_bytes: 0,
             is_report_due: false,
         }
@@ -191,7 +193,7 @@ impl Borrower {
         self.upkeeps = self.upkeeps.wrapping_add(1);
         if self.upkeeps.is_multiple_of(UPKEEPS_A_REPORT) || self.borrowed.is_empty() {
             self.views.report_served();
-            self.is_report_due = self.response_bytes > 0;
+            self.is_report_due = self.responses > 0;
         }
         self.upkeep_at =
             (!self.borrowed.is_empty() || self.views.keeps_batches()).then_some(now + UPKEEP_EVERY);
@@ -220,6 +222,7 @@ impl Borrower {
                 note_ends(now, &mut consumer.endless_since, lacks_an_end);
                 (consumer.responder, *answered_at) = (Some(to), now);
                 consumer.answered += 1;
+                self.responses += 1;
                 self.response_bytes += frame.len() as u64;
                 Some((connection, frame))
             }
@@ -234,6 +237,7 @@ impl Borrower {
                 thread: self.thread,
                 asks: self.views.take_asks(),
                 returned: mem::take(&mut self.returned),
+                responses: mem::take(&mut self.responses),
                 response_bytes: mem::take(&mut self.response_bytes),
             }
         })

@@ -103,7 +103,8 @@ pub struct FromBorrower {
     pub(super) thread: Subscriber,
     pub(super) asks: Asks,
     pub(super) returned: Vec<Loan>,
-    /// Of the responses since the last.
+    /// The responses since the last, and their size.
+    pub(super) responses: u64,
     pub(super) response_bytes: u64,
 }
 

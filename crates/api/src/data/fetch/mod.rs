@@ -78,6 +78,7 @@ pub(crate) struct Fetches {
     /// Those under which the loans were made, and whether the image has others.
     quotas: Quotas,
     has_new_quotas: bool,
+    pub answered_by_io_threads: u64,
 }
 
 impl Handler for FetchRequest {
@@ -163,6 +164,7 @@ impl Fetches {
             rejoins: None,
             quotas: Quotas::default(),
             has_new_quotas: false,
+            answered_by_io_threads: 0,
         }
     }
 
@@ -214,10 +216,11 @@ impl Fetches {
     pub fn handle_report(
         &mut self,
         now: Now,
-        FromBorrower { thread, asks, returned, response_bytes }: FromBorrower,
+        FromBorrower { thread, asks, returned, responses, response_bytes }: FromBorrower,
         replicas: &mut ReplicaHandle,
         connections: &mut Connections,
     ) {
+        self.answered_by_io_threads += responses;
         connections.fetched_bytes += response_bytes;
         for &(id, bytes) in asks.served() {
             connections.by_topic.of(id.topic, replicas.image()).bytes_out += bytes as u64;
