@@ -260,6 +260,30 @@ fn a_new_quota_holds_for_a_session_that_was_lent_before_it() {
 }
 
 #[test]
+fn a_consumer_within_its_quota_is_lent_and_one_beyond_it_is_held_to_it() {
+    const RATE: u64 = 20_000;
+    apart_on(busy(), async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        sim.set_quota("consumer_byte_rate", Some(RATE)).await;
+        producer.record_bytes = 1;
+        let mut tail = Tail::lent(sim, sim.connect(A), &partition, &mut producer).await;
+        producer.record_bytes = 1000;
+        let (before, until) = (sim.traffic_of(A), sim.now() + secs(10));
+        sim.spawn(async move |sim| {
+            while sim.now() < until {
+                producer.write().await;
+            }
+        });
+        while sim.now() < until {
+            tail.fetch(ms(500)).await;
+        }
+        let after = sim.traffic_of(A);
+        assert!(after.bytes_in - before.bytes_in > 30 * RATE);
+        assert!((8 * RATE..13 * RATE).contains(&(after.bytes_out - before.bytes_out)));
+    });
+}
+
+#[test]
 fn a_lent_session_is_nudged_when_a_broker_is_fenced() {
     tailing_at(A, async |sim, _, _, mut tail| {
         tail.send(secs(14));

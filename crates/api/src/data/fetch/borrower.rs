@@ -1,7 +1,8 @@
 //! An I/O thread's end of the sessions that it has been [lent](super::loans). It answers their fetches from pushed views, so that
 //! a consumer at the end of its logs costs the data thread only those pushes.
 //!
-//! It gives a session back whenever a fetch needs more: an error, a record that was not pushed, a new partition, or a quota.
+//! It gives a session back whenever a fetch needs more: an error, a record that was not pushed, or a new partition. The data thread
+//! recalls one that is in debt to its quota.
 
 use std::mem;
 use std::sync::Arc;
@@ -41,6 +42,7 @@ pub struct Borrower {
     borrowed: FxHashMap<ConnectionId, Borrowed>,
     upkeep_at: Option<Moment>,
     upkeeps: u8,
+    charges: Vec<(ConnectionId, usize)>,
     returned: Vec<Loan>,
     responses: u64,
     response_bytes: u64,
@@ -65,6 +67,7 @@ impl Default for Borrower {
             borrowed: FxHashMap::default(),
             upkeep_at: None,
             upkeeps: 0,
+            charges: Vec::new(),
             returned: Vec::new(),
             responses: 0,
             response_bytes: 0,
@@ -90,21 +93,11 @@ impl Borrower {
         message: ToBorrower,
         mut accept: impl FnMut(ConnectionId, Seat) -> bool,
     ) {
-        let ToBorrower {
-            thread,
-            image,
-            short_polls,
-            consumers,
-            between_trickles,
-            recalls_all,
-            pushes,
-            loans,
-        } = message;
+        let ToBorrower { thread, image, short_polls, consumers, between_trickles, recalls, pushes, loans } =
+            message;
         (self.thread, self.consumers_in_all, self.between_trickles) = (thread, consumers, between_trickles);
         self.image = image.or(self.image.take());
-        if recalls_all {
-            Vec::from_iter(self.borrowed.keys().copied()).into_iter().for_each(|it| self.give_back(it));
-        }
+        recalls.into_iter().for_each(|connection| self.give_back(connection));
         if let Some(short_polls) = short_polls
             && self.sessions.short_polls.follow(now, short_polls)
         {
@@ -167,6 +160,10 @@ impl Borrower {
         let circumstances =
             Circumstances { habits, whereabouts, are_ends_due, arrival: source.note_arrival() };
         session.begin(Poll::new(now, fetch, to, circumstances), self.between_trickles);
+        if let Some(bytes_a_second) = consumer.bytes_a_second {
+            session.throttle(now, Duration::ZERO, bytes_a_second);
+            self.charges.push((connection, 0));
+        }
         self.sessions.wake_fetch(connection);
         true
     }
@@ -208,7 +205,12 @@ impl Borrower {
     pub fn attempt_next(&mut self, now: Moment) -> Option<(ConnectionId, Frame)> {
         let connection = self.sessions.next_woken()?;
         let source = source(now, &self.image, &mut self.views);
-        match self.sessions.attempt(connection, source, self.consumers_in_all, |_| Duration::ZERO).0 {
+        let mut record_bytes = 0;
+        let charge = |bytes| {
+            record_bytes = bytes;
+            Duration::ZERO
+        };
+        match self.sessions.attempt(connection, source, self.consumers_in_all, charge).0 {
             Outcome::Waits => None,
             Outcome::NeedsLogs => {
                 mark!("api: a fetch on an I/O thread needs the logs");
@@ -222,6 +224,7 @@ impl Borrower {
                 note_ends(now, &mut consumer.endless_since, lacks_an_end);
                 (consumer.responder, *answered_at) = (Some(to), now);
                 consumer.answered += 1;
+                self.charges.extend(consumer.bytes_a_second.map(|_| (connection, record_bytes)));
                 self.responses += 1;
                 self.response_bytes += frame.len() as u64;
                 Some((connection, frame))
@@ -236,6 +239,7 @@ impl Borrower {
             FromBorrower {
                 thread: self.thread,
                 asks: self.views.take_asks(),
+                charges: mem::take(&mut self.charges),
                 returned: mem::take(&mut self.returned),
                 responses: mem::take(&mut self.responses),
                 response_bytes: mem::take(&mut self.response_bytes),
@@ -244,7 +248,7 @@ impl Borrower {
     }
 
     fn has_report(&self) -> bool {
-        self.is_report_due || !self.returned.is_empty() || self.views.has_asks()
+        self.is_report_due || !self.charges.is_empty() || !self.returned.is_empty() || self.views.has_asks()
     }
 
     /// When the thread must take its next turn.

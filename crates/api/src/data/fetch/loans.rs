@@ -57,6 +57,8 @@ pub(super) struct Consumer {
     pub profile: ClientProfile,
     /// Quotas go by it.
     pub client_id: ClientId,
+    /// Its `consumer_byte_rate`, if it has one.
+    pub bytes_a_second: Option<u64>,
     pub endless_since: Option<Moment>,
     /// Between two fetches. While one waits, its session has this.
     pub responder: Option<Responder>,
@@ -80,8 +82,8 @@ pub struct ToBorrower {
     pub(super) short_polls: Option<ShortPolls>,
     pub(super) consumers: usize,
     pub(super) between_trickles: Duration,
-    /// It concerns the loans that were made before this message.
-    pub(super) recalls_all: bool,
+    /// These concern the loans that were made before this message.
+    pub(super) recalls: Vec<ConnectionId>,
     pub(super) pushes: Pushes,
     pub(super) loans: Vec<(Seat, Loan)>,
 }
@@ -102,6 +104,9 @@ impl fmt::Debug for ToBorrower {
 pub struct FromBorrower {
     pub(super) thread: Subscriber,
     pub(super) asks: Asks,
+    /// For consumers with a quota: the records of each response, and no bytes for each fetch that has arrived. So one that is in
+    /// debt is recalled no later than any view covers its fetch.
+    pub(super) charges: Vec<(ConnectionId, usize)>,
     pub(super) returned: Vec<Loan>,
     /// The responses since the last, and their size.
     pub(super) responses: u64,
@@ -130,7 +135,7 @@ pub(super) struct Lent {
 struct Borrower {
     has_image: bool,
     has_short_polls: bool,
-    is_recalled: bool,
+    recalls: Vec<ConnectionId>,
     loans: Vec<(Seat, Loan)>,
 }
 
@@ -158,10 +163,17 @@ impl Loans {
         Some(lent)
     }
 
+    pub fn recall(&mut self, connection: ConnectionId) {
+        self.lent
+            .get(&connection)
+            .into_iter()
+            .for_each(|lent| self.borrowers[lent.thread].recalls.push(connection));
+    }
+
     /// Returns the loans that have yet to leave, which the caller must take back.
     pub fn recall_all(&mut self) -> Vec<Loan> {
         mark!("api: all lent fetch sessions are recalled", if !self.lent.is_empty());
-        self.borrowers.iter_mut().for_each(|it| it.is_recalled = true);
+        self.lent.iter().for_each(|(&connection, lent)| self.borrowers[lent.thread].recalls.push(connection));
         self.borrowers.iter_mut().flat_map(|it| it.loans.drain(..)).map(|(_, loan)| loan).collect()
     }
 
@@ -184,8 +196,8 @@ impl Loans {
     ) {
         for (thread, borrower) in self.borrowers.iter_mut().enumerate() {
             let pushes = replicas.take_pushes(now, thread);
-            let Borrower { has_image, has_short_polls, is_recalled, loans } = borrower;
-            if pushes.is_empty() && loans.is_empty() && *has_image && *has_short_polls && !*is_recalled {
+            let Borrower { has_image, has_short_polls, recalls, loans } = borrower;
+            if pushes.is_empty() && loans.is_empty() && *has_image && *has_short_polls && recalls.is_empty() {
                 continue;
             }
             let image = (!mem::replace(has_image, true)).then(|| {
@@ -198,7 +210,7 @@ impl Loans {
                 short_polls: (!mem::replace(has_short_polls, true)).then(|| short_polls.clone()),
                 consumers,
                 between_trickles,
-                recalls_all: mem::take(is_recalled),
+                recalls: mem::take(recalls),
                 pushes,
                 loans: mem::take(loans),
             });

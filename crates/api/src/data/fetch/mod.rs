@@ -96,9 +96,9 @@ impl Handler for FetchRequest {
         }
         let me = replicas.own_registration().map(|me| me.id());
         let whereabouts = fetches.sessions.racks.locate(now.at, replicas.image(), me, &self.rack_id, habits);
-        let throttle = connections.throttle(connection, QuotaKey::ConsumerByteRate);
-        // Quotas, rejoins and the choice of a follower take what only this thread knows.
-        let must_stay = throttle.is_some()
+        let quota = quota_of(now.at, connection, connections);
+        // Debts, rejoins and the choice of a follower take what only this thread knows.
+        let must_stay = quota.is_some_and(|(debt, _)| !debt.is_zero())
             || habits.rejoins_when_refused && fetches.rejoins.is_some()
             || matches!(whereabouts, Whereabouts::Rack(_));
         let Some(notes) = connections.notes(connection).map(|it| &mut it.fetches) else { return };
@@ -115,18 +115,22 @@ impl Handler for FetchRequest {
         };
         let circumstances =
             Circumstances { habits, whereabouts, are_ends_due, arrival: source.note_arrival() };
-        let mut poll = Poll::new(now.at, &self, to, circumstances);
-        if let Some(throttle) = throttle {
-            poll.throttle(now.at, connections.throttles.debt(now.at, &throttle), throttle.bytes_a_second());
-        }
-        session.begin(poll, api.pace.between_trickles(now.at));
+        session.begin(Poll::new(now.at, &self, to, circumstances), api.pace.between_trickles(now.at));
+        quota.into_iter().for_each(|(debt, bytes_a_second)| session.throttle(now.at, debt, bytes_a_second));
         match seat {
             None => _ = fetches.attempt(now, connection, replicas, connections),
             Some(_) if fetches.nudge(connection, connections).is_some() => {}
             Some((seat, client_id)) => {
                 let session = fetches.sessions.remove(connection).expect("its fetch has begun");
-                let consumer =
-                    Consumer { connection, profile, client_id, endless_since, responder: None, answered: 0 };
+                let consumer = Consumer {
+                    connection,
+                    profile,
+                    client_id,
+                    bytes_a_second: quota.map(|(_, rate)| rate),
+                    endless_since,
+                    responder: None,
+                    answered: 0,
+                };
                 fetches.loans.lend(seat, consumer, session, replicas);
             }
         }
@@ -216,7 +220,7 @@ impl Fetches {
     pub fn handle_report(
         &mut self,
         now: Now,
-        FromBorrower { thread, asks, returned, responses, response_bytes }: FromBorrower,
+        FromBorrower { thread, asks, charges, returned, responses, response_bytes }: FromBorrower,
         replicas: &mut ReplicaHandle,
         connections: &mut Connections,
     ) {
@@ -224,6 +228,14 @@ impl Fetches {
         connections.fetched_bytes += response_bytes;
         for &(id, bytes) in asks.served() {
             connections.by_topic.of(id.topic, replicas.image()).bytes_out += bytes as u64;
+        }
+        for (connection, bytes) in charges {
+            let Some(throttle) = connections.throttle(connection, QuotaKey::ConsumerByteRate) else {
+                continue;
+            };
+            if !connections.throttles.charge(now.at, &throttle, bytes).is_zero() {
+                self.loans.recall(connection);
+            }
         }
         replicas.handle_asks(now, thread, asks);
         returned.into_iter().for_each(|loan| self.take_back(now, loan, replicas, connections));
@@ -242,7 +254,11 @@ impl Fetches {
         if let Some(notes) = connections.notes(consumer.connection) {
             lent.review(now.at, &consumer, &mut notes.fetches);
         }
-        if let Some(session) = session {
+        if let Some(mut session) = session {
+            let quota = quota_of(now.at, consumer.connection, connections);
+            quota
+                .into_iter()
+                .for_each(|(debt, bytes_a_second)| session.throttle(now.at, debt, bytes_a_second));
             self.sessions
                 .insert(session, &mut Source::Logs { now, replicas, by_topic: &mut connections.by_topic });
         }
@@ -378,6 +394,12 @@ impl Fetches {
         }
         handled_bytes
     }
+}
+
+/// The connection's debt, and its `consumer_byte_rate`.
+fn quota_of(now: Moment, connection: ConnectionId, connections: &Connections) -> Option<(Duration, u64)> {
+    let throttle = connections.throttle(connection, QuotaKey::ConsumerByteRate)?;
+    Some((connections.throttles.debt(now, &throttle), throttle.bytes_a_second()))
 }
 
 fn names_topics_by_id(version: i16) -> bool {

@@ -148,15 +148,6 @@ impl Poll {
         }
     }
 
-    /// Makes the fetch wait out its client's debt. One that may not wait so long is answered without records.
-    pub fn throttle(&mut self, now: Moment, debt: Duration, bytes_a_second: u64) {
-        let most = (bytes_a_second as f64 * QUOTA_A_RESPONSE.as_secs_f64()) as usize;
-        self.terms.budget.max_bytes = self.terms.budget.max_bytes.min(most);
-        self.rests_until = (now + debt).min(self.due.max(now + SHORTEST_THROTTLE));
-        self.terms.is_throttled = self.rests_until < now + debt;
-        mark!("api: a fetch waits for its quota", if !debt.is_zero());
-    }
-
     /// Until when it waits for a cold read, unless that time has passed. A wait at the barrier takes nothing from it.
     fn awaits_reads(&mut self, now: Moment) -> Option<Moment> {
         let until = *self.loading_since.get_or_insert(now) + COLD_READ_WAIT;
@@ -274,8 +265,18 @@ impl Session {
     /// Trickles are sent at least `spacing` apart.
     pub fn begin(&mut self, poll: Poll, spacing: Duration) {
         let rests_until = self.trickled_at.map_or(Moment::START, |at| poll.due.min(at + spacing));
-        self.poll = Some(Poll { rests_until: rests_until.max(poll.rests_until), ..poll });
+        self.poll = Some(Poll { rests_until, ..poll });
         self.unchecked = self.marked.len();
+    }
+
+    /// Makes the waiting fetch wait out its client's debt. One that may not wait so long is answered without records.
+    pub fn throttle(&mut self, now: Moment, debt: Duration, bytes_a_second: u64) {
+        let Some(Poll { terms, rests_until, due, .. }) = &mut self.poll else { return };
+        let most = (bytes_a_second as f64 * QUOTA_A_RESPONSE.as_secs_f64()) as usize;
+        terms.budget.max_bytes = terms.budget.max_bytes.min(most);
+        let until = (now + debt).min((now + SHORTEST_THROTTLE).max(*due));
+        (*rests_until, terms.is_throttled) = (until.max(*rests_until), until < now + debt);
+        mark!("api: a fetch waits for its quota", if !debt.is_zero());
     }
 
     /// Whether this is the first news for a waiting fetch since it last looked.
