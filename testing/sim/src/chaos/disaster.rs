@@ -83,6 +83,11 @@ async fn strike_with(sim: &Sim, mut dice: Dice, kind: Kind, forgets_topic: bool)
 impl Sim {
     pub(super) async fn force_leaders_and_settle(&self) {
         self.sleep(secs(6)).await;
+        // An operator sees which partitions lack a leader only once there is a controller, which a blackout can delay.
+        if self.controller().is_none() {
+            self.expect(TIME_TO_REPAIR, "there is a controller", || self.controller().is_some()).await;
+            self.sleep(secs(6)).await;
+        }
         while self.force_leaders().await {
             self.sleep(secs(1)).await;
         }

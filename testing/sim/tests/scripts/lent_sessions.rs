@@ -267,7 +267,7 @@ fn a_consumer_within_its_quota_is_lent_and_one_beyond_it_is_held_to_it() {
         sim.set_quota("consumer_byte_rate", Some(RATE)).await;
         producer.record_bytes = 1;
         let mut tail = Tail::lent(sim, sim.connect(A), &partition, &mut producer).await;
-        producer.record_bytes = 1000;
+        (producer.least_record_bytes, producer.record_bytes) = (1000, 1000);
         let (before, until) = (sim.traffic_of(A), sim.now() + secs(10));
         sim.spawn(async move |sim| {
             while sim.now() < until {
