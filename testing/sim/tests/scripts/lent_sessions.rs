@@ -280,6 +280,7 @@ fn a_consumer_within_its_quota_is_lent_and_one_beyond_it_is_held_to_it() {
         let after = sim.traffic_of(A);
         assert!(after.bytes_in - before.bytes_in > 30 * RATE);
         assert!((8 * RATE..13 * RATE).contains(&(after.bytes_out - before.bytes_out)));
+        sim.set_quota("consumer_byte_rate", None).await;
     });
 }
 
