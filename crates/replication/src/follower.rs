@@ -5,6 +5,7 @@ use shoal_metadata::ReplicaState;
 use shoal_storage::{Certainty, Cutoffs, Parting, PastProducers, Provenance};
 
 use crate::context::{AfterSync, Context, Copying};
+use crate::early_commit::EarlyCommit;
 use crate::fingerprints::Fingerprints;
 use crate::link::BadFrame;
 use crate::message::{Compaction, FromFollower, FromLeader, Message, Position, Session};
@@ -21,6 +22,7 @@ pub struct Follower {
     showing_from: Option<Offset>,
     /// The last high watermark that we have saved in this session. The leader is told once it is synced.
     saved: Option<Offset>,
+    pub early_commit: EarlyCommit,
     /// The leader wants records dropped, and the session rests until they have been set aside.
     is_setting_aside: bool,
     /// It has left its session, because a batch of this size did not fit.
@@ -49,6 +51,7 @@ impl Follower {
             told: 0,
             showing_from: None,
             saved: None,
+            early_commit: EarlyCommit::default(),
             is_setting_aside: false,
             unfit_bytes: None,
             had_unstored: false,
@@ -107,7 +110,11 @@ impl Follower {
         }
     }
 
-    fn end_session(&mut self, cx: &mut Context) {
+    /// Whatever comes next goes by all that we know to be committed: a comparison of logs, an election, or an alarm.
+    pub fn end_session(&mut self, cx: &mut Context) {
+        mark!("replication: a session ends with an early commit", if cx.log(self.session.partition).has_early_commit());
+        cx.disk.store.reveal_early_commit(self.session.partition);
+        self.early_commit = EarlyCommit::default();
         cx.broker.attempts = cx.broker.attempts.wrapping_add(1);
         (self.session.attempt, self.saved, self.asked_clean) = (cx.broker.attempts, None, 0);
         (self.epoch_start, self.is_setting_aside, self.unfit_bytes) = (None, false, None);
@@ -186,6 +193,15 @@ impl Follower {
                 return self.save_commit(cx);
             }
             FromLeader::Committed(high_watermark) => return self.commit(cx, high_watermark),
+            FromLeader::Delegated(end) => {
+                self.early_commit.delegate(end);
+                return self.commit_early(cx);
+            }
+            FromLeader::Pair(fellow) => return self.early_commit.pair(fellow),
+            FromLeader::DelegatedToPair(end) => {
+                self.early_commit.delegate_to_pair(end);
+                return self.commit_early(cx);
+            }
             FromLeader::Readable(high_watermark) if self.has_begun() => {
                 self.told = high_watermark;
                 return cx.disk.store.commit(id, high_watermark);
@@ -329,6 +345,14 @@ impl Follower {
             if high_watermark <= cx.log(id).end() {
                 self.save_commit(cx);
             }
+        }
+    }
+
+    pub fn commit_early(&mut self, cx: &mut Context) {
+        let committed = self.early_commit.committed();
+        if self.has_begun() && self.saved < Some(committed) {
+            cx.disk.store.save_early_commit(self.session.partition, committed);
+            self.save_commit(cx);
         }
     }
 

@@ -17,6 +17,7 @@ mod catch_up;
 mod context;
 mod damage;
 mod deleted_topics;
+mod early_commit;
 mod expiry;
 mod fingerprints;
 mod follower;

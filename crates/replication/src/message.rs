@@ -67,6 +67,12 @@ pub enum Message {
     Transaction(Box<TransactionMessage>),
     /// Since version 11. Your large packets reach me.
     Sounded,
+    /// Since version 12. To the fellow of a [pairing](FromLeader::Pair), in that one's session: I have confirmed my log this far.
+    FellowSynced {
+        session: Session,
+        pairing: u32,
+        end: Offset,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -234,6 +240,22 @@ pub enum FromLeader {
     },
     /// Since version 11: these are of batches that you have got, perhaps thinned.
     Checksums(Vec<FirstChecksum>),
+    /// Since version 12: I have synced this far, and only you count beside me. Save that high watermark once you have too.
+    Delegated(Offset),
+    /// Since version 12: tell this follower of your syncs from now on, or nobody.
+    Pair(Option<Fellow>),
+    /// Since version 12: I have synced this far. Save that high watermark once you and your fellow have too.
+    DelegatedToPair(Offset),
+}
+
+/// The other follower of a pairing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fellow {
+    pub broker: BrokerId,
+    /// Of its session. A leader whose machine is reverted gives out offsets and pairings again, but not in the same session.
+    pub attempt: u32,
+    /// The leader's number for the pairing, which ends with either session.
+    pub pairing: u32,
 }
 
 /// How far a follower is to remove the values that tombstones have replaced.
@@ -255,7 +277,7 @@ impl FromLeader {
             Self::RestartWith { past, history, transactions, .. } => {
                 (past.bytes() + history.bytes() + transactions.get().bytes()) as usize
             }
-            Self::Committed(offset) => size_of_val(offset),
+            Self::Committed(offset) | Self::Delegated(offset) => size_of_val(offset),
             _ => 0,
         }
     }

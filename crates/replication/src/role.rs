@@ -99,7 +99,7 @@ impl Role {
     pub fn end(self, cx: &mut Context) {
         match self {
             Self::Leader(leader) => leader.step_down(cx),
-            Self::Follower(follower) => follower.wake_readers(cx),
+            Self::Follower(mut follower) => follower.end_session(cx),
             _ => {}
         }
     }

@@ -17,6 +17,7 @@ const ROLLBACK: Replicas = Replicas {
     rollbacks: 1,
     replacements: 0,
     damages: 0,
+    delegations: 0,
     without: None,
 };
 const DAMAGE: Replicas = Replicas { rollbacks: 0, damages: 1, ..ROLLBACK };
@@ -32,8 +33,24 @@ const PAIR: Replicas = Replicas { live: 2, writes: 2, elections: 3, set_changes:
 const CRASHING_PAIR: Replicas = Replicas { writes: 1, crashes: 1, ..PAIR };
 const DAMAGED_PAIR: Replicas = Replicas { rollbacks: 0, damages: 1, ..PAIR };
 const TWO_NEW_DISKS: Replicas = Replicas { rollbacks: 0, replacements: 2, ..ROLLBACK };
+const DELEGATION: Replicas = Replicas { delegations: 1, ..ROLLBACK };
+const DELEGATION_AND_CRASH: Replicas = Replicas { delegations: 1, ..CRASH_AND_ROLLBACK };
 
 holds! {
+    early_commits_survive_a_rollback: DELEGATION;
+    early_commits_survive_a_crash_and_a_rollback: DELEGATION_AND_CRASH;
+    early_commits_survive_damage: Replicas { delegations: 1, ..DAMAGE };
+    early_commits_survive_two_elections_and_a_new_member: Replicas { delegations: 1, ..TWO_ELECTIONS };
+    #[ignore = "takes up to a few minutes"]
+    early_commits_survive_a_lost_rack_and_a_rollback_while_a_slow_broker_is_out: Replicas { delegations: 1, ..SLOW_BROKER_OUT };
+    #[ignore = "takes up to a few minutes"]
+    two_early_commits_survive_two_set_changes: Replicas { writes: 2, delegations: 2, set_changes: 2, rollbacks: 0, ..ROLLBACK };
+    #[ignore = "takes up to a few minutes"]
+    two_early_commits_survive_a_rollback: Replicas { writes: 2, delegations: 2, ..ROLLBACK };
+    #[ignore = "takes up to a few minutes"]
+    early_commits_of_a_pair_survive_a_rollback_and_three_elections: Replicas { delegations: 2, ..PAIR };
+    #[ignore = "takes up to a few minutes"]
+    early_commits_survive_a_blackout: Replicas { crashes: 3, rollbacks: 0, ..DELEGATION_AND_CRASH };
     writes_survive_a_rollback: ROLLBACK;
     writes_survive_damage: DAMAGE;
     writes_survive_a_crash_and_a_rollback: CRASH_AND_ROLLBACK;
@@ -109,4 +126,12 @@ needs! {
     a_damaged_log_would_be_vouched_for_and_then_cut: VouchingAwaitsTheCut, DAMAGE;
     a_cut_log_would_win_on_its_stamp: CutClearsTheStamp, DAMAGED_PAIR;
     every_member_at_once_is_too_many: ForgetfulWhileSuspect, TWO_ROLLBACKS;
+    a_follower_would_commit_what_its_leader_then_loses: DelegationAwaitsTheSync, DELEGATION_AND_CRASH;
+    a_follower_would_commit_without_a_new_member: DelegationAwaitsProposed, DELEGATION;
+    a_follower_would_commit_what_it_then_loses: FollowersAwaitTheirOwnSync, DELEGATION_AND_CRASH;
+    a_follower_would_commit_what_its_fellow_lacks: FollowersAwaitTheirFellow, DELEGATION;
+    a_follower_would_commit_what_its_fellow_then_loses: FellowsTellOnlyWhatIsSynced, Replicas { rollbacks: 0, absentees: 2, ..DELEGATION_AND_CRASH };
+    an_old_word_would_speak_for_a_restored_disk: WordsAreOfARun, DELEGATION;
+    a_member_would_join_without_an_early_commit: JoiningNeedsWhatIsDelegated, DELEGATION;
+    a_leader_would_make_way_for_a_disk_without_an_early_commit: WinnersHoldWhatIsDelegated, DELEGATION;
 }

@@ -15,6 +15,8 @@ pub struct Extent {
     /// Tombstones before this may be missing.
     pub purged: Offset,
     pub committed: Offset,
+    /// A follower may have found more to be committed than it shows.
+    pub saved_commit: Offset,
     pub last_stable: Offset,
     pub last_epoch: Option<LeaderEpoch>,
     pub stamp: Option<LeaderEpoch>,
@@ -53,6 +55,7 @@ impl Sim {
             end,
             purged,
             committed,
+            saved_commit: log.saved_commit(),
             last_stable: log.last_stable(),
             last_epoch: log.last_epoch(),
             stamp: log.stamp(),

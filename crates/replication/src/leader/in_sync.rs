@@ -186,7 +186,8 @@ impl Leader {
         let log = cx.log(self.id);
         // Being stamped, it has reached the epoch's start as well: our own high watermark may be lower
         // than what the last leader acknowledged.
-        let holds_all = follower.durability.records.synced >= Some(log.committed())
+        let holds_all = follower.durability.records.synced
+            >= Some(log.committed().max(self.delegation.until))
             && follower.durability.high_watermark.synced
                 >= Some(self.writes.acknowledged.max(log.committed().min(self.epoch_start)))
             && follower.has_deleted(log.start())

@@ -5,9 +5,11 @@
 //! A write takes two rounds. It is *committed* once every copy that counts has synced it, and the high watermark then passes
 //! it. It is *acknowledged* once every such copy has synced that high watermark too. So any one of them, left alone or
 //! restarted, can tell the acknowledged records from those that only it may hold: it serves them, and raises an alarm
-//! if it is ever told to drop them. `journal/one-round.md` shows that one round cannot do that.
+//! if it is ever told to drop them. `journal/one-round.md` shows that one round cannot do that. But the rounds can
+//! overlap: see [`delegation`].
 
 mod copies;
+pub mod delegation;
 mod deletion;
 pub mod feeding;
 mod followers;
@@ -36,6 +38,7 @@ use shoal_base::{
 use shoal_metadata::{Partition, Reach, TopicConfig};
 use shoal_storage::{Cutoffs, History, SequenceCheck};
 
+use self::delegation::Delegation;
 use self::deletion::Deletion;
 use self::followers::Followers;
 use self::progress::{Durability, Feed, Progress};
@@ -62,6 +65,7 @@ pub struct Leader {
     own: Durability,
     followers: Followers,
     writes: Writes,
+    delegation: Delegation,
     proposer: Proposer,
     deletion: Deletion,
     settled_start: SettledStart,
@@ -101,6 +105,7 @@ impl Leader {
             own: Durability::default(),
             followers: Followers::new(),
             writes: Writes::default(),
+            delegation: Delegation::default(),
             proposer: Proposer::default(),
             deletion: Deletion::default(),
             settled_start: SettledStart::default(),
@@ -179,6 +184,7 @@ impl Leader {
         let batch = batch.place(base_offset, self.epoch);
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
 
+        self.review_pairing(cx);
         for follower in self.followers.iter_mut() {
             follower.durability.records.owe(end, now);
             let is_awaited = follower.counts();
@@ -212,6 +218,7 @@ impl Leader {
         prefetch_value(&self.own);
         prefetch_value(&self.followers);
         prefetch_value(&self.writes);
+        prefetch_value(&self.delegation);
     }
 
     pub fn handle_synced(&mut self, cx: &mut Context, from: BrokerId, Point { session, end }: Point) {
@@ -236,6 +243,7 @@ impl Leader {
             assert!([self.epoch_start, synced, log_end].is_sorted(), "a leader syncs within its own epoch");
             self.own.records.reach(synced, log_end, cx.now.at);
             self.advance(cx);
+            self.delegate(cx, synced);
         }
     }
 
@@ -280,14 +288,14 @@ impl Leader {
             high_watermark <= self.epoch_start || self.own.records.synced >= Some(high_watermark),
             "a leader commits its own records only once it has synced them"
         );
-        self.committed_within = (Some(self.epoch), high_watermark);
+        self.committed_within = (Some(self.epoch), high_watermark.max(self.delegation.until));
         cx.disk.store.commit(self.id, high_watermark);
         self.tell_followers_with_readers(cx, high_watermark);
         cx.notices.push_back(Notice::Readable(self.id));
         let saved = cx.disk.store.save_commit(self.id);
         cx.after_sync(AfterSync::LeaderSaved(self.id, self.epoch, saved));
         self.own.high_watermark.owe(saved, cx.now.at);
-        self.tell_high_watermark(cx);
+        self.begin_second_round(cx);
         self.watch(cx);
     }
 

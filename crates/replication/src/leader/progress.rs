@@ -112,6 +112,10 @@ pub struct Progress {
     /// `None` while it has no session.
     pub deletions: Option<Deletions>,
     pub durability: Durability,
+    /// It saves a high watermark up to here unasked, since in its present session it was [delegated](super::delegation) that alone.
+    pub delegated: Offset,
+    /// The session in which it was last given a fellow, and the number of that pairing.
+    pub pairing: Option<(Session, u32)>,
     /// The last session in which consumers have read there.
     pub readers_in: Option<Session>,
     /// It has been sent the log up to here, and what follows is damaged on our disk.
@@ -138,6 +142,8 @@ impl Progress {
             would_cut: None,
             deletions: None,
             durability: Durability::default(),
+            delegated: 0,
+            pairing: None,
             readers_in: None,
             stranded_at: None,
             last_transfer: None,

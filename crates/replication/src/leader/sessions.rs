@@ -41,6 +41,7 @@ impl Leader {
             FromFollower::Saved(saved) if follower.was_sent(session, saved) => {
                 let awaited = if follower.counts() { log.committed() } else { 0 };
                 follower.durability.high_watermark.reach(saved, awaited, cx.now.at);
+                self.learn_early_commit(cx, saved);
                 self.advance(cx);
             }
             FromFollower::Saved(_) => {}
@@ -103,6 +104,7 @@ impl Leader {
             return cx.broker.links.peer(with).into_iter().for_each(|peer| peer.fall_behind(id));
         }
         self.learn_high_watermark(cx, theirs);
+        self.learn_early_commit(cx, theirs.committed);
         self.compare_generations(cx, with, session, theirs.provenance);
         self.begin_streaming(cx, with, session, theirs);
         let (cutoffs, purged) = self.deletion.compare(cx, id, self.followers.get_mut(with), theirs);
@@ -200,8 +202,9 @@ impl Leader {
             .any(|f| f.live && f.replica_state == ReplicaState::Suspect && f.stranded_at >= Some(committed))
     }
 
-    /// To the followers that count. The others, and any that is still catching up, hear it with their next batch.
-    pub(super) fn tell_high_watermark(&mut self, cx: &mut Context) {
+    /// Has the followers that count save the high watermark. The others, and any that is still catching up, hear it with their
+    /// next batch.
+    pub(super) fn begin_second_round(&mut self, cx: &mut Context) {
         let high_watermark = cx.log(self.id).committed();
         for follower in self.followers.iter_mut().filter(|follower| follower.counts()) {
             if self.writes.are_waiting() && follower.durability.high_watermark.synced < Some(high_watermark) {
@@ -209,11 +212,26 @@ impl Leader {
             }
             if let Feed::Streaming { session, sent, told } | Feed::Ended { session, sent, told } =
                 &mut follower.feed
-                && *sent >= high_watermark
+                && (follower.delegated + 1..=*sent).contains(&high_watermark)
                 && std::mem::replace(told, high_watermark) < high_watermark
                 && let Some(peer) = cx.broker.links.peer(follower.broker)
             {
-                peer.send_high_watermark(cx.now.at, *session, high_watermark);
+                peer.send_second_round(cx.now.at, *session, FromLeader::Committed(high_watermark));
+            }
+        }
+    }
+
+    /// Also tells a follower that saves it unasked. That can wait for a review, since the next batch often brings it for nothing.
+    pub(super) fn tell_high_watermark(&mut self, cx: &mut Context) {
+        self.begin_second_round(cx);
+        let high_watermark = cx.log(self.id).committed();
+        for follower in self.followers.iter_mut().filter(|follower| follower.delegated >= high_watermark) {
+            if let Feed::Streaming { session, sent, told } = &mut follower.feed
+                && *sent >= high_watermark
+                && std::mem::replace(told, high_watermark) < high_watermark
+            {
+                let message = Message::ToFollower(*session, FromLeader::Readable(high_watermark));
+                cx.broker.links.send(follower.broker, &message);
             }
         }
     }
@@ -223,6 +241,7 @@ impl Progress {
     fn open(&mut self, session: Session) {
         (self.matching, self.feed, self.deletions) = (None, Feed::None, Some(Deletions::new(session)));
         self.durability.forget();
+        (self.delegated, self.pairing) = (0, None);
         self.would_cut.take_if(|told_in| *told_in != session);
     }
 

@@ -14,7 +14,7 @@ use crate::context::Context;
 
 impl Leader {
     /// If the follower is full: from where on our log can go, because no leader can have committed any of it. That is so
-    /// of our own records above the high watermark, and of all that a trusted follower has not synced.
+    /// of our own records above the high watermark and any early commit, and of all that a trusted follower has not synced.
     pub(super) fn needless_from(&self, cx: &Context, follower: &Progress) -> Option<Offset> {
         let log = cx.log(self.id);
         let lacks_from = match follower.feed {
@@ -26,7 +26,7 @@ impl Leader {
             _ => None,
         };
         let inherited_end = lacks_from.map_or(self.epoch_start, |from| from.min(self.epoch_start));
-        let from = inherited_end.max(log.committed());
+        let from = inherited_end.max(log.committed()).max(self.early_commits_within(follower));
         (follower.is_full && follower.live && follower.is_in_sync() && from < log.end()).then_some(from)
     }
 

@@ -51,7 +51,7 @@ impl Awaited {
 #[derive(Default)]
 pub struct Owed {
     /// Those that are neither confirmed nor declined, with their numbers.
-    points: VecDeque<(u64, Session)>,
+    points: VecDeque<(u64, Point)>,
     count: u64,
     /// How many our disk has once it has synced so far.
     unsynced: VecDeque<(Lsn, u64)>,
@@ -60,9 +60,9 @@ pub struct Owed {
 
 impl Owed {
     /// Returns its number.
-    pub fn add(&mut self, session: Option<Session>) -> u64 {
-        if let Some(session) = session {
-            self.points.push_back((self.count, session));
+    pub fn add(&mut self, point: Option<Point>) -> u64 {
+        if let Some(point) = point {
+            self.points.push_back((self.count, point));
         }
         self.count += 1;
         self.count - 1
@@ -79,10 +79,10 @@ impl Owed {
     }
 
     /// Hands `each` the points that have been synced since. If there are any, it returns how many are synced in all.
-    pub fn take(&mut self, synced: Lsn, mut each: impl FnMut(u64, Session)) -> Option<u64> {
+    pub fn take(&mut self, synced: Lsn, mut each: impl FnMut(u64, Point)) -> Option<u64> {
         self.synced = std::iter::from_fn(|| self.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced)).last()?.1;
-        while let Some((number, session)) = self.points.pop_front_if(|(number, _)| *number < self.synced) {
-            each(number, session);
+        while let Some((number, point)) = self.points.pop_front_if(|(number, _)| *number < self.synced) {
+            each(number, point);
         }
         Some(self.synced)
     }

@@ -170,18 +170,19 @@ impl Peer {
     }
 
     /// Numbers a point that the peer has sent. With `None` we decline it.
-    pub fn owe(&mut self, session: Option<Session>) {
+    pub fn owe(&mut self, point: Option<Point>) {
         let Some(link) = &mut self.link else { return };
-        let number = link.owed.add(session);
-        if session.is_none() {
+        let number = link.owed.add(point);
+        if point.is_none() {
             link.outbox.message(&Message::Declined(number));
         }
     }
 
-    pub fn confirm(&mut self, synced: Lsn, is_open: impl Fn(Session) -> bool) {
+    /// `is_open` is asked once for each point that has been synced since, whether its session still stands.
+    pub fn confirm(&mut self, synced: Lsn, mut is_open: impl FnMut(Point) -> bool) {
         let Some(Link { owed, outbox, .. }) = &mut self.link else { return };
-        let count = owed.take(synced, |number, session| {
-            if !is_open(session) {
+        let count = owed.take(synced, |number, point| {
+            if !is_open(point) {
                 mark!("replication: a session ends between a batch and its confirmation");
                 outbox.message(&Message::Declined(number));
             }
@@ -199,8 +200,8 @@ impl Peer {
     }
 
     /// Writes may wait for the answer as they do for that to a batch, so it is timed in the same way.
-    pub fn send_high_watermark(&mut self, now: Moment, session: Session, high_watermark: Offset) {
-        self.send_on_credit(now, session, FromLeader::Committed(high_watermark));
+    pub fn send_second_round(&mut self, now: Moment, session: Session, message: FromLeader) {
+        self.send_on_credit(now, session, message);
         self.link.iter_mut().for_each(|link| link.answer_times.note_send(now, link.sent));
     }
 

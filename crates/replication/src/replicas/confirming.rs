@@ -4,6 +4,7 @@ use shoal_base::BrokerId;
 
 use super::{LOOK_AHEAD, Replicas};
 use crate::link::BadFrame;
+use crate::link::confirmations::Point;
 use crate::role::Role;
 
 impl Replicas {
@@ -12,10 +13,21 @@ impl Replicas {
         let synced = self.cx.disk.store.synced();
         for peer in self.cx.broker.links.peers() {
             let leader = peer.who.id;
-            peer.confirm(synced, |session| {
-                matches!(self.roles.get(&session.partition),
-                    Some(Role::Follower(it)) if it.is_in(leader, session) && it.has_begun())
+            peer.confirm(synced, |point @ Point { session, end }| {
+                let follower = self.roles.follower(session.partition);
+                let Some(follower) = follower.filter(|it| it.is_in(leader, session) && it.has_begun()) else {
+                    return false;
+                };
+                self.points.extend(follower.early_commit.note_own_sync(end).then_some(point));
+                true
             });
+        }
+        // Only now, so that a busy log is committed, and its fellow told, once for the whole sync.
+        for Point { session, .. } in self.points.drain(..) {
+            if let Some(follower) = self.roles.follower(session.partition) {
+                follower.early_commit.tell_fellow(&mut self.cx, session);
+                follower.commit_early(&mut self.cx);
+            }
         }
     }
 

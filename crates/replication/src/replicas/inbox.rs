@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::{LOOK_AHEAD, Replicas};
 use crate::context::AfterSync;
+use crate::link::confirmations::Point;
 use crate::link::{Append, BadFrame, FrameReader};
 use crate::message::{FromFollower, FromLeader, Inquiry, Message, Session};
 use crate::notice::LinkId;
@@ -18,6 +19,9 @@ use crate::role::Role;
 pub enum Step {
     Append(Append),
     Committed(Session, Offset),
+    Delegated(Session, Offset),
+    DelegatedToPair(Session, Offset),
+    FellowSynced { session: Session, pairing: u32, end: Offset },
     Saved(Session, Offset),
 }
 
@@ -146,7 +150,13 @@ impl Replicas {
                 message,
                 Ok(Some(
                     Message::Append { .. }
-                        | Message::ToFollower(_, FromLeader::Committed(_))
+                        | Message::ToFollower(
+                            _,
+                            FromLeader::Committed(_)
+                                | FromLeader::Delegated(_)
+                                | FromLeader::DelegatedToPair(_)
+                        )
+                        | Message::FellowSynced { .. }
                         | Message::ToLeader(_, FromFollower::Saved(_))
                 ))
             );
@@ -165,6 +175,16 @@ impl Replicas {
                     batch_bytes += said.credited_bytes();
                     self.steps.push(Step::Committed(session, offset));
                 }
+                Message::ToFollower(session, ref said @ FromLeader::Delegated(offset)) => {
+                    batch_bytes += said.credited_bytes();
+                    self.steps.push(Step::Delegated(session, offset));
+                }
+                Message::ToFollower(session, FromLeader::DelegatedToPair(offset)) => {
+                    self.steps.push(Step::DelegatedToPair(session, offset))
+                }
+                Message::FellowSynced { session, pairing, end } => {
+                    self.steps.push(Step::FellowSynced { session, pairing, end })
+                }
                 Message::ToLeader(session, FromFollower::Saved(offset)) => {
                     self.steps.push(Step::Saved(session, offset))
                 }
@@ -172,7 +192,11 @@ impl Replicas {
                     batch_bytes += 1;
                     let is_level = matches!(self.roles.get(&session.partition),
                         Some(Role::Follower(it)) if it.is_in(from, session) && it.stamp_if_level(cx, end));
-                    cx.broker.links.peer(from).into_iter().for_each(|it| it.owe(is_level.then_some(session)));
+                    cx.broker
+                        .links
+                        .peer(from)
+                        .into_iter()
+                        .for_each(|it| it.owe(is_level.then_some(Point { session, end })));
                 }
                 Message::Confirmed(count) => self.handle_confirmed(from, count)?,
                 Message::Declined(number) => {
@@ -237,7 +261,11 @@ impl Replicas {
         let mut steps = std::mem::take(&mut self.steps);
         let appends = steps.iter().filter_map(|step| match step {
             Step::Append(it) => Some((self.expect(it.session.partition)?, it.batch.header())),
-            Step::Committed(session, _) | Step::Saved(session, _) => self.expect(session.partition).and(None),
+            Step::Committed(session, _)
+            | Step::Delegated(session, _)
+            | Step::DelegatedToPair(session, _)
+            | Step::FellowSynced { session, .. }
+            | Step::Saved(session, _) => self.expect(session.partition).and(None),
         });
         Log::expect_appends(&SmallVec::<[_; LOOK_AHEAD]>::from_iter(appends));
         for step in steps.drain(..) {
@@ -245,6 +273,20 @@ impl Replicas {
                 Step::Append(append) => self.take_append(from, append)?,
                 Step::Committed(session, offset) => {
                     self.pass_to_follower(from, session, FromLeader::Committed(offset))
+                }
+                Step::Delegated(session, offset) => {
+                    self.pass_to_follower(from, session, FromLeader::Delegated(offset))
+                }
+                Step::DelegatedToPair(session, offset) => {
+                    self.pass_to_follower(from, session, FromLeader::DelegatedToPair(offset))
+                }
+                Step::FellowSynced { session, pairing, end } => {
+                    if let Some(follower) =
+                        self.roles.follower(session.partition).filter(|it| it.session == session)
+                    {
+                        follower.early_commit.hear(from, pairing, end);
+                        follower.commit_early(&mut self.cx);
+                    }
                 }
                 Step::Saved(session, offset) => {
                     self.pass_to_leader(from, session, FromFollower::Saved(offset))
@@ -279,7 +321,7 @@ impl Replicas {
             }
         };
         if let Some(peer) = self.cx.broker.links.peer(from).filter(|_| is_point) {
-            peer.owe(is_level.then_some(session));
+            peer.owe(is_level.then_some(Point { session, end }));
         }
         Ok(())
     }

@@ -63,7 +63,7 @@ pub struct Log {
     pub(crate) logged_untiered_start: Option<Offset>,
     /// They outlast a restart of the log, which may be sent those records again.
     skips: Vec<shoal_base::Skip>,
-    /// The high watermark that recovery would find.
+    /// The high watermark that recovery would find. It is above the one in memory only after an early commit.
     pub(crate) logged_commit: Offset,
     /// The number of the first checkpoint that has the segments of its last flush.
     pub(crate) flushed_before_checkpoint: u64,
@@ -178,6 +178,15 @@ impl Log {
 
     pub fn committed(&self) -> Offset {
         self.state.committed
+    }
+
+    /// The high watermark, or an [early commit](crate::Store::save_early_commit) above it.
+    pub fn saved_commit(&self) -> Offset {
+        self.committed().max(self.logged_commit)
+    }
+
+    pub fn has_early_commit(&self) -> bool {
+        self.logged_commit > self.committed()
     }
 
     pub fn stamp(&self) -> Option<LeaderEpoch> {
@@ -394,13 +403,13 @@ impl Log {
         match change {
             Change::Append { batch, arrived, committed } => {
                 self.commit(*committed);
-                (self.logged_commit, self.set_aside_from) = (*committed, None);
+                (self.logged_commit, self.set_aside_from) = (self.logged_commit.max(*committed), None);
                 self.append(&batch.0, *arrived);
                 Vec::new()
             }
             Change::Commit(committed) => {
                 self.commit(*committed);
-                self.logged_commit = *committed;
+                self.logged_commit = self.logged_commit.max(*committed);
                 Vec::new()
             }
             Change::Match(epoch) => {
@@ -493,7 +502,7 @@ impl Log {
         let state = &mut self.state;
         state.epochs.truncate(to);
         (state.start, state.committed, state.end) = (state.start.min(to), state.committed.min(to), to);
-        state.tier_start = state.tier_start.min(to);
+        (state.tier_start, self.logged_commit) = (state.tier_start.min(to), self.logged_commit.min(to));
         state.arrivals.truncate(to);
         state.cleaning.truncate(to);
         (self.asked_clean, self.copied_clean) = (self.asked_clean.min(to), self.copied_clean.min(to));
@@ -526,6 +535,7 @@ impl Log {
             empty.epochs.note(0..start - 1, epoch, start - 1..start);
         }
         (self.tail, self.asked_clean, self.copied_clean) = (Tail::starting_at(start), 0, 0);
+        self.logged_commit = start;
         std::mem::replace(&mut self.state, empty).segments
     }
 
@@ -569,7 +579,11 @@ impl Log {
     /// `None` for a log that opening would make anew.
     pub(crate) fn save(&self) -> Option<SavedLog> {
         (self.end() > 0 || self.stamp().is_some() || self.label().is_some()).then(|| SavedLog {
-            state: State { first_damage: self.damage().next().map(|it| it.start), ..self.state.clone() },
+            state: State {
+                committed: self.saved_commit(),
+                first_damage: self.damage().next().map(|it| it.start),
+                ..self.state.clone()
+            },
             unflushed: self.tail.unflushed().map(Stored).collect(),
         })
     }

@@ -266,13 +266,27 @@ impl Store {
         self.sweep.touched |= self.logs.get_mut(&id).is_some_and(|log| log.commit(high_watermark));
     }
 
-    /// Puts the high watermark into the WAL, unless it is there already, and returns it.
+    /// Puts the high watermark into the WAL, unless as much is there already, and returns what is.
     pub fn save_commit(&mut self, id: PartitionId) -> Offset {
-        let committed = self.logs[&id].committed();
-        if committed != self.logs[&id].logged_commit {
-            self.record(id, Change::Commit(committed));
+        let log = &self.logs[&id];
+        let saved = log.saved_commit();
+        if saved > log.logged_commit {
+            self.record(id, Change::Commit(saved));
         }
-        committed
+        saved
+    }
+
+    /// Saves a high watermark that recovery finds, but that [`Log::committed`] shows only once it is revealed.
+    pub fn save_early_commit(&mut self, id: PartitionId, high_watermark: Offset) {
+        if let Some(log) = self.logs.get_mut(&id).filter(|log| log.saved_commit() < high_watermark) {
+            assert!(high_watermark <= log.end(), "an early commit lies within the log");
+            log.logged_commit = high_watermark;
+            self.wal.push(id, &Change::Commit(high_watermark));
+        }
+    }
+
+    pub fn reveal_early_commit(&mut self, id: PartitionId) {
+        self.commit(id, self.log(id).map_or(0, Log::saved_commit));
     }
 
     /// A change is durable once [`Store::synced`] has reached what this returned after it.
@@ -426,7 +440,7 @@ impl Store {
         let may_be_last = |log: &Log| log.committed() == log.end() || self.is_full();
         // Before any log is opened, no frame may be counted: see [`Self::note_short_of`].
         let is_open = |log: &Log| log.retention.is_some();
-        let is_news = |log: &Log| is_open(log) && log.committed() != log.logged_commit && may_be_last(log);
+        let is_news = |log: &Log| is_open(log) && log.committed() > log.logged_commit && may_be_last(log);
         let news = self.logs.iter().filter(|(_, log)| is_news(log) && self.can_store(0));
         for (id, committed) in news.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
             self.record(id, Change::Commit(committed));

@@ -1,6 +1,6 @@
 //! What a broker does, as leader or follower, on the metadata it has applied.
 
-use super::state::{Leading, Reign, Report, Set, Stamped, State, brokers};
+use super::state::{Delegation, Leading, Reign, Report, Set, Stamped, State, brokers};
 use super::{Replicas, Rule};
 
 const SETS_OF_TWO_OR_MORE: [Set; 4] =
@@ -12,6 +12,7 @@ pub enum Step {
     Sync,
     Write,
     RaiseWatermark(u8),
+    Delegate(Delegation),
     Propose(Set),
     HearRefusal,
     /// One write to the follower's log: a truncation, a record or the stamp. A crash may fall between any two.
@@ -57,17 +58,23 @@ impl Replicas {
         };
         let awaited = brokers().filter(is_awaited);
         for end in reign.watermark + 1..=reign.log.end() {
-            if awaited.clone().count() >= 2
-                && awaited.clone().all(|b| holds(b, end, Rule::WatermarkAwaitsStamps))
-            {
+            let is_held = awaited.clone().count() >= 2
+                && awaited.clone().all(|b| holds(b, end, Rule::WatermarkAwaitsStamps));
+            // It may also hear of a commit from the follower that made it.
+            if is_held || end <= reign.committed_early {
                 offer(Step::RaiseWatermark(end));
             }
+        }
+        if let Some(delegation) = self.delegation(state, leader, leading) {
+            offer(Step::Delegate(delegation));
         }
 
         if leading.proposed.is_some() {
             offer(Step::HearRefusal);
         } else if state.used.set_changes < self.set_changes {
             let bar = if self.keeps(Rule::JoiningNeedsTheWatermark) { reign.watermark } else { 0 };
+            let bar =
+                if self.keeps(Rule::JoiningNeedsWhatIsDelegated) { bar.max(reign.delegated()) } else { bar };
             let is_sound = |b: usize| {
                 leading.progress[b].is_none_or(|it| !it.damaged) || !self.keeps(Rule::VouchingAwaitsTheCut)
             };
@@ -109,8 +116,15 @@ impl Replicas {
             (Step::RaiseWatermark(end), _, Some(reign)) => {
                 state.reigns[reign].watermark = end;
                 if self.keeps(Rule::WinnersHoldTheWatermark) {
-                    me.needed = Some((view.epoch, end));
+                    me.needed = me.needed.max(Some((view.epoch, end)));
                 }
+            }
+            (Step::Delegate(delegation), _, Some(reign)) => {
+                state.reigns[reign].delegations.push(delegation);
+                if self.keeps(Rule::WinnersHoldWhatIsDelegated) {
+                    me.needed = Some((view.epoch, delegation.end));
+                }
+                state.used.delegations += 1;
             }
             (Step::Propose(set), Some(leading), _) => {
                 leading.proposed = Some(set);
@@ -161,7 +175,7 @@ impl Replicas {
             });
             me.written.stamp = new.epoch;
             let log = me.written.log;
-            state.reigns.push(Reign { epoch: new.epoch, start: log.end(), log, watermark: 0 });
+            state.reigns.push(Reign { epoch: new.epoch, start: log.end(), log, ..Reign::default() });
             state.reigns.sort_by_key(|reign| reign.epoch);
         }
     }

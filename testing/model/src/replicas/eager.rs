@@ -19,6 +19,7 @@ impl Replicas {
             }
         }
         self.deliver_acks(state);
+        self.commit_at_followers(state);
 
         let oldest = state.brokers.iter().map(|broker| broker.applied).min().unwrap_or(0);
         state.views = state.views[oldest as usize..].iter().copied().collect();

@@ -8,6 +8,7 @@
 
 mod broker;
 mod controller;
+mod delegation;
 mod eager;
 mod faults;
 mod state;
@@ -78,6 +79,22 @@ pub enum Rule {
     CutClearsTheStamp,
     /// The assumption: a disk counts as forgetful past its registration, for as long as it is Suspect.
     ForgetfulWhileSuspect,
+    /// A leader delegates the commit only of what it has synced...
+    DelegationAwaitsTheSync,
+    /// ...and of nothing while it has proposed a new member.
+    DelegationAwaitsProposed,
+    /// A follower commits by itself only what it has synced...
+    FollowersAwaitTheirOwnSync,
+    /// ...and what the other follower says that it holds...
+    FollowersAwaitTheirFellow,
+    /// ...which that says only once it has synced...
+    FellowsTellOnlyWhatIsSynced,
+    /// ...and which counts only from the run that the leader has named.
+    WordsAreOfARun,
+    /// A proposed member has synced all that was delegated.
+    JoiningNeedsWhatIsDelegated,
+    /// So has a shorter log that a deposed leader lets win.
+    WinnersHoldWhatIsDelegated,
 }
 
 /// The model, and how far to explore it. It begins with broker 0 leading two or three in-sync replicas, and no
@@ -103,6 +120,8 @@ pub struct Replicas {
     /// Restarts with a new disk. They may leave no member that remembers.
     pub replacements: u8,
     pub damages: u8,
+    /// Times that a leader lets its followers commit by themselves.
+    pub delegations: u8,
     pub without: Option<Rule>,
 }
 

@@ -96,6 +96,24 @@ pub struct Reign {
     pub log: Log,
     /// Starts at zero. One heard from the last leader could only make joining harder.
     pub watermark: u8,
+    pub delegations: List<Delegation, 2>,
+    /// How far each run of each follower has told its fellow that it holds the log.
+    pub words: [[u8; 4]; 3],
+    /// The furthest that a follower has committed by itself.
+    pub committed_early: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Delegation {
+    pub end: u8,
+    /// The incarnations of the followers that count.
+    pub runs: [Option<u8>; 3],
+}
+
+impl Reign {
+    pub fn delegated(&self) -> u8 {
+        self.delegations.last().map_or(0, |it| it.end)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -116,6 +134,7 @@ pub struct Used {
     pub rollbacks: u8,
     pub replacements: u8,
     pub damages: u8,
+    pub delegations: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -207,7 +226,7 @@ impl State {
 
     pub fn leaders_hold_what_was_committed(&self) -> bool {
         self.reigns.iter().enumerate().all(|(place, old)| {
-            let committed = old.log.prefix(old.watermark);
+            let committed = old.log.prefix(old.watermark.max(old.committed_early));
             self.reigns[place + 1..].iter().all(|new| new.log.starts_with(&committed))
         })
     }

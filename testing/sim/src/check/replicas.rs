@@ -2,7 +2,7 @@
 //!
 //! A client would notice a breach only if that very replica were elected next, which takes far more seeds.
 
-use shoal_base::LeaderEpoch;
+use shoal_base::{BrokerId, LeaderEpoch, Offset, PartitionId};
 use shoal_metadata::ReplicaState;
 use shoal_storage::Generation;
 
@@ -47,6 +47,9 @@ impl World {
                         "broker {broker} is trusted with {partition} up to {has}, but clients know of {needs}"
                     );
                 }
+                if log.has_early_commit() {
+                    self.check_early_commit(broker, id, log.saved_commit());
+                }
                 if let Some((offset, epoch)) =
                     ledger.furthest_read(&partition).filter(|&(offset, _)| offset >= log.start())
                     && !agrees(log.epoch_at(offset), epoch, ledger.was_ever_compacted(&partition))
@@ -56,6 +59,25 @@ impl World {
                         "broker {broker} is trusted with {partition}, but its offset {offset} is not of epoch {epoch}"
                     );
                 }
+            }
+        }
+    }
+
+    /// A follower that has found records to be committed would serve them alone, and raise an alarm if a leader lacked them.
+    fn check_early_commit(&self, by: BrokerId, id: PartitionId, committed: Offset) {
+        let image = &self.checks.order.newest;
+        let replicas = image.partition(id).into_iter().flat_map(|it| &it.replicas);
+        for broker in replicas.filter(|it| it.replica_state == ReplicaState::Trusted).map(|it| it.broker) {
+            let process = self.process(broker).filter(|it| image.is_current(broker, it.incarnation));
+            if let Some(log) = process.and_then(|it| it.data.replicas().log(id))
+                && log.end() < committed
+                && self.machine(broker).reverts_to.is_none()
+            {
+                broken!(
+                    Durability,
+                    "broker {by} has committed {id:?} up to {committed}, but broker {broker} is trusted with only {}",
+                    log.end()
+                );
             }
         }
     }

@@ -68,13 +68,15 @@ pub async fn committed_unbeknown(
 ) -> Offset {
     let leader = sim.leader_of(partition).unwrap();
     let offset = sim.log_of(leader, partition).unwrap().end;
-    followers.iter().for_each(|&it| sim.hang_disk(it, Drive::Logs));
+    // The leader's disk too, or it would delegate the commit before the cut.
+    let replicas = || followers.iter().copied().chain([leader]);
+    replicas().for_each(|it| sim.hang_disk(it, Drive::Logs));
     producer.enqueue(1).await;
     producer.work_for(ms(50)).await;
     sim.cut_one_way(&[leader], followers);
-    followers.iter().for_each(|&it| sim.repair_disk(it, Drive::Logs));
+    replicas().for_each(|it| sim.repair_disk(it, Drive::Logs));
     sim.within(secs(1), "the leader serves it", sim.consumer(partition).read_to(offset + 1)).await;
-    assert!(followers.iter().all(|&it| sim.log_of(it, partition).unwrap().committed <= offset));
+    assert!(followers.iter().all(|&it| sim.log_of(it, partition).unwrap().saved_commit <= offset));
     offset
 }
 

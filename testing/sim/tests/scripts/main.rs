@@ -14,6 +14,7 @@ mod cleanup;
 mod cuts;
 mod damage;
 mod deletion;
+mod early_commits;
 mod excuses;
 mod floating;
 mod floods;

@@ -115,14 +115,14 @@ fn a_follower_that_has_only_a_new_leaders_high_watermark_is_not_admitted() {
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         drop_follower(sim, &partition, C).await;
         // More than a follower is fed in one round. A commits and serves it all, and B is never told.
-        sim.hang_disk(B, Drive::Logs);
+        [A, B].into_iter().for_each(|it| sim.hang_disk(it, Drive::Logs));
         producer.record_bytes = 2000;
         for _ in 0..5 {
             producer.enqueue(2000).await;
         }
         producer.work_for(ms(100)).await;
         sim.cut_one_way(&[A], &[B]);
-        sim.repair_disk(B, Drive::Logs);
+        [A, B].into_iter().for_each(|it| sim.repair_disk(it, Drive::Logs));
         sim.within(secs(1), "A serves it all", sim.consumer(&partition).read_to(10_001)).await;
         sim.cut_power(A);
         sim.expect(FAILOVER, "B leads", || sim.leader_of(&partition) == Some(B)).await;
