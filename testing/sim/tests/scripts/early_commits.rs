@@ -2,7 +2,7 @@
 
 use shoal_base::{BrokerId, Versions};
 use shoal_metadata::ReplicaState;
-use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Weather, ms, secs};
+use shoal_sim::{Producer, Setup, Sim, TopicPartition, Weather, ms, secs};
 
 use crate::cast::*;
 
