@@ -44,9 +44,16 @@ impl Leader {
         let mut sessions = counted.map(|(at, it)| Some((at, it.session_to_delegate_in()?)));
         match (sessions.next(), sessions.next(), sessions.next()) {
             (Some(Some(one)), None, _) => Delegates::One(one),
-            (Some(Some(one)), Some(Some(other)), None) => Delegates::Two([one, other]),
+            (Some(Some(one)), Some(Some(other)), None) if self.is_worth_pairing([one.0, other.0]) => {
+                Delegates::Two([one, other])
+            }
             _ => Delegates::None,
         }
+    }
+
+    /// Their words take packets, for which a broker that has lately been slow may have no room.
+    fn is_worth_pairing(&self, places: [usize; 2]) -> bool {
+        places.iter().all(|&at| self.followers[at].may_take_on_work)
     }
 
     /// To be called before a batch is pushed, so that each follower knows whom to tell by the time that it has synced it.
@@ -92,12 +99,13 @@ impl Leader {
                 let follower = &mut self.followers[at];
                 let Some(peer) = cx.broker.links.peer(follower.broker) else { return };
                 peer.send_second_round(cx.now.at, session, FromLeader::Delegated(synced));
-                follower.delegated = synced;
+                (follower.delegated, follower.may_have_committed) = (synced, synced);
             }
             Delegates::Two(pair) if self.are_paired(pair) => {
                 for (at, session) in pair {
                     let message = Message::ToFollower(session, FromLeader::DelegatedToPair(synced));
                     cx.broker.links.send(self.followers[at].broker, &message);
+                    self.followers[at].may_have_committed = synced;
                 }
             }
             Delegates::None | Delegates::Two(_) => return,
@@ -117,15 +125,19 @@ impl Leader {
         }
     }
 
-    /// How far any follower can have committed, given that this one counted and has no room for more.
-    pub(super) fn early_commits_within(&self, follower: &Progress) -> Offset {
-        let sent = match follower.feed {
-            Feed::Streaming { sent: end, .. } | Feed::Ended { sent: end, .. } | Feed::Unfit { end, .. } => {
-                end
-            }
-            Feed::None | Feed::Restarting { .. } | Feed::Damaged => return self.delegation.until,
-        };
-        self.delegation.until.min(sent).min(follower.unstored_from.unwrap_or(sent))
+    /// How far any follower can have committed. None can have passed this one, which has no room for more. But a suspect may
+    /// have had more than it has now.
+    pub(super) fn early_commits_within(&self, full: &Progress) -> Offset {
+        let furthest = self.followers.iter().map(|it| it.may_have_committed).max().unwrap_or(0);
+        match (full.replica_state, &full.feed) {
+            (
+                ReplicaState::Trusted,
+                &Feed::Streaming { sent: end, .. }
+                | &Feed::Ended { sent: end, .. }
+                | &Feed::Unfit { end, .. },
+            ) => furthest.min(end).min(full.unstored_from.unwrap_or(end)),
+            _ => furthest,
+        }
     }
 }
 

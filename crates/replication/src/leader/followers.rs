@@ -3,7 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 use shoal_base::{BrokerId, Offset, PartitionId};
-use shoal_metadata::{BrokerState, Partition, ReassignmentRole, ReplicaState, TopicConfig};
+use shoal_metadata::{BrokerState, Partition, ReassignmentRole, ReplicaState, Task, TopicConfig};
 use smallvec::SmallVec;
 
 use super::progress::{Durability, Progress};
@@ -46,13 +46,16 @@ impl Followers {
             let known =
                 before.iter().position(|f| f.broker == replica.broker).map(|at| before.swap_remove(at));
             let joining = !settled && known.as_ref().is_some_and(|follower| follower.joining);
+            let may_have_committed = known.as_ref().map_or(0, |follower| follower.may_have_committed);
             let known = known.filter(|follower| follower.incarnation == incarnation);
             let is_full = cx.image.broker_state(replica.broker) == Some(BrokerState::Full);
             let mut follower = Progress {
                 replica_state: replica.replica_state,
                 live: cx.image.is_live(replica.broker),
+                may_take_on_work: broker.is_some_and(|it| it.may(Task::TakeOnWork)),
                 arriving: replica.reassignment_role == ReassignmentRole::Arriving,
                 joining,
+                may_have_committed,
                 ..known.unwrap_or_else(|| Progress::new(replica.broker, incarnation, is_full))
             };
             let awaited = log.committed() < log.end() || replica.replica_state == ReplicaState::Suspect;

@@ -89,6 +89,7 @@ pub struct Progress {
     pub incarnation: Incarnation,
     pub replica_state: ReplicaState,
     pub live: bool,
+    pub may_take_on_work: bool,
     /// It is being moved or rebuilt here, which may take its time.
     pub arriving: bool,
     /// The high watermark waits for it though it is not in sync on record: it has been proposed, and the
@@ -114,6 +115,8 @@ pub struct Progress {
     pub durability: Durability,
     /// It saves a high watermark up to here unasked, since in its present session it was [delegated](super::delegation) that alone.
     pub delegated: Offset,
+    /// By what it was delegated in this run or an earlier one, until it opens a session and says how far it has.
+    pub may_have_committed: Offset,
     /// The session in which it was last given a fellow, and the number of that pairing.
     pub pairing: Option<(Session, u32)>,
     /// The last session in which consumers have read there.
@@ -130,6 +133,7 @@ impl Progress {
             incarnation,
             replica_state: ReplicaState::Behind,
             live: false,
+            may_take_on_work: false,
             arriving: false,
             joining: false,
             matching: None,
@@ -143,6 +147,7 @@ impl Progress {
             deletions: None,
             durability: Durability::default(),
             delegated: 0,
+            may_have_committed: 0,
             pairing: None,
             readers_in: None,
             stranded_at: None,

@@ -249,6 +249,7 @@ impl Progress {
         self.open(session);
         (self.is_full, self.is_damaged) = (theirs.is_full, theirs.is_damaged || self.would_cut.is_some());
         self.unstored_from = theirs.unstored_from;
+        self.may_have_committed = self.may_have_committed.min(theirs.committed);
         // What we have deleted at those offsets were other records.
         self.deletions.take_if(|_| theirs.has_parted_from(log) && theirs.has_commit_beyond(log));
     }

@@ -2,7 +2,7 @@
 
 use shoal_base::{BrokerId, Versions};
 use shoal_metadata::ReplicaState;
-use shoal_sim::{Producer, Setup, Sim, TopicPartition, Weather, ms, secs};
+use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, Weather, ms, secs};
 
 use crate::cast::*;
 
@@ -124,4 +124,42 @@ fn a_lone_follower_serves_its_early_commit_also_after_checkpoints_and_a_restart(
             sim.within(FAILOVER, "it serves", sim.consumer(&partition).read_to(end)).await;
         });
     }
+}
+
+#[test]
+fn no_follower_commits_what_its_fellow_or_its_leader_has_not_synced() {
+    for slow in [A, C] {
+        apart_on(with_quick_disks(), async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+            part_zones(sim, &mut producer).await;
+            let end = sim.log_of(A, &partition).unwrap().end;
+            sim.hang_disk(slow, Drive::Logs);
+            producer.enqueue(1).await;
+            producer.work_for(ms(80)).await;
+            let log = sim.log_of(B, &partition).unwrap();
+            assert_eq!((log.saved_commit, log.end), (end, end + 1));
+        });
+    }
+}
+
+/// C has the leader's high watermark, and no room for the record above it. B has committed that record.
+#[test]
+fn an_old_disk_that_lacks_an_early_commit_is_not_vouched_for_and_has_no_log_cut() {
+    apart_on(with_quick_disks(), async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        part_zones(sim, &mut producer).await;
+        sim.sleep(ms(100)).await;
+        let backup = sim.copy_disks(C);
+        let end = commit_unheard(sim, &partition, &mut producer, &[B, C]).await;
+        sim.set_weather(Weather::default());
+        sim.restore(&backup, &[Drive::Logs]);
+        sim.fill_disk(C, Drive::Logs, 0);
+        sim.repair(&[A], &[C]);
+        sim.start(C);
+        let is_trusted = || replica_state(sim, &partition, C) == ReplicaState::Trusted;
+        sim.expect(secs(1), "C registers", || !is_trusted()).await;
+        let is_whole = || !is_trusted() && sim.log_of(A, &partition).unwrap().end >= end;
+        sim.expect_throughout(secs(2), "C stays out, and A keeps the record", is_whole).await;
+        assert_eq!(sim.log_of(C, &partition).unwrap().end, end - 1);
+    });
 }
