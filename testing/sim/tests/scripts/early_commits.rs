@@ -93,7 +93,8 @@ fn no_reader_of_a_follower_gets_ahead_of_the_leader() {
         let end = commit_unheard(sim, &partition, &mut producer, &[B, C]).await;
         assert_eq!(sim.log_of(B, &partition).unwrap().committed, end - 1);
 
-        // What B had sent is lost with its link, and C is still unheard.
+        // What B had sent is lost with its link, it can confirm nothing anew, and C is still unheard.
+        sim.hang_disk(B, Drive::Logs);
         sim.reset_connections(B, 1.0);
         sim.repair(&[A], &[B]);
         sim.expect(secs(2), "B's session ends", || sim.log_of(B, &partition).unwrap().committed == end).await;
@@ -152,6 +153,11 @@ fn an_old_disk_that_lacks_an_early_commit_is_not_vouched_for_and_has_no_log_cut(
         let backup = sim.copy_disks(C);
         let end = commit_unheard(sim, &partition, &mut producer, &[B, C]).await;
         sim.set_weather(Weather::default());
+        // With B a suspect too, C cannot be spared.
+        sim.crash(B);
+        sim.start(B);
+        sim.expect(secs(1), "B registers", || replica_state(sim, &partition, B) == ReplicaState::Suspect)
+            .await;
         sim.restore(&backup, &[Drive::Logs]);
         sim.fill_disk(C, Drive::Logs, 0);
         sim.repair(&[A], &[C]);
