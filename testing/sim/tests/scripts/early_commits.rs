@@ -158,6 +158,7 @@ fn an_old_disk_that_lacks_an_early_commit_is_not_vouched_for_and_has_no_log_cut(
         sim.start(B);
         sim.expect(secs(1), "B registers", || replica_state(sim, &partition, B) == ReplicaState::Suspect)
             .await;
+        sim.sleep(ms(300)).await;
         sim.restore(&backup, &[Drive::Logs]);
         sim.fill_disk(C, Drive::Logs, 0);
         sim.repair(&[A], &[C]);
