@@ -93,6 +93,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [stored-configs](stored-configs.md): a new setting changes no format.
 - [spreading](spreading.md): a tree that leaves the dead out.
 - [telling-clients](telling-clients.md): how clients with stock settings are got off a silent broker: tickles, nudges, short polls and a proxy, and what failed.
+- [agent](agent.md): closing the clients' own sockets where no address floats, under a lease and a guard.
 - [floating-addresses](floating-addresses.md): an heir takes a dead broker's address, and gives it back in good order; and what guards against a mistaken or lost address.
 - [the-second-spike](the-second-spike.md): waits that rose again after a recovery, and were not the brokers'.
 
@@ -154,6 +155,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [listeners](listeners.md): an inside and an outside, and a gradual move to TLS.
 - [tokens-and-audit](tokens-and-audit.md): OAUTHBEARER, and who changed or was denied what.
 - [daily-work](daily-work.md): units, Kafka's flags, a stuck group, and two small faults of stock consumers.
+- [maintenance](maintenance.md): the controller's leave to stop, and a third replica by a move.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.

@@ -10,10 +10,11 @@ from contextlib import contextmanager
 import probe
 import systems
 from cluster import CLIENTS, ROUTER, Cluster
+from shoal_rig.client import HTTP_PORT
 from shoal_rig.network import ip, on_host
 from shoal_rig.shell import each, run
 
-PROXY, FIRST_PROXY_PORT, HTTP_PORT = "10.99.255.2", 19000, 9094
+PROXY, FIRST_PROXY_PORT = "10.99.255.2", 19000
 
 
 def inside(broker, *command, text=None):
@@ -33,16 +34,20 @@ def start_proxy(hosts, certificate, logs, prefix=(), first_port=FIRST_PROXY_PORT
 class Plain(Cluster):
     """Nine brokers in three racks behind a router, with nothing that helps a client."""
 
-    floats = False
+    floats = agent = False
 
     def __init__(self, system, folder, logs, tls):
-        super().__init__(system, {"brokers": 9, "racks": 3, "floating_ips": self.floats}, folder, logs)
+        super().__init__(system, {"brokers": 9, "racks": 3, "floating_ips": self.floats, "agent": self.agent}, folder, logs)
         self.load_cores = self.broker_cores = sorted(os.sched_getaffinity(0))
         if tls:
             self.certify(PROXY)
 
     def bootstrap_servers(self):
         return ",".join(f"{host}:{systems.CLIENT_PORT}" for host in self.bootstrap)
+
+    def host_of(self, program: int) -> str:
+        """Where the clients' program of that number runs."""
+        return "clients"
 
     def tempt(self):
         """Does what might make this network give up on a healthy broker."""
@@ -124,4 +129,28 @@ class Proxied(Plain):
         return super().flags(broker) + addresses
 
 
-NETWORKS = {"routed": Routed, "segment": Segment, "nat": Nat, "proxy": Proxied, "plain": Plain}
+class Agent(Plain):
+    """`shoal agent` runs on the clients' machine, where each of their programs has a network namespace of its own, like a pod."""
+
+    agent = True
+
+    def host_of(self, program: int) -> str:
+        name, address = f"pod{program}", f"10.95.0.{program + 1}"
+        run("ip", "netns", "exec", "clients", "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
+        ip([f"netns add {name}", f"route add {address}/32 via {CLIENTS} dev clients onlink"])
+        wire = [f"link add {name} type veth peer name eth0 netns {name}", f"addr add {CLIENTS}/32 dev {name}"]
+        ip([*wire, f"link set {name} up", f"route add {address}/32 dev {name}"], "clients")
+        route = f"route add default via {CLIENTS} dev eth0 onlink"
+        ip(["link set lo up", f"addr add {address}/32 dev eth0", "link set eth0 up", route], name)
+        return name
+
+    def tempt(self) -> None:
+        with self.pause(self.brokers[-1:]):
+            time.sleep(2)
+
+    def cut_off(self) -> set[int]:
+        log = (self.logs / "agent.log").read_text()
+        return {broker.node for broker in self.brokers if f"{broker.host}:{systems.CLIENT_PORT}" in log}
+
+
+NETWORKS = {"routed": Routed, "segment": Segment, "nat": Nat, "proxy": Proxied, "agent": Agent, "plain": Plain}

@@ -1,6 +1,7 @@
 //! A broker as the metadata log knows it.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
@@ -9,10 +10,17 @@ use shoal_base::{BrokerId, DiskId, Incarnation, Sender, Versions};
 use crate::{BrokerHealth, LogDisk, SetAside, Unreadable};
 
 /// Where clients are told to connect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Endpoint {
     pub host: String,
     pub port: u16,
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { host, port } = self;
+        if host.contains(':') { write!(f, "[{host}]:{port}") } else { write!(f, "{host}:{port}") }
+    }
 }
 
 /// A broker's further client listeners, by their names.
@@ -101,6 +109,8 @@ pub struct Broker {
     pub health: BrokerHealth,
     /// An operator wants it emptied for good. This outlasts restarts.
     pub draining: bool,
+    /// It has the controller's leave to stop. This outlasts restarts.
+    pub in_maintenance: bool,
     /// As it last reported. This outlasts restarts.
     pub set_aside: SetAside,
     /// Likewise.
@@ -131,7 +141,7 @@ shoal_base::stored_form! {
         refusals: Refusals,
         is_irreplaceable: bool,
     }
-    without versions, listeners, unreadable_as_of
+    without versions, listeners, unreadable_as_of, in_maintenance
 }
 
 impl Broker {

@@ -94,6 +94,8 @@ pub struct BrokerStatus {
     pub address: String,
     pub state: ShownState,
     pub draining: bool,
+    #[serde(default)]
+    pub in_maintenance: bool,
     pub leaders: usize,
     pub copies: usize,
     pub copies_behind: usize,
@@ -198,10 +200,7 @@ impl Status {
             BrokerStatus {
                 id: broker.id().0,
                 rack: broker.rack().to_owned(),
-                address: match endpoint.host.contains(':') {
-                    true => format!("[{}]:{}", endpoint.host, endpoint.port),
-                    false => format!("{}:{}", endpoint.host, endpoint.port),
-                },
+                address: endpoint.to_string(),
                 state: match broker.health.broker_state {
                     BrokerState::Lagging(_) => ShownState::Lagging,
                     BrokerState::Serving if held.behind > 0 => ShownState::CatchingUp,
@@ -212,6 +211,7 @@ impl Status {
                     BrokerState::Fenced => ShownState::Dead,
                 },
                 draining: broker.draining,
+                in_maintenance: broker.in_maintenance,
                 leaders: held.leaders,
                 copies: held.copies,
                 copies_behind: held.behind,

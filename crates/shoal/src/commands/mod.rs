@@ -2,6 +2,7 @@
 
 mod acl;
 mod adopt;
+mod agent;
 mod backup;
 mod bench;
 mod broker;
@@ -15,6 +16,7 @@ mod gone;
 mod group;
 mod init;
 mod losses;
+mod maintenance;
 mod mirror;
 mod produce;
 mod quota;
@@ -39,6 +41,8 @@ use crate::print::Format;
 pub enum Command {
     /// Run one broker
     Broker(Box<broker::Args>),
+    /// On a machine of Kafka clients: free them from brokers that the cluster has fenced
+    Agent(agent::Args),
     /// Found a new cluster, once, on brokers that have just been started
     Init(init::Args),
     /// Let a cluster go on whose data folders were all restored from backups, or moved
@@ -73,6 +77,8 @@ pub enum Command {
     Settings(settings::Args),
     /// Show whose objects the object store has, and claim those from before a blackout or a move
     Store(store::Args),
+    /// Take a broker out for a restart or a repair, and back
+    Maintenance(maintenance::Args),
     /// Move everything off a broker, so that it can be stopped for good
     Drain(drain::Args),
     /// Go on without brokers that have not returned, where restarted ones wait for them
@@ -114,6 +120,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Broker(args) => broker::run(*args),
+            Self::Agent(args) => agent::run(args),
             Self::Init(args) => init::run(args),
             Self::Adopt(args) => adopt::run(args),
             Self::Demo(args) => demo::run(args),
@@ -130,6 +137,7 @@ impl Command {
             Self::Quota(args) => quota::run(args),
             Self::Settings(args) => settings::run(args),
             Self::Store(args) => store::run(args),
+            Self::Maintenance(args) => maintenance::run(args),
             Self::Drain(args) => drain::run(args),
             Self::Gone(args) => gone::run(args),
             Self::RaiseVersion(args) => raise_version::run(args),
