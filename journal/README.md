@@ -18,6 +18,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 
 - [replication](replication.md): the leader pushes, and the follower opens the session.
 - [one-round](one-round.md): a write can take one sync and one round trip, but must then destroy an acknowledged record unseen or raise false alarms, so it was built and removed.
+- [early-commits](early-commits.md): followers work out the high watermark themselves, so a write takes one and a half round trips, or one, and keeps both syncs.
 - [cheaper-second-round](cheaper-second-round.md): what a write waits for with two rounds, the beat of 1 ms, and four ideas that gained nothing.
 - [progress-by-link](progress-by-link.md): confirmations are counted by link, and what else replication costs a message.
 - [histories](histories.md): logs note who wrote each epoch, and leader epochs never fall.

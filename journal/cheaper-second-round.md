@@ -69,7 +69,7 @@ It waits 0.91 and 1.07 ms, where cfeff3c took 0.94 and 1.10, for 3 to 4% more CP
 Neither of these was built:
 
 - **Syncing on the data thread** would give about 0.78. [A thread that can wait for a hung disk](less-for-each-message.md#what-lost) cannot refuse writes.
-- **Followers that tell each other of their syncs** would save half a round trip, so about 0.83 between zones and nothing on loopback. A follower would have to know every replica that its leader waits for, including one that is just joining, and each write would take two more packets.
+- **Followers that tell each other of their syncs** would save half a round trip, so about 0.83 between zones and nothing on loopback. A follower would have to know every replica that its leader waits for, including one that is just joining, and each write would take two more packets. [It has been built since](early-commits.md).
 
 ## With nine brokers
 
