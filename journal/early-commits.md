@@ -58,7 +58,30 @@ These are by reasoning, unless they have a figure.
 
 ## Figures
 
-FIGURES
+One build with delegation off and on in turn, on a quiet 32-core machine: three brokers of two cores, one-record requests, 3 s each. It already gathered only on demand, so the gain is this change's alone.
+Each figure is the median of three runs, with the worst in brackets. CPU is that of all brokers for one write.
+
+| | Round trip | Median, ms: off | On | p99: off | On | CPU, µs: off | On |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| A lone write, on disk | 2 ms | 5.88 (5.96) | **4.61** (4.61) | 7.1 (7.9) | 5.5 (5.7) | 2,085 | 2,184 |
+| The same, two in sync | 2 ms | 5.63 (5.63) | **3.22** (3.27) | 6.3 (6.5) | 4.1 (4.1) | 1,424 | 1,157 |
+| A lone write, on disk | 0 | 1.24 (1.27) | 1.19 (1.20) | 2.3 (2.5) | 2.3 (2.3) | 1,407 | 1,421 |
+| The same, two in sync | 0 | 1.01 (1.06) | 0.90 (1.00) | 1.9 (1.9) | 1.9 (2.0) | 926 | 832 |
+| 5,000 a second, on disk | 0 | 2.29 (2.42) | 1.87 (1.90) | 5.4 (7.2) | 3.7 (6.4) | 289 | 288 |
+| 15,000 | 0 | 2.80 (2.84) | 2.22 (2.26) | 6.1 (9.8) | 5.6 (9.3) | 111 | 115 |
+| 15,000 | 2 ms | 7.07 (7.07) | 5.63 (5.63) | 11.8 (12.5) | 9.6 (10.9) | 114 | 117 |
+| 50,000 to 3,000 partitions, in memory | 0 | 7.07 (8.05) | 6.78 (7.38) | 20 (39) | 20 (25) | 59 | 60 |
+| The same | 2 ms | 12.4 (12.7) | 10.4 (10.7) | 36 (37) | 28 (33) | 62 | 60 |
+| 15,000 to nine brokers of one core, in memory | 0 | 1.00 (1.06) | 1.09 (1.09) | 2.3 (2.8) | 2.5 (2.8) | 383 | 391 |
+
+The floor of the first row is 3 ms of wire and two syncs, and that of the second 2 ms and two syncs. A whole write on loopback takes 1.2 and 0.9 ms, so each is within 0.4 ms of its floor.
+
+| As many as 3,000 connections can write, in memory: thousands a second to each leader | Off | On |
+|---|--:|--:|
+| 96 partitions | 54.3 (53.8) | 61.8 (55.8) |
+| 3,000 partitions | 44.3 (42.6) | 42.3 (40.7) |
+| 3,000 partitions of two copies | 57.8 (49.5) | 58.6 (55.7) |
+| 900 partitions, one core a broker | 35.5 (33.4) | 35.0 (32.7) |
 
 ## What went wrong
 
