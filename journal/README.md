@@ -18,6 +18,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 
 - [replication](replication.md): the leader pushes, and the follower opens the session.
 - [one-round](one-round.md): a write can take one sync and one round trip, but must then destroy an acknowledged record unseen or raise false alarms, so it was built and removed.
+- [early-commits](early-commits.md): followers work out the high watermark themselves, so a write takes one and a half round trips, or one, and keeps both syncs.
 - [cheaper-second-round](cheaper-second-round.md): what a write waits for with two rounds, the beat of 1 ms, and four ideas that gained nothing.
 - [progress-by-link](progress-by-link.md): confirmations are counted by link, and what else replication costs a message.
 - [histories](histories.md): logs note who wrote each epoch, and leader epochs never fall.
@@ -61,6 +62,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 
 - [event-loops](event-loops.md): two plain loops, and no async runtime.
 - [gathering](gathering.md): why a busy broker sleeps between turns.
+- [gathering-on-demand](gathering-on-demand.md): it sleeps only while something is short, and why nine busy brokers gain little from that.
+- [end-to-end-latency](end-to-end-latency.md): an empty answer just before a commit cost the next fetch a round trip.
+- [spread-tickles](spread-tickles.md): what sets the p99 and the longest wait of a rack's loss, and a back-off that two resets at once cause.
 - [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond. Since removed.
 - [short-turns](short-turns.md): a bound on replies, and why the fair queue had a long tail.
 - [less-for-each-message](less-for-each-message.md): copies, counts of references and cache misses, each with what removing it gained.
@@ -173,6 +177,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
 - [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
+- [fetch-sessions](fetch-sessions.md): I/O threads answer tailing consumers from pushed views, and how a view passes the read barrier.
 - [connection-owner](connection-owner.md): one close, one profile of the client, and one table of delayed requests.
 - [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
 - [steady-tests](steady-tests.md): why tests failed now and then, and every run of the whole suite since.

@@ -17,6 +17,7 @@ mod catch_up;
 mod context;
 mod damage;
 mod deleted_topics;
+mod early_commit;
 mod expiry;
 mod fingerprints;
 mod follower;
@@ -39,7 +40,7 @@ mod timeouts;
 mod usage;
 mod verification;
 
-pub use barrier::{Arrival, Claim, Passage};
+pub use barrier::{Arrival, Claim, Passage, Peers};
 pub use link::LARGEST_FRAME;
 pub use message::Inquiry;
 pub use notice::{LinkId, Notice, Output, Owner, Refusal, Shown, Waiter, Written};

@@ -94,6 +94,12 @@ impl Sim {
         self.world().machine_mut(broker).slowness = slowness;
     }
 
+    /// Its data thread no longer waits for a core.
+    pub fn give_idle_cores(&self, broker: BrokerId) {
+        info!("* b{broker} has idle cores");
+        self.world().machine_mut(broker).has_idle_cores = true;
+    }
+
     /// Pauses and resumes the broker in turn, for as long as this is awaited. It may then be left paused.
     pub async fn stutter(&self, broker: BrokerId, paused: Duration, running: Duration) {
         loop {
@@ -167,6 +173,12 @@ impl Sim {
     /// These requests of the broker's data thread never reach a controller.
     pub fn lose_requests(&self, broker: BrokerId, is_lost: fn(&shoal_metadata::Request) -> bool) {
         self.world().machine_mut(broker).loses_request = is_lost;
+    }
+
+    /// For this long the broker's I/O threads hear nothing from its data thread. A later call replaces the time.
+    pub fn hold_orders(&self, broker: BrokerId, time: Duration) {
+        info!("* b{broker}'s I/O threads get no orders for {time:?}");
+        self.world().hold_orders(broker, time);
     }
 
     /// Control messages, and so the metadata log, reach the broker this late. Gossip and links do not.

@@ -72,8 +72,16 @@ impl DiskLanes {
     }
 
     pub fn is_quick(&self, sync: &Job) -> bool {
-        let mean = Duration::from_micros(self.mean_sync_micros.load(Ordering::Relaxed));
-        sync.wal_bytes() <= QUICK_SYNC_BYTES && mean <= QUICK_SYNC && self.old_data_until <= clock::moment()
+        sync.wal_bytes() <= QUICK_SYNC_BYTES && self.are_syncs_quick()
+    }
+
+    /// Unless they are large.
+    pub fn are_syncs_quick(&self) -> bool {
+        self.mean_sync() <= QUICK_SYNC && self.old_data_until <= clock::moment()
+    }
+
+    pub fn mean_sync(&self) -> Duration {
+        Duration::from_micros(self.mean_sync_micros.load(Ordering::Relaxed))
     }
 
     /// For any thread to run.

@@ -22,7 +22,7 @@ use shoal_node::{
 use super::io_threads::IoThreads;
 use super::streams::Segment;
 use super::transport::{Asked, Kernel, Queues, Sent, Written};
-use super::{Plane, Socket, World};
+use super::{Plane, Setup, Socket, World};
 use crate::check::{Shares, Wait};
 use crate::dice::micros;
 use crate::ms;
@@ -33,7 +33,6 @@ const CALL: Duration = micros(3);
 /// A write's bytes are only copied, and those of any other request are decoded and answered.
 const NANOS_A_BYTE_WRITTEN: u32 = 1;
 const NANOS_A_BYTE_ASKED: u32 = 4;
-const COSTLY: f64 = 0.02;
 const LONGEST_PARSE: Duration = ms(3);
 /// To look at a waiting request counts as work, if it is then left alone for this long.
 const SHORTEST_REST: Duration = ms(1);
@@ -45,9 +44,7 @@ pub struct Port {
     is_flooder: bool,
     is_dismissed: bool,
     muted_until: Moment,
-    /// The correlation id of each request that has arrived and is unanswered, oldest first.
-    unanswered: VecDeque<Bytes>,
-    /// When each of those that have gone in did so, if it is a write.
+    /// When each of the unanswered requests that have gone in did so, if it is a write.
     handled: VecDeque<Option<Duration>>,
     /// Present while an honest client's request waits for nothing but its turn.
     pub wait: Option<Wait>,
@@ -73,13 +70,13 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new() -> Self {
-        let (ports, shares, threads, written, probes, parsing) = Default::default();
+    pub fn new(setup: &Setup) -> Self {
+        let (ports, shares, written, probes, parsing) = Default::default();
         Self {
             all: clients::Clients::new(ClientLimits::default()),
             ports,
             shares,
-            threads,
+            threads: IoThreads::new(setup),
             written,
             probes,
             parsing,
@@ -99,7 +96,8 @@ impl Clients {
             ToClient::Reply(frame) => {
                 let answer = frame.to_bytes();
                 port.handled.pop_front();
-                let asked = port.unanswered.pop_front().expect("a reply answers a request");
+                let asked = port.kernel.borrow_mut().unanswered.pop_front();
+                let asked = asked.expect("a reply answers a request");
                 if !answer.is_empty() && !answer.starts_with(&asked) {
                     broken!(AnswerOrder, "broker {host} answered a later request before request {asked:x}");
                 }
@@ -110,6 +108,7 @@ impl Clients {
                 port.kernel.borrow_mut().probes += 1;
                 self.probes.push((id, byte.is_some()));
             }
+            ToClient::Release => _ = port.handled.pop_front(),
             ToClient::Mute(until) => port.muted_until = port.muted_until.max(*until),
             ToClient::Dismiss => (port.is_dismissed, port.wait) = (true, None),
             ToClient::Close => _ = self.ports.remove(&id),
@@ -232,16 +231,17 @@ impl World {
             (Some(port), Some(frame)) => {
                 if !port.is_flooder
                     && !port.is_dismissed
-                    && port.unanswered.is_empty()
+                    && port.handled.is_empty()
+                    && port.kernel.borrow().unanswered.is_empty()
                     && port.muted_until <= now
                 {
                     port.wait = Some(shares.begin_wait());
                 }
-                port.unanswered.push_back(frame.slice(4..8));
+                port.kernel.borrow_mut().unanswered.push_back(frame.slice(4..8));
                 port.kernel
                     .borrow_mut()
                     .unread
-                    .push_back(Asked { frame, is_costly: self.dice.chance(COSTLY) });
+                    .push_back(Asked { frame, is_costly: self.dice.chance(self.setup.costly_requests) });
             }
         }
         all.note(now, id, |_| {});
@@ -256,8 +256,9 @@ impl World {
         let Clients { all, ports, shares, threads, parsing, .. } = &mut process.clients;
         threads.take_turns(now.at, &mut self.dice);
         all.take_back(now.at);
-        for reports in threads.take_reports(&mut self.dice) {
-            all.handle_reports(now.at, &(), reports, threads);
+        for reports in threads.take_reports(now.at, &mut self.dice) {
+            let input = all.handle_reports(now.at, &(), reports, threads);
+            input.into_iter().for_each(|input| process.data.handle(now, input));
         }
         for (_, took, job) in parsing.extract_if(.., |&mut (done, ..)| done <= now.at) {
             all.handle_parsed(now.at, job.run(&|| false), took);
@@ -317,6 +318,11 @@ impl World {
                 .get(&ConnectionId(socket.number()))
                 .inspect(|port| port.kernel.borrow_mut().probes -= 1);
         });
+    }
+
+    pub(crate) fn hold_orders(&mut self, host: BrokerId, time: Duration) {
+        self.with_clients(host, |clients, now| clients.threads.hold_orders(now + time));
+        self.nudge(host, Plane::Data);
     }
 
     fn with_clients<T>(&mut self, host: BrokerId, change: impl FnOnce(&mut Clients, Moment) -> T) {
