@@ -25,6 +25,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
 - [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [read-path](read-path.md): a fetch loads only what it will serve.
+- [replay-copies](replay-copies.md): why verified bytes cost two copies, and how groups that replay together share the first.
 - [sparing-writers](sparing-writers.md): writers feel the depth of old data at the device, and hardly its rate.
 - [tiered-storage](tiered-storage.md): old records live in an object store, whose listing is the index.
 - [tiered-speed](tiered-speed.md): many readers of a store, and writers beside its backlog.

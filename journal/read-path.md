@@ -47,7 +47,7 @@ Both ran twice in turn with the build before them, on a busy machine, with Java,
 | Commit | Gain | Why it is out |
 |---|---|---|
 | `92156dea`: while the journal is in use, a load joins another only after 8 ms | Live writers' p99 was 1.8 and 1.6 times its usual value, and not 2.2 and 2.3. The replay lost 11 and 16%. | It still misses 1.5, and 16 consumers of a disk with slow reads got 110 MB a second in place of 305. The next thing to try is to narrow the loads only while writers suffer, as catching up does. |
-| `73a82e3a`: read into memory that is not zeroed first | Zeroing was 11% of a profile. CPU seconds a GB went from 1.30 to 1.27, and from 1.46 to 1.08. | It needs `unsafe`, and was not timed on a quiet machine. It is probably worth having. |
+| `73a82e3a`: read into memory that is not zeroed first | Zeroing was 11% of a profile. CPU seconds a GB went from 1.30 to 1.27, and from 1.46 to 1.08. | It needs `unsafe`, and was not timed on a quiet machine. [It has since come back](replay-copies.md). |
 
 ## Options that lost, on reasoning
 

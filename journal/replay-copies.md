@@ -1,0 +1,76 @@
+# A replay pays for two copies, and groups that replay together share the first
+
+## The problem
+
+Eight groups of Kafka's `ConsumerPerformance` each read 12 GB from three brokers, with the data in memory. An independent check of 0.4.0 found
+4,747 to 5,105 MB a second at 1.30 to 1.37 CPU seconds a GB. Kafka had 6,242 to 6,811 at 0.67 to 0.69.
+
+A profile of one broker, with four groups and batches of 1 MB, gave 0.73 seconds a GB on a busy Xeon:
+
+| Share | |
+|--:|---|
+| 27% | `pread`: the copy, and finding the pages |
+| 13% | Zeroing the memory before that |
+| 4% | Taking out the header that each block of a shared file has |
+| 2% | The checksum |
+| 34% | The socket: 12 for the copy, and 11 because the kernel zeroes the pages that it copies into |
+| 10% | The data thread, at about one turn for each load |
+
+Every response of 2 MiB or more went through the same socket thread. More are added only when the data thread is busy, and in a replay it is idle.
+
+## The roofline
+
+`lab/yardstick/backlogs/ways_to_a_socket.c` sends 2 GB of a tmpfs over loopback, a megabyte at a time. These are the sender's CPU seconds a GB, in two rounds on the busy machine.
+
+| Way | | Are the bytes that leave the ones that were checked? |
+|---|--:|---|
+| Zero, read, take headers out, check, write: 0.4.0 | 0.34, 0.36 | Yes |
+| Without zeroing | 0.34, 0.32 | Yes |
+| A scattered read leaves the headers out | 0.31, 0.33 | Yes |
+| Read, check, `vmsplice` | 0.29, 0.31 | Only if the buffer is never used again, since nothing tells when the pages are free |
+| Read, check, `sendfile` | 0.32, 0.35 | No |
+| Map, check, write | 0.19, 0.19 | No |
+| `sendfile`: Kafka | 0.11, 0.12 | Nothing is checked |
+| The read alone | 0.25, 0.25 | |
+
+So the read alone costs twice Kafka's whole path, and **a lone reader cannot have Kafka's CPU while Shoal serves only what it has verified.**
+A page of the cache can be evicted and read again between the check and the send, and erasure punches holes in files that are being read. librdkafka checks no CRC by default, so it would deliver those bytes.
+A mapping also turns a bad block into SIGBUS, and `sendfile` would make a socket thread wait for the disk. Neither can skip the blocks' headers.
+
+What is left is to read less often. Kafka's readers share the page cache. Ours shared 16 MB of verified batches, which is 10 ms at these rates.
+
+## What was built
+
+- **The buffer of loads grows while loads repeat** (`storage/src/reads/growth.rs`). It remembers what it has evicted early, as ARC's ghost lists do. A load that repeats such a chunk adds its size, up to 256 MB in all, and
+  any other takes away an eighth of its size. Chunks still expire after 2 s. So a lone replay, or two that are far apart, take 16 MB as before.
+- **Loads go into memory that is not zeroed.** This is `73a82e3a`, which [had been taken out](read-path.md) for want of a measurement.
+- **Long responses take turns at four socket threads.**
+
+| Six groups read 2.5 GB on the busy machine, in turn in one cluster | CPU seconds a GB | Of them in the readers' threads |
+|---|--:|--:|
+| As 0.4.0 | 0.79 | 0.36 |
+| Not zeroed | 0.74, 0.78 | 0.32, 0.35 |
+| Not zeroed, and the buffer grows | 0.48, 0.50 | 0.09, 0.10 |
+
+The largest broker's memory went from 275 MB to between 363 and 401.
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| A scattered read (`preadv`) that leaves the headers out | The readers' threads took 0.32 to 0.35 seconds a GB with it, and 0.28 to 0.30 without, on the busy machine. The kernel's 512 small copies cost what the move does. |
+| Loading a consumer's next fetch while it is busy with the last | One consumer of one partition got 529 to 578 MB a second in place of 428 to 494, on loopback and the busy machine. With 24 partitions it gained nothing. Between zones the barrier's round trip hides the load anyway, and it needs memory of its own. |
+| `TCP_NOTSENT_LOWAT` of 256 KB, to keep the socket's pages in the cache | The socket threads went from 0.26 to 0.31 seconds a GB, and the data thread from 0.16 to 0.21, in one run on the busy machine. |
+| Twice the room for large responses | No gain in one run on the busy machine. |
+| Teaching `Demand` to count the long writes' thread | Two threads at 0.35 each fall under its rule for giving all up, so it would flap. Changing that rule keeps threads on ordinary brokers. Turns need no rule. |
+| A fixed buffer of 256 MB | Every replay would fill it, for nothing. Reasoned. |
+| Keeping a chunk only while another reader of its log is behind it (interval caching) | A reader that is hours behind would keep the buffer full. A repeated load proves that room would have helped. Reasoned. |
+| `MSG_ZEROCOPY` | It would save the second copy on a real network card, without TLS, and keep the promise. Loopback and veth copy anyway, so we could not measure it. It is the next thing to try. |
+
+All but the last three are in `22d7be6e`, behind switches that a file sets while the brokers run.
+
+## Wrong guesses
+
+- We expected the headers in each block to be the cost of shared files. Moving a megabyte that has just been written is nearly free.
+- Zeroing is 13% of the profile, but leaving it out gains far less. It had paid the cache misses, which the copy now pays.
+- We looked for a spinning data thread, since it takes 0.15 seconds a GB. It makes one turn for each load, and each runs on cold caches.
