@@ -15,6 +15,7 @@ mod pipeline;
 mod producer_budget;
 mod repairing;
 mod replacing;
+mod replays;
 mod rig;
 mod room;
 mod seals;

@@ -36,6 +36,8 @@ pub struct Machine {
     pub uplink: Uplink,
     /// How many times as long as usual its processor takes for clients' requests.
     pub slowness: u32,
+    /// Its data thread never waits for a core.
+    pub has_idle_cores: bool,
     /// Those of the binary that its broker is started from.
     pub versions: Versions,
     /// The `--take-over` that its broker is started with.
@@ -82,6 +84,7 @@ impl Machine {
             starvation: None,
             uplink: Uplink::default(),
             slowness: 1,
+            has_idle_cores: false,
             versions,
             take_over: None,
             twin_of: None,
@@ -117,6 +120,7 @@ impl World {
         let (config, now, limits) = (self.config(broker), self.now, self.setup.storage);
         let is_new = self.process(broker).is_none() && self.setup.has_object_store;
         let store = is_new.then(|| self.bucket.location_for(broker));
+        let clients = Clients::new(&self.setup);
         let machine = self.machine_mut(broker);
         machine.powered = true;
         if machine.process.is_some() || machine.devices.iter().any(|device| device.hung) {
@@ -165,7 +169,7 @@ impl World {
                     control_inbox: Vec::new(),
                     control_outbox: None,
                     data_inbox: Vec::new(),
-                    clients: Clients::new(),
+                    clients,
                     callers: BTreeMap::new(),
                 }));
                 self.checks.handle_start(broker);

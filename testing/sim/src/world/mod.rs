@@ -76,6 +76,12 @@ pub struct Setup {
     pub versions: shoal_base::Versions,
     /// Whether the brokers are given an object store.
     pub has_object_store: bool,
+    /// How many I/O threads each broker keeps, up to two. Otherwise they come and go.
+    pub io_threads: Option<usize>,
+    /// The longest that the messages between a data thread and an I/O thread are now and then held up.
+    pub io_delay: Duration,
+    /// The share of requests that stand for one that takes long to parse. Each brings its connection back from an I/O thread.
+    pub costly_requests: f64,
 }
 
 impl Setup {
@@ -95,6 +101,9 @@ impl Setup {
             largest_frame: shoal_node::LARGEST_FRAME,
             versions: shoal_base::Versions::SUPPORTED,
             has_object_store: false,
+            io_threads: None,
+            io_delay: Duration::ZERO,
+            costly_requests: 0.02,
         }
     }
 }
