@@ -12,10 +12,12 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use shoal_base::{Moment, Offset, Threshold, threshold};
 use shoal_disk::{Disk, Reserve, is_full};
 
 use crate::bookmark::Bookmark;
+use crate::bundle::{self, Bundle, Unbundling, View};
 use crate::checkpoint::{self, Checkpoint};
 use crate::memo::Memo;
 use crate::segment::{FileId, Piece, Segment, WriteBack, blames_the_file, make_holes};
@@ -46,6 +48,7 @@ impl Garbage {
 
 enum Step {
     Write(Piece),
+    Bundle(Bundle, Vec<Piece>),
     Remove(Garbage),
     /// An empty file, which can wait for the next start if there is no room for it.
     Create(String),
@@ -64,6 +67,9 @@ enum Step {
         copies: Vec<usize>,
         /// Whether zeros follow it, over all that earlier ones have left.
         is_padded: bool,
+        /// It has ended the bundles before this one, and once it is encoded, names these.
+        before: Bundle,
+        named: BTreeSet<Bundle>,
     },
 }
 
@@ -75,6 +81,11 @@ pub(crate) struct Background {
     checkpoint: VecDeque<Step>,
     /// Files written since the last checkpoint began.
     unsynced: BTreeSet<String>,
+    /// The same, of the segments that pieces went to directly, by their numbers.
+    written: FxHashSet<u64>,
+    /// The next pieces go to this one, and whether any has.
+    bundle: (Bundle, bool),
+    unbundling: Option<Unbundling>,
     /// The newest, until a round takes it.
     bookmark: Option<Bookmark>,
     /// Which copy of the checkpoint to overwrite first.
@@ -115,11 +126,44 @@ impl Background {
     }
 
     pub fn write(&mut self, piece: Piece) {
-        self.unsynced.insert(piece.file.log_name());
+        if self.written.insert(piece.file.number) {
+            self.unsynced.insert(piece.file.log_name());
+        }
         if piece.wants_index_synced() {
             self.unsynced.insert(piece.file.index_name());
         }
         self.steps.push_back(Step::Write(piece));
+    }
+
+    /// Whether the next checkpoint would sync no more segments for a piece of this one, or else no more than so many.
+    pub fn would_sync_at_most(&self, most: usize, file: FileId) -> bool {
+        self.written.len() < most || self.written.contains(&file.number)
+    }
+
+    pub fn current_bundle(&self) -> Bundle {
+        self.bundle.0
+    }
+
+    /// For a start: all earlier numbers may be in use.
+    pub fn begin_bundles_at(&mut self, first: Bundle) {
+        self.bundle = (first, false);
+    }
+
+    /// A round's pieces share one write. They may pass others on the way, since no two are of the same bytes.
+    pub fn bundle(&mut self, piece: Piece) {
+        let (current, was_used) = (self.bundle.0, mem::replace(&mut self.bundle.1, true));
+        if !was_used {
+            self.unsynced.insert(current.name());
+        }
+        match self.steps.iter_mut().rev().find(|step| !matches!(step, Step::Write(_))) {
+            Some(Step::Bundle(bundle, pieces)) if *bundle == current => pieces.push(piece),
+            _ => self.steps.push_back(Step::Bundle(current, vec![piece])),
+        }
+    }
+
+    /// The next round does it last, and no other step waits for its success.
+    pub fn unbundle(&mut self, step: Unbundling) {
+        self.unbundling = Some(step);
     }
 
     pub fn create(&mut self, name: String) {
@@ -147,6 +191,11 @@ impl Background {
         }
         if !segments.is_empty() {
             self.steps.retain(|step| !matches!(step, Step::Write(piece) if segments.contains(&piece.file)));
+            for step in &mut self.steps {
+                if let Step::Bundle(_, pieces) = step {
+                    pieces.retain(|piece| !segments.contains(&piece.file));
+                }
+            }
         }
     }
 
@@ -154,8 +203,12 @@ impl Background {
     pub fn begin_checkpoint(&mut self, checkpoint: Checkpoint, memo: &Memo, is_padded: bool) {
         let memo = Step::Memo(memo.clone(), checkpoint.replay_from.frames_before());
         let copies = vec![1 - self.first_copy, self.first_copy];
-        let save =
-            Step::Save { checkpoint: Some(Box::new(checkpoint)), bytes: Vec::new(), copies, is_padded };
+        if let (ended, true) = self.bundle {
+            self.bundle = (ended.next(), false);
+        }
+        let (checkpoint, before, named) = (Some(Box::new(checkpoint)), self.bundle.0, BTreeSet::new());
+        let save = Step::Save { checkpoint, bytes: Vec::new(), copies, is_padded, before, named };
+        self.written.clear();
         let syncs = mem::take(&mut self.unsynced).into_iter().map(Step::Sync);
         self.checkpoint = syncs.chain([Step::SyncNames, save, memo]).collect();
     }
@@ -180,13 +233,17 @@ impl Background {
             return None;
         }
         self.steps.extend(self.bookmark.take().map(Step::Bookmark));
-        self.in_flight = even_if_empty || self.is_stuck() || !self.steps.is_empty();
+        self.in_flight =
+            even_if_empty || self.is_stuck() || !self.steps.is_empty() || self.unbundling.is_some();
         let steps = mem::take(&mut self.steps);
         self.in_flight.then(|| {
             Box::new(Round {
                 began: now,
                 writes_back: false,
                 steps,
+                unbundling: self.unbundling.take().map(|step| (step, false)),
+                unneeded: Vec::new(),
+                bundled: bundle::Load::default(),
                 reserve: self.reserve.clone(),
                 last_resort: self.last_resort,
                 reserve_bytes: None,
@@ -220,6 +277,11 @@ pub(crate) struct Round {
     pub writes_back: bool,
     /// Those not done yet.
     steps: VecDeque<Step>,
+    /// With whether it went well.
+    pub unbundling: Option<(Unbundling, bool)>,
+    /// The bundles that its checkpoint has freed, and what is left in the others.
+    pub unneeded: Vec<Bundle>,
+    pub bundled: bundle::Load,
     reserve: Reserve,
     last_resort: u64,
     /// What the reserve should hold, and once the round has run, what it does.
@@ -229,17 +291,27 @@ pub(crate) struct Round {
 }
 
 impl Round {
-    pub fn run(&mut self, disk: &dyn Disk) {
+    pub fn run(&mut self, disk: &View<'_>) {
         let mut buffer = Vec::new();
         while let Some(step) = self.steps.front_mut() {
-            let keep = if matches!(step, Step::Write(_)) { self.last_resort } else { 0 };
+            let keep = if matches!(step, Step::Write(_) | Step::Bundle(..)) { self.last_resort } else { 0 };
             let run = || step.run(disk, &mut buffer, self.writes_back);
             self.trouble = self.reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, run).err();
             if self.trouble.is_some() {
                 break;
             }
-            self.steps.pop_front();
+            if let Some(Step::Save { before, named, .. }) = self.steps.pop_front() {
+                self.unneeded = disk.table.take_unneeded(before, &named);
+            }
         }
+        if let Some((step, went_well)) = self.unbundling.as_mut().filter(|_| self.trouble.is_none()) {
+            match step.step(disk.disk, disk.table, &self.reserve, self.last_resort) {
+                Ok(()) => *went_well = true,
+                Err(Trouble::Passing(error)) => tracing::debug!("bundles cannot be emptied for now: {error}"),
+                Err(fatal) => self.trouble = Some(fatal),
+            }
+        }
+        self.bundled = disk.table.load();
         self.reserve_bytes = self.reserve_bytes.map(|wanted| self.reserve.top_up(disk, wanted));
         self.free_bytes = disk.free_bytes().ok();
     }
@@ -250,6 +322,7 @@ impl Step {
     fn files(&self) -> String {
         match self {
             Self::Write(piece) => format!("{} or its index", piece.file.log_name()),
+            Self::Bundle(bundle, _) => bundle.name(),
             Self::Create(name) | Self::Sync(name) => name.clone(),
             Self::Shrink(name, _) | Self::Wipe(Wipe { name, .. }) => (*name).to_owned(),
             Self::Save { .. } => "the checkpoint".to_owned(),
@@ -257,7 +330,7 @@ impl Step {
         }
     }
 
-    fn run(&mut self, disk: &dyn Disk, buffer: &mut Vec<u8>, writes_back: bool) -> Result<(), Trouble> {
+    fn run(&mut self, disk: &View<'_>, buffer: &mut Vec<u8>, writes_back: bool) -> Result<(), Trouble> {
         let unless_gone = |error: io::Error| match error.kind() {
             ErrorKind::NotFound => Ok(()),
             _ => Err(Trouble::Passing(error)),
@@ -270,10 +343,10 @@ impl Step {
             }
             unless_gone(error)
         };
+        let when = if writes_back { WriteBack::AtOnce } else { WriteBack::Later };
         match self {
-            Self::Write(piece) => {
-                piece.write(disk, buffer, if writes_back { WriteBack::AtOnce } else { WriteBack::Later })
-            }
+            Self::Write(piece) => piece.write(disk, buffer, when),
+            Self::Bundle(bundle, pieces) => bundle::write(disk, *bundle, pieces, buffer, when),
             Self::Remove(Garbage::File(name)) => disk.remove(name).or_else(unless_corrupt),
             Self::Remove(Garbage::End(file, size)) => disk
                 .open_existing(&file.log_name())
@@ -297,7 +370,7 @@ impl Step {
                 file.sync().map_err(Trouble::Fatal)
             }
             Self::Wipe(wipe) => wipe.run(disk),
-            Self::Sync(name) => match disk.open_existing(name) {
+            Self::Sync(name) => match disk.disk.open_existing(name) {
                 Ok(file) => file.sync().map_err(Trouble::Fatal),
                 Err(error) => unless_gone(error),
             },
@@ -310,8 +383,10 @@ impl Step {
                 memo.note(disk, *frames);
                 Ok(())
             }
-            Self::Save { checkpoint, bytes, copies, is_padded } => {
-                if let Some(checkpoint) = checkpoint.take() {
+            Self::Save { checkpoint, bytes, copies, is_padded, before, named } => {
+                if let Some(mut checkpoint) = checkpoint.take() {
+                    checkpoint.bundled = disk.table.save(*before);
+                    *named = checkpoint.bundled.bundles();
                     *bytes = checkpoint.encode();
                 }
                 while let Some(&copy) = copies.last() {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Offset, PartitionId, crc32c, decode, or_default};
 use shoal_disk::{Disk, File};
 
+use crate::bundle;
 use crate::log::{Fingerprint, Provenance, SavedLog, SharedTransactions};
 use crate::lost;
 use crate::segment::SealKeys;
@@ -55,6 +56,9 @@ pub(crate) struct Checkpoint {
     /// Since version 12, of the segments that have them.
     #[serde(deserialize_with = "or_default")]
     pub seal_keys: SealKeys,
+    /// Since version 12. The round that saves the checkpoint fills it in.
+    #[serde(deserialize_with = "or_default")]
+    pub bundled: bundle::Saved,
 }
 
 impl Checkpoint {
@@ -75,6 +79,7 @@ impl Checkpoint {
         untiered_starts: Vec::new(),
         skips: Vec::new(),
         seal_keys: SealKeys::NONE,
+        bundled: bundle::Saved::NONE,
     };
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.
@@ -89,7 +94,9 @@ impl Checkpoint {
     }
 
     fn is_possible(&self) -> bool {
-        self.replay_from.is_possible() && self.logs.iter().all(|(_, log)| log.is_possible())
+        self.replay_from.is_possible()
+            && self.bundled.is_possible()
+            && self.logs.iter().all(|(_, log)| log.is_possible())
     }
 
     /// Finds the newest whole copy, makes it durable, and repairs the other from it. Also returns which

@@ -3,7 +3,7 @@
 use shoal_base::Moment;
 use shoal_disk::Disk;
 
-use crate::{background, compaction, probe, reads, repair, set_aside, transfer, wal};
+use crate::{background, bundle, compaction, probe, reads, repair, set_aside, transfer, wal};
 
 /// Lanes run side by side, so that a WAL write never queues behind other work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,6 +22,7 @@ pub struct Job {
     pub(crate) work: Work,
     /// When the store handed it out.
     pub(crate) began: Moment,
+    pub(crate) bundled: bundle::Table,
 }
 
 pub(crate) enum Work {
@@ -62,8 +63,10 @@ impl Job {
 
     /// Blocks.
     pub fn run(mut self, disk: &dyn Disk) -> Done {
+        let view = bundle::View { disk, table: &self.bundled };
+        let (bare, disk) = (disk, &view);
         match &mut self.work {
-            Work::Wal(write) => write.run(disk),
+            Work::Wal(write) => write.run(bare),
             Work::Background(round) => round.run(disk),
             Work::Compaction(pass) => pass.run(disk),
             Work::Repair(slice) => slice.run(disk),

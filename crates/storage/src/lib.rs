@@ -6,6 +6,8 @@
 //! segments and records the state of every log, which frees the WAL before it for reuse. When
 //! large batches come fast, their part of the WAL is kept as *shared files*, and segments point into it.
 //!
+//! Small pieces of many segments first share a *bundle*, so that a checkpoint syncs few files however many logs there are.
+//!
 //! Recovery is the last checkpoint plus a prefix of the WAL. That is always a state that the store
 //! once had, because bytes that a checkpoint names are never overwritten: segments only grow, and a
 //! truncation hides their end and starts another.
@@ -20,6 +22,7 @@
 
 mod background;
 mod bookmark;
+mod bundle;
 mod change;
 mod checkpoint;
 mod compaction;

@@ -11,6 +11,8 @@ const MB: u64 = 1 << 20;
 pub struct Limits {
     /// Memory for batches that no segment holds yet. More of it means fewer, larger writes.
     pub(crate) unflushed: u64,
+    /// With many logs it is this much for each, up to 16 times as much.
+    pub(crate) unflushed_of_a_log: u64,
     /// Memory for batches that segments already hold, kept for readers who are just behind.
     pub(crate) cached: u64,
     /// Memory for batches read back from segments.
@@ -35,6 +37,11 @@ pub struct Limits {
     pub(crate) large_frame: u64,
     /// A shared file takes no more frames once it is this long.
     pub(crate) shared_file: u64,
+    /// A piece this large is worth a write and a sync of its segment's own file.
+    pub(crate) large_piece: u64,
+    /// What may lie in bundles, in all and on average for each log.
+    pub(crate) bundled: u64,
+    pub(crate) bundled_of_a_log: u64,
     /// Bytes of a segment for each entry of its index.
     pub(crate) index_interval: u64,
     /// Memory for the keys of one pass of compaction. Further ones go to a scratch file.
@@ -65,6 +72,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             unflushed: 16 * MB,
+            unflushed_of_a_log: 16 * KB,
             cached: 24 * MB,
             loaded: 16 * MB,
             linger: Duration::from_secs(2),
@@ -77,6 +85,9 @@ impl Default for Limits {
             large_batch: 2 * KB,
             large_frame: 64 * KB,
             shared_file: 64 * MB,
+            large_piece: 64 * KB,
+            bundled: 4096 * MB,
+            bundled_of_a_log: MB,
             index_interval: 64 * KB,
             keys: 16 * MB,
             slice: MB,
@@ -110,6 +121,7 @@ impl Limits {
     pub fn tiny() -> Self {
         Self {
             unflushed: 2 * KB,
+            unflushed_of_a_log: 16,
             cached: KB,
             loaded: 16 * KB,
             linger: Duration::from_secs(1),
@@ -122,6 +134,9 @@ impl Limits {
             large_batch: 200,
             large_frame: 256,
             shared_file: 16 * KB,
+            large_piece: KB,
+            bundled: 256 * KB,
+            bundled_of_a_log: 8 * KB,
             index_interval: 256,
             keys: 512,
             slice: 512,

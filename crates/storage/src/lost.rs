@@ -9,6 +9,7 @@ use std::ops::Range;
 use shoal_base::{Batch, PartitionId};
 use shoal_disk::{Disk, File, Reserve, is_full};
 
+use crate::bundle::{self, Bundle};
 use crate::segment::{self, blames_the_file};
 use crate::set_aside::PARTIAL;
 use crate::wal;
@@ -99,7 +100,7 @@ impl<'a> LostFile<'a> {
 
 /// A batch whose own checksum fits.
 pub struct Found {
-    /// Known if it lay in a whole frame of the WAL.
+    /// Known if it lay in a whole frame of the WAL, or behind a bundle's label.
     pub log: Option<PartitionId>,
     pub batch: Batch,
     /// It was stored as a batch. Any other was found by a search, and may be only the value of a record.
@@ -129,6 +130,8 @@ impl Salvage {
 pub fn records_in(name: &str, bytes: &[u8]) -> Salvage {
     if name.starts_with("journal") {
         wal::salvage(bytes)
+    } else if Bundle::is_meant_by(name) {
+        bundle::salvage(bytes)
     } else if name.starts_with("checkpoint") || name.ends_with(ENDING_OF_DAMAGED) {
         let mut salvage = Salvage::default();
         salvage.search(bytes);

@@ -374,7 +374,7 @@ impl Sim {
         let world = &mut *self.world();
         let device = world.machine_mut(broker).device_mut(Drive::Logs);
         device.unreadable = true;
-        let segments = device.disk.files().into_iter().filter(|(name, _)| name.ends_with(".log"));
+        let segments = device.disk.files().into_iter().filter(|(name, _)| crate::world::holds_segments(name));
         segments.for_each(|(name, _)| device.disk.fail_reads(&name, 0..1 << 40, error));
     }
 

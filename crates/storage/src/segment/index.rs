@@ -8,7 +8,6 @@ use shoal_base::{Offset, crc32c};
 use shoal_disk::{Disk, File};
 
 use super::{FileId, Segment};
-use crate::trouble::Trouble;
 
 const POINT: usize = 28;
 
@@ -26,11 +25,8 @@ fn checksum(file: FileId, fields: &[u8]) -> u32 {
     crc32c(fields) ^ file.number as u32
 }
 
-pub(super) fn write(disk: &dyn Disk, file: FileId, first: u64, points: &[Point]) -> Result<(), Trouble> {
-    if points.is_empty() {
-        return Ok(());
-    }
-    let mut bytes = Vec::with_capacity(points.len() * POINT);
+/// Gives the position of the `first` slot.
+pub(super) fn put(file: FileId, first: u64, points: &[Point], bytes: &mut Vec<u8>) -> u64 {
     for point in points {
         let at = bytes.len();
         bytes.put_i64(point.offset);
@@ -38,8 +34,7 @@ pub(super) fn write(disk: &dyn Disk, file: FileId, first: u64, points: &[Point])
         bytes.put_i64(point.max_timestamp);
         bytes.put_u32(checksum(file, &bytes[at..]));
     }
-    let index = disk.open(&file.index_name()).map_err(Trouble::Passing)?;
-    index.write_at(first * POINT as u64, &bytes).map_err(Trouble::of_write)
+    first * POINT as u64
 }
 
 fn read(index: &dyn File, file: FileId, slot: u64) -> Option<Point> {

@@ -302,10 +302,10 @@ impl WriteBack {
 /// One write to the end of a segment.
 pub(crate) struct Piece {
     pub file: FileId,
-    position: u64,
+    pub position: u64,
     /// Batches that lie side by side, as a part of their pack.
     items: Vec<(Bytes, Range<usize>, Option<Spot>)>,
-    len: usize,
+    pub len: usize,
     first_point: u64,
     points: Vec<Point>,
 }
@@ -335,13 +335,33 @@ impl Piece {
 
     pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>, when: WriteBack) -> Result<(), Trouble> {
         bytes.clear();
+        self.put_entries(bytes);
+        let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
+        when.write(&*file, self.position, bytes)?;
+        bytes.clear();
+        let position = self.put_points(bytes);
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        let index = disk.open(&self.file.index_name()).map_err(Trouble::Passing)?;
+        index.write_at(position, bytes).map_err(Trouble::of_write)
+    }
+
+    /// Appends its bytes of the index, and gives their position there.
+    pub fn put_points(&self, bytes: &mut Vec<u8>) -> u64 {
+        index::put(self.file, self.first_point, &self.points, bytes)
+    }
+
+    /// Appends its bytes of the segment.
+    pub fn put_entries(&self, bytes: &mut Vec<u8>) {
+        let start = bytes.len();
         bytes.reserve(self.len);
         if let Some(key) = self.file.key.filter(|_| self.position == 0 && self.len > 0) {
             bytes.extend(Preamble { key, position: self.file.first_position() }.to_bytes());
         }
         let sealing = self.file.sealing();
         for (batch, spot) in self.batches() {
-            sealing.put(self.position + bytes.len() as u64, batch, spot.is_some(), bytes);
+            sealing.put(self.position + (bytes.len() - start) as u64, batch, spot.is_some(), bytes);
             if let Some(Spot { file, position }) = spot {
                 bytes.put_slice(&batch[..BatchHeader::SIZE]);
                 bytes.put_u32_le(file.0);
@@ -351,8 +371,5 @@ impl Piece {
                 bytes.put_slice(batch);
             }
         }
-        let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;
-        when.write(&*file, self.position, bytes)?;
-        index::write(disk, self.file, self.first_point, &self.points)
     }
 }

@@ -9,7 +9,6 @@ use shoal_base::{Moment, Version, earliest, mark};
 use super::Store;
 use crate::background::Garbage;
 use crate::checkpoint::Checkpoint;
-use crate::limits::Limits;
 use crate::log::Provenance;
 use crate::segment::SealKeys;
 use crate::segment::Segment;
@@ -126,7 +125,7 @@ impl Store {
 
     /// Flushing all tails at once would keep the writers waiting, so each round takes a part.
     fn approach_checkpoint(&mut self) {
-        let Limits { unflushed, carried, .. } = self.limits;
+        let (unflushed, carried) = (self.most_unflushed(), self.limits.carried);
         let unsynced = self.wal.unsynced_weight();
         let synced = self.tails.unflushed.saturating_sub(unsynced);
         let target = self
@@ -199,6 +198,7 @@ impl Store {
                 .map(|(&id, log)| (id, log.skips().to_vec()))
                 .collect(),
             seal_keys: SealKeys::of(self.segments()),
+            bundled: Default::default(),
         };
         self.background.begin_checkpoint(checkpoint, &self.memo, erases);
         if erases {

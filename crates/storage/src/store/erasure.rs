@@ -5,6 +5,7 @@
 //! | The WAL's two files | Each of two checkpoints writes zeros over the one that it frees. |
 //! | Behind the end of a checkpoint, from a longer one | Those checkpoints are padded with zeros. |
 //! | Shared files | Then each segment that points into one is copied. The next checkpoint frees them. |
+//! | Bundles | All are emptied, and the next checkpoint frees them. |
 //! | Segments, before their log's start or behind a truncation | Those are copied too. |
 //!
 //! A shared file also has stale copies of small batches, and nothing says of which logs. So one erasure takes on every
@@ -17,6 +18,7 @@ use std::time::Duration;
 use shoal_base::{ClusterTime, Moment, Offset, PartitionId, mark};
 
 use super::Store;
+use crate::bundle::Bundle;
 use crate::segment::{FileId, Segment};
 use crate::wal::{Lsn, SharedFile};
 
@@ -43,18 +45,13 @@ struct Erasure {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     /// Every checkpoint wipes a file of the WAL, until both have been.
-    Wiping {
-        wiped: Option<&'static str>,
-    },
+    Wiping { wiped: Option<&'static str> },
     /// For the last of those, and then until the copying is due.
-    Waiting {
-        checkpoint: u64,
-    },
-    Copying,
+    Waiting { checkpoint: u64 },
+    /// Likewise, the bundles before this one are emptied.
+    Copying { bundles_before: Bundle },
     /// This checkpoint frees what was copied.
-    Saving {
-        checkpoint: u64,
-    },
+    Saving { checkpoint: u64 },
 }
 
 impl Erasures {
@@ -113,7 +110,8 @@ impl Store {
                 Stage::Waiting { checkpoint } if checkpoint <= self.checkpoints.saved() => {
                     let time_left = left_of(self.wait_for(erasure).min(2 * third));
                     if time_left.is_none() {
-                        self.erasures.enter(Stage::Copying);
+                        self.erasures
+                            .enter(Stage::Copying { bundles_before: self.background.current_bundle() });
                     }
                     return time_left;
                 }
@@ -144,7 +142,7 @@ impl Store {
     fn wait_for(&self, erasure: &Erasure) -> Duration {
         // Even a tiny copy costs two files and their syncs.
         let copied = self.segments_to_copy(erasure).map(|it| it.bytes().max(self.limits.index_interval));
-        let bytes = copied.sum::<u64>() + self.wal.used_bytes();
+        let bytes = copied.sum::<u64>() + self.wal.used_bytes() + self.bundling.room_needed();
         Duration::from_secs(bytes / self.limits.erased_a_second).max(self.limits.erasure_delay)
     }
 
@@ -187,7 +185,8 @@ impl Store {
 
     /// To be asked only between two passes.
     pub(super) fn next_segment_to_erase(&mut self, now: Moment) -> Option<FileId> {
-        let erasure = self.erasures.running.as_ref().filter(|it| it.stage == Stage::Copying)?;
+        let erasure = self.erasures.running.as_ref()?;
+        let Stage::Copying { bundles_before } = erasure.stage else { return None };
         let may_copy = |it: &&Segment| !erasure.tried.contains(&it.file) && self.copy_would_fit(it);
         let next = self.segments_to_copy(erasure).find(may_copy).map(|segment| segment.file);
         if let Some(file) = next {
@@ -196,6 +195,10 @@ impl Store {
             return next;
         }
         let left = self.segments_to_copy(erasure).next().map(|segment| segment.file);
+        if !self.bundling.empty_before(bundles_before)? {
+            tracing::warn!("deleted records may stay on the disk until a damaged bundle has been repaired");
+            self.note_deletion();
+        }
         if let Some(file) = left {
             tracing::warn!("deleted records stay on the disk until {} can be copied", file.log_name());
             self.note_deletion();

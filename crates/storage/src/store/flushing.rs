@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::mem;
 
+use rustc_hash::FxHashMap;
 use shoal_base::{Moment, Offset, PartitionId, Threshold, mark, threshold};
 
 use super::Store;
@@ -16,7 +17,6 @@ const LOGS_A_POLL: Threshold<usize> = threshold!("storage: logs that one poll fl
 /// Batches that one flush gave to segments.
 struct Flushed {
     id: PartitionId,
-    from: Offset,
     end: Offset,
     weight: u64,
 }
@@ -32,6 +32,8 @@ pub(super) struct Tails {
     /// On their way to segments, and not to be evicted before they arrive.
     flushing: Vec<Flushed>,
     pub flushing_weight: u64,
+    /// Where each log's part of those begins.
+    unwritten_from: FxHashMap<PartitionId, Offset>,
     /// Arrived, each with its expiry, oldest first.
     cached: VecDeque<(Moment, Flushed)>,
     cached_weight: u64,
@@ -41,6 +43,7 @@ impl Tails {
     /// All that was on its way can now be read from segments.
     pub fn note_arrival(&mut self, expiry: Moment) {
         self.cached_weight += mem::take(&mut self.flushing_weight);
+        self.unwritten_from = FxHashMap::default();
         self.cached.extend(self.flushing.drain(..).map(|flushed| (expiry, flushed)));
     }
 
@@ -50,12 +53,18 @@ impl Tails {
 }
 
 impl Store {
+    /// It grows with the number of logs, or else each flush would take a batch or two.
+    pub(super) fn most_unflushed(&self) -> u64 {
+        let least = self.limits.unflushed;
+        (self.logs.len() as u64 * self.limits.unflushed_of_a_log).clamp(least, 16 * least)
+    }
+
     /// Frees only an eighth at a time: the longest tails make the largest writes, in the smallest bursts.
     pub(super) fn flush_if_crowded(&mut self) {
         // What the WAL has yet to write is in memory anyway, and may need no second copy.
-        let unsynced = self.wal.unsynced_weight();
-        if self.tails.planned.is_empty() && self.tails.unflushed > self.limits.unflushed + unsynced {
-            self.begin_flushing_down_to(self.limits.unflushed / 8 * 7 + unsynced);
+        let (unsynced, most) = (self.wal.unsynced_weight(), self.most_unflushed());
+        if self.tails.planned.is_empty() && self.tails.unflushed > most + unsynced {
+            self.begin_flushing_down_to(most / 8 * 7 + unsynced);
         }
     }
 
@@ -112,23 +121,24 @@ impl Store {
         if weight > 0 {
             log.flushed_before_checkpoint = self.checkpoints.begun + 1;
         }
-        pieces.into_iter().for_each(|piece| self.background.write(piece));
         self.sweep.touched = true;
         tails.unflushed -= weight;
         tails.flushing_weight += weight;
-        tails.flushing.push(Flushed { id, from, end: flushed_end(log), weight });
+        tails.unwritten_from.entry(id).and_modify(|it| *it = from.min(*it)).or_insert(from);
+        tails.flushing.push(Flushed { id, end: flushed_end(log), weight });
+        pieces.into_iter().for_each(|piece| self.hand_in(piece));
     }
 
     /// Leaves the reading of what a log has flushed before this offset to its segments. Returns `false` if some is still on its way.
     pub(super) fn evict_early(&mut self, id: PartitionId, before: Offset) -> bool {
         let Some(log) = self.logs.get_mut(&id).filter(|log| log.tail.from() < before) else { return true };
-        let unwritten = self.tails.flushing.iter().filter(|flushed| flushed.id == id).map(|it| it.from).min();
+        let unwritten = self.tails.unwritten_from.get(&id).copied();
         log.tail.evict(unwritten.map_or(before, |from| from.min(before)), log.committed());
         unwritten.is_none_or(|from| from >= before)
     }
 
     pub(super) fn evict(&mut self, now: Moment) {
-        let Tails { cached, cached_weight, flushing, .. } = &mut self.tails;
+        let Tails { cached, cached_weight, unwritten_from, .. } = &mut self.tails;
         let mut allowance = 0..LOGS_A_POLL.get();
         while let Some((_, old)) = cached.pop_front_if(|(expiry, _)| {
             *expiry <= now && allowance.next().is_some() || *cached_weight > self.limits.cached
@@ -136,9 +146,8 @@ impl Store {
             *cached_weight -= old.weight;
             // After a truncation, the same offsets may be on their way to a segment again.
             if let Some(log) = self.logs.get_mut(&old.id) {
-                let unwritten = flushing.iter().find(|flushed| flushed.id == old.id);
-                log.tail
-                    .evict(unwritten.map_or(old.end, |flushed| old.end.min(flushed.from)), log.committed());
+                let until = unwritten_from.get(&old.id).map_or(old.end, |&from| old.end.min(from));
+                log.tail.evict(until, log.committed());
             }
         }
     }

@@ -1,5 +1,6 @@
 //! The store's face: changes go in, and disk jobs come out.
 
+mod bundling;
 mod checkpointing;
 mod deletion;
 mod erasure;
@@ -29,6 +30,7 @@ use shoal_base::{
 };
 use shoal_disk::Disk;
 
+use self::bundling::Bundling;
 use self::checkpointing::Checkpoints;
 use self::erasure::Erasures;
 use self::flushing::Tails;
@@ -104,6 +106,9 @@ pub struct Store {
     is_synced_on_demand: bool,
     memo: Memo,
     background: Background,
+    /// For the jobs. The store itself goes by `bundling`.
+    bundled: crate::bundle::Table,
+    bundling: Bundling,
     reads: Reads,
     tails: Tails,
     checkpoints: Checkpoints,
@@ -403,7 +408,7 @@ impl Store {
     }
 
     fn begin(&mut self, now: Now, work: Work) -> Job {
-        let job = Job { work, began: now.at };
+        let job = Job { work, began: now.at, bundled: self.bundled.clone() };
         self.timers.begin(job.lane(), now.at);
         job
     }

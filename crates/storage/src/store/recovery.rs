@@ -5,7 +5,7 @@
 //!
 //! | What is found | What is done |
 //! |---|---|
-//! | Segment files or ends that the checkpoint does not name, nor the WAL adopt | Removed: the WAL has their batches, or no log had yet |
+//! | Bundles, segment files or ends that the checkpoint does not name, nor the WAL adopt | Removed: the WAL has their batches, or no log had yet |
 //! | A last frame that is not whole and has no commit record, after a crash | Dropped as torn; its bytes are kept |
 //! | Any other damage in the WAL, or a short or missing file of it | The store goes back to just before it, as another disk |
 //! | A block of the WAL that cannot be read | Overwritten if it is unused; otherwise the store refuses to start |
@@ -14,6 +14,7 @@
 //! | Two bad copies | The store starts empty, as another disk; it refuses to start if one could not be read |
 //! | A short, missing or unreadable segment | The offsets that it lacks are marked damaged |
 //! | A short, missing or unreadable shared file | The same, for each log, once something reads there |
+//! | A short or missing bundle | The segments that have bytes in it are read through, and what they lack is marked damaged |
 //! | Damage that the last run knew of at its last checkpoint | Read again, and marked if it is still there |
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,6 +25,7 @@ use shoal_base::{Incarnation, Moment, Offset, Timekeeper};
 use shoal_disk::Disk;
 
 use super::Store;
+use super::bundling::Bundling;
 use super::checkpointing::Checkpoints;
 use super::erasure::Erasures;
 use super::flushing::Tails;
@@ -39,6 +41,7 @@ use super::upkeep::Upkeep;
 use super::verifying::Unverified;
 use crate::background::{Background, Garbage};
 use crate::bookmark::Bookmark;
+use crate::bundle::{Bundle, Table, View};
 use crate::change::Change;
 use crate::checkpoint::Checkpoint;
 use crate::identity::Identity;
@@ -80,7 +83,8 @@ impl Store {
             Self::try_to_recover(disk, limits, replays).inspect_err(|_| {
                 // The replay has written these from the WAL, and every further try would write them again.
                 let made = disk.list().unwrap_or_default().into_iter().filter(|name| !found.contains(name));
-                let segments = made.filter(|name| FileId::number_in(name).is_some());
+                let segments =
+                    made.filter(|name| FileId::number_in(name).is_some() || Bundle::parse(name).is_some());
                 segments.for_each(|name| _ = disk.remove(&name));
             })
         };
@@ -109,6 +113,7 @@ impl Store {
             untiered_starts,
             skips,
             seal_keys,
+            bundled,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
         let shared_from = replay_from.shared_file();
         let room = Room::of(disk)?;
@@ -118,6 +123,8 @@ impl Store {
             wal: Wal::new(limits, Mark::FIRST, [0; 2], false, 0),
             memo: Memo::default(),
             background: Background::new(first_copy, room.reserve.clone(), limits.last_resort()),
+            bundled: Table::default(),
+            bundling: Bundling::default(),
             reads: Reads::default(),
             tails: Tails::default(),
             checkpoints: Checkpoints::default(),
@@ -149,6 +156,12 @@ impl Store {
         (store.checkpoints.begun, store.upkeep.next_file) = (number, next_file);
         store.upkeep.note_format(shoal_disk::format_among(&disk.list()?).unwrap_or(0));
         store.logs.values_mut().for_each(|log| log.restore_keys(&seal_keys));
+        let first_bundle = bundled.bundles().last().map_or(Bundle::default(), |last| last.next());
+        let table = Table::restore(bundled, &names_of(store.segments()));
+        (store.bundled, store.bundling) = (table.clone(), Bundling::with(table.load()));
+        store.background.begin_bundles_at(first_bundle);
+        let disk = &View { disk, table: &table };
+        let with_gaps = BTreeSet::from_iter(disk.with_gaps()?);
         store.tails.unflushed = store.logs.values().map(|log| log.tail.weight()).sum();
         store.recount_producers();
         store.producers.most_saved = store.producers.used.total();
@@ -245,6 +258,11 @@ impl Store {
         for (file, from) in suspected.into_iter().chain(short.into_iter().map(|file| (file, Offset::MAX))) {
             store.inspect(disk, file, from)?;
         }
+        let gapped =
+            store.segments().filter(|it| !with_gaps.is_empty() && with_gaps.contains(&it.file.log_name()));
+        for segment in Vec::from_iter(gapped.copied()) {
+            store.inspect_whole(disk, segment)?;
+        }
         store.scrub = Scrub::after(Duration::from_millis(store.timekeeper.uptime_ms()), Bookmark::read(disk));
         store.room.note_free_bytes(Some(disk.free_bytes()?));
         Ok(store)
@@ -277,6 +295,9 @@ impl Store {
             } else if let Some(number) = FileId::number_in(&name) {
                 self.upkeep.next_file = self.upkeep.next_file.max(number);
                 strays.push(name);
+            } else if let Some(bundle) = Bundle::parse(&name).filter(|&it| !self.bundled.has(it)) {
+                self.background.begin_bundles_at(self.background.current_bundle().max(bundle.next()));
+                strays.push(name);
             } else if !known && SharedFile::parse(&name).is_some() {
                 strays.push(name);
             }
@@ -286,7 +307,7 @@ impl Store {
     }
 
     /// Keeps a long WAL from filling memory. On a full disk there is no such choice.
-    fn flush_now(&mut self, disk: &dyn Disk) -> io::Result<()> {
+    fn flush_now(&mut self, disk: &View<'_>) -> io::Result<()> {
         if self.background.is_caught_up() {
             self.flush_if_crowded();
             while !self.tails.planned.is_empty() {
@@ -315,6 +336,27 @@ impl Store {
             Err(ScanError::Damaged(flaw)) => self.note_damage(file, flaw),
             Err(ScanError::Passing(error)) => return Err(error),
         }
+        Ok(())
+    }
+
+    fn inspect_whole(&mut self, disk: &dyn Disk, segment: Segment) -> io::Result<()> {
+        let mut flaws = Vec::new();
+        let mut note = |error| match error {
+            ScanError::Damaged(flaw) => {
+                flaws.push(flaw);
+                Ok(())
+            }
+            ScanError::Passing(error) => Err(error),
+        };
+        match Scan::new(disk, segment, segment.base, i64::MIN) {
+            Err(error) => note(error)?,
+            Ok(mut scan) => {
+                while let Some(outcome) = scan.next().transpose() {
+                    outcome.map(drop).or_else(&mut note)?;
+                }
+            }
+        }
+        flaws.into_iter().for_each(|flaw| self.note_damage(segment.file, flaw));
         Ok(())
     }
 }

@@ -96,7 +96,12 @@ impl Store {
         let new_producers = self.producers.used.total().saturating_sub(self.producers.most_saved);
         let checkpoints = 2 * self.limits.carried.min(batches) + new_producers;
         let last_resort = if self.has_stored_much() { self.limits.last_resort() } else { 0 };
-        self.wal.unsynced_weight() + batches + blocks + checkpoints + last_resort
+        self.wal.unsynced_weight()
+            + batches
+            + blocks
+            + checkpoints
+            + last_resort
+            + self.bundling.room_needed()
     }
 
     /// Until then no deletion could free anything, so an idle broker keeps no reserve.

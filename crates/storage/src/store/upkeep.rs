@@ -56,14 +56,16 @@ impl Upkeep {
 
 impl Store {
     pub(super) fn is_congested(&self) -> bool {
-        let without_segment = self.tails.unflushed + self.tails.flushing_weight;
+        let for_many_logs = self.most_unflushed() - self.limits.unflushed;
+        let without_segment =
+            (self.tails.unflushed + self.tails.flushing_weight).saturating_sub(for_many_logs);
         without_segment.max(self.wal.unsynced_weight()) > self.limits.backlog
             || self.wal.length() > self.limits.long_wal.max(self.limits.backlog) * 3 / 2
     }
 
     pub(super) fn upkeep_deadline(&self) -> Option<Moment> {
         // What needs a round of its own waits for the present one, whose end brings a poll.
-        let rounds = earliest([self.checkpoint_deadline(), self.room.measure_at]);
+        let rounds = earliest([self.checkpoint_deadline(), self.room.measure_at, self.bundling.deadline()]);
         earliest([self.tails.next_expiry(), rounds.filter(|_| self.background.is_caught_up())])
     }
 
@@ -80,6 +82,7 @@ impl Store {
             self.go_on_flushing();
             self.advance_checkpoint(now.at);
             self.flush_if_crowded();
+            self.advance_unbundling(now.at);
         }
         self.remove_garbage();
         let must_measure = self.room.measure_at.take_if(|at| *at <= now.at).is_some();
@@ -90,14 +93,18 @@ impl Store {
         let mut round = self.background.poll(now.at, must_measure || must_grow)?;
         round.reserve_bytes = reserve_bytes;
         // Rounds grow when the disk falls behind. Pieces then gather in the page cache, into larger writes.
-        round.writes_back = self.tails.flushing_weight <= self.limits.unflushed / 4;
+        round.writes_back = self.tails.flushing_weight <= self.most_unflushed() / 4;
         Some(round)
     }
 
-    pub(super) fn finish_round(&mut self, now: Moment, round: Round) -> Result<(), Trouble> {
+    pub(super) fn finish_round(&mut self, now: Moment, mut round: Round) -> Result<(), Trouble> {
         self.room.note_free_bytes(round.free_bytes);
         self.room.reserved_bytes = round.reserve_bytes.unwrap_or(self.room.reserved_bytes);
         let took = now - round.began;
+        self.bundling.load = round.bundled;
+        self.review_unbundling(now, took, round.unbundling.take());
+        let unneeded = Vec::from_iter(round.unneeded.drain(..).map(|bundle| Garbage::File(bundle.name())));
+        self.remove_when_synced(unneeded);
         self.background.handle_done(now, round)?;
         self.tails.note_arrival(now + self.limits.linger);
         self.review_checkpoint(now, took);

@@ -42,7 +42,7 @@ async fn unfold(sim: &Sim, replicas: &[BrokerId]) {
     for (which, batch) in batches.iter().enumerate() {
         let spared = dice.pick(replicas);
         for (&broker, places) in replicas.iter().zip(&places).filter(|&(&it, _)| it != spared) {
-            let in_segment = places[which].iter().find(|(name, _)| name.ends_with(".log"));
+            let in_segment = places[which].iter().find(|(name, _)| crate::world::holds_segments(name));
             if let Some((name, at)) = in_segment.filter(|_| dice.chance(share)) {
                 sim.world().tally.add("fault: a record is damaged while other copies have damage too", 1);
                 sim.flip_bit(broker, Drive::Logs, name, 8 * at + dice.between(0, 8 * batch.len() as u64 - 1));

@@ -44,7 +44,7 @@ impl Sim {
         let mut batches = self.batches_on_disk(broker, partition);
         batches.retain(|batch| batch.header().end_offset() == offset + 1);
         for (batch, places) in batches.iter().zip(self.places_of(broker, &batches)) {
-            for (name, at) in places.iter().filter(|(name, _)| name.ends_with(".log")) {
+            for (name, at) in places.iter().filter(|(name, _)| crate::world::holds_segments(name)) {
                 self.flip_bit(broker, Drive::Logs, name, 8 * (at + batch.len() as u64) - 1);
             }
         }

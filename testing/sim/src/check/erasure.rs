@@ -48,7 +48,11 @@ impl World {
             let (header, sent_to) = (batch.header(), self.destination_of(batch));
             let owners = store
                 .partitions()
-                .filter(|id| name.starts_with("journal-") || name.starts_with(&format!("{id}-")))
+                .filter(|id| {
+                    name.starts_with("journal-")
+                        || name.starts_with("bundle-")
+                        || name.starts_with(&format!("{id}-"))
+                })
                 .filter(|&id| sent_to.is_none_or(|partition| self.id_of(partition) == Some(id)));
             owners.filter(|_| has_damage).filter_map(|id| store.log(id)).any(|log| {
                 log.damage_at(header.base_offset()).is_some()

@@ -62,6 +62,11 @@ pub struct Device {
 #[derive(Clone, Default)]
 pub struct Rot(pub Vec<String>);
 
+/// Whether the file is a segment, or a bundle of pieces of segments.
+pub fn holds_segments(name: &str) -> bool {
+    name.ends_with(".log") || name.starts_with("bundle-")
+}
+
 impl Rot {
     pub fn is_any(&self) -> bool {
         !self.0.is_empty()
@@ -69,7 +74,7 @@ impl Rot {
 
     /// Only harm to the write-ahead log or to a checkpoint can cost a log its end.
     pub fn is_beyond_segments(&self) -> bool {
-        self.0.iter().any(|name| !name.ends_with(".log"))
+        self.0.iter().any(|name| !holds_segments(name))
     }
 }
 

@@ -31,7 +31,7 @@ pub(crate) use self::addresses::{Addresses, Route, floating_ip_of};
 pub use self::addresses::{Floating, HookFault, ROUTER};
 use self::agenda::{Agenda, Alarm};
 pub(crate) use self::drives::Rot;
-pub use self::drives::{Backup, Drive, HANG, JobKind};
+pub use self::drives::{Backup, Drive, HANG, JobKind, holds_segments};
 pub(crate) use self::machine::{Machine, Process};
 pub(crate) use self::network::address_of;
 pub use self::network::{Cut, Weather};
