@@ -13,6 +13,9 @@ use shoal_status::Sample;
 /// How old a sample may be. Each of the proxy's clients waits this much longer.
 pub const FRESH_FOR: Duration = Duration::from_millis(50);
 
+pub const OUT_OF_DATE: (StatusCode, &str) =
+    (StatusCode::SERVICE_UNAVAILABLE, "this broker's metadata may be out of date; ask another");
+
 /// The broker that a path of the form `/brokers/ID/verdict` asks about.
 pub fn subject(path: &str) -> Option<BrokerId> {
     path.strip_prefix("/brokers/")?.strip_suffix("/verdict")?.parse().ok().map(BrokerId)
@@ -20,7 +23,7 @@ pub fn subject(path: &str) -> Option<BrokerId> {
 
 pub fn answer(sample: &Sample, subject: BrokerId) -> (StatusCode, &'static str) {
     if !sample.is_informed() {
-        return (StatusCode::SERVICE_UNAVAILABLE, "this broker's metadata may be out of date; ask another");
+        return OUT_OF_DATE;
     }
     match sample.image.broker(subject).map(|broker| broker.health.broker_state) {
         Some(BrokerState::Fenced) => (StatusCode::GONE, "fenced"),
