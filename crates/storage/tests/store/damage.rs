@@ -21,7 +21,7 @@ fn filled() -> (Rig, Vec<shoal_base::Batch>) {
 }
 
 #[test]
-fn any_file_can_be_flipped_cut_or_lost() {
+pub fn any_file_can_be_flipped_cut_or_lost() {
     for_seeds(1000, |seed| {
         let (mut rig, script) = scripted(seed, 1000, 0..0);
         rig.settle();

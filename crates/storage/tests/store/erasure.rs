@@ -74,7 +74,7 @@ fn filled(rng: &mut SmallRng) -> Rig {
 }
 
 #[test]
-fn every_kind_of_deletion_leaves_every_file_of_a_store_that_falls_idle() {
+pub fn every_kind_of_deletion_leaves_every_file_of_a_store_that_falls_idle() {
     let mut kinds = BTreeSet::new();
     for seed in 0..150 {
         let (mut rng, mut rig) = (SmallRng::seed_from_u64(seed), open(Rig::new(keep_all())));
@@ -112,7 +112,7 @@ fn every_kind_of_deletion_leaves_every_file_of_a_store_that_falls_idle() {
 }
 
 #[test]
-fn the_deadline_is_met_though_power_fails_at_any_disk_call() {
+pub fn the_deadline_is_met_though_power_fails_at_any_disk_call() {
     for_seeds(2, |seed| {
         for call in 0.. {
             let mut rig = filled(&mut SmallRng::seed_from_u64(seed));

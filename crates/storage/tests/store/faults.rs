@@ -30,6 +30,9 @@ pub fn scripted(seed: u64, steps: usize, failing: Range<u64>) -> (Rig, Script) {
 
 fn scripted_with(seed: u64, steps: usize, failing: Range<u64>, error: Option<i32>) -> (Rig, Script) {
     let (mut rig, mut script) = (Rig::on(MemoryDisk::new()), Script::new(seed));
+    if crate::bundles::ARE_FORCED.get() {
+        rig.store.set_version(shoal_base::Version::V12);
+    }
     let base = rig.disk.calls();
     rig.disk.set_error_number(error);
     rig.disk.fail_calls(base + failing.start..base.saturating_add(failing.end));
@@ -39,7 +42,7 @@ fn scripted_with(seed: u64, steps: usize, failing: Range<u64>, error: Option<i32
 }
 
 #[test]
-fn it_matches_its_twin_through_many_crashes_power_cuts_and_full_disks() {
+pub fn it_matches_its_twin_through_many_crashes_power_cuts_and_full_disks() {
     for_seeds(150, |seed| {
         let mut rng = SmallRng::seed_from_u64(seed);
         let (mut rig, mut script) = scripted(seed, 0, 0..0);
@@ -66,7 +69,7 @@ fn it_matches_its_twin_through_many_crashes_power_cuts_and_full_disks() {
 }
 
 #[test]
-fn power_can_fail_at_every_disk_call() {
+pub fn power_can_fail_at_every_disk_call() {
     for_seeds(3, |seed| {
         for call in 0..scripted(seed, 1000, 0..0).0.disk.calls() {
             let (rig, mut script) = scripted(seed, 1000, call..u64::MAX);
@@ -76,7 +79,7 @@ fn power_can_fail_at_every_disk_call() {
 }
 
 #[test]
-fn every_disk_call_can_fail_and_what_a_restart_then_shows_is_durable() {
+pub fn every_disk_call_can_fail_and_what_a_restart_then_shows_is_durable() {
     for_seeds(3, |seed| {
         for call in 0..scripted(seed, 1000, 0..0).0.disk.calls() {
             let (rig, mut script) = scripted(seed, 1000, call..call + 1);
@@ -89,7 +92,7 @@ fn every_disk_call_can_fail_and_what_a_restart_then_shows_is_durable() {
 }
 
 #[test]
-fn every_disk_call_can_find_no_room() {
+pub fn every_disk_call_can_find_no_room() {
     for_seeds(2, |seed| {
         for call in 0..scripted(seed, 1000, 0..0).0.disk.calls() {
             let (rig, mut script) = scripted_with(seed, 1000, call..call + 1 + call % 3, Some(ENOSPC));
@@ -102,7 +105,7 @@ fn every_disk_call_can_find_no_room() {
 }
 
 #[test]
-fn power_can_fail_at_every_disk_call_of_a_recovery() {
+pub fn power_can_fail_at_every_disk_call_of_a_recovery() {
     for_seeds(30, |seed| {
         let (rig, script) = scripted(seed, 800, 150 + seed % 100..u64::MAX);
         for call in 0.. {

@@ -2,6 +2,7 @@
 
 mod bad_starts;
 mod behaviour;
+mod bundles;
 mod compaction;
 mod damage;
 mod deletion;

@@ -1,0 +1,124 @@
+//! Small pieces of many logs share a file, and no promise of the store notices.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use shoal_base::{Batch, LeaderEpoch, NewBatch, Version, marks, thresholds};
+use shoal_disk::Disk;
+use shoal_storage::lost;
+
+use crate::rig::{Rig, keep_all, partition};
+
+const LOGS: u32 = 300;
+
+thread_local! {
+    pub static ARE_FORCED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs a test in which every piece goes to a bundle, and few bundles may be in use.
+fn with_bundles(test: impl FnOnce()) {
+    let lowered =
+        ["files that are written without a bundle", "bundles in use", "files that one step unbundles"];
+    let names = thresholds::all().into_iter().filter(|name| lowered.iter().any(|it| name.ends_with(it)));
+    thresholds::lower(names.map(|name| (name, 1)).collect());
+    ARE_FORCED.set(true);
+    test();
+    assert!(marks::times_reached("storage: a segment is read from bundles") > 0);
+}
+
+macro_rules! also_with_bundles {
+    ($($module:ident::$test:ident),* $(,)?) => {$(
+        #[test]
+        fn $test() {
+            with_bundles(crate::$module::$test);
+        }
+    )*};
+}
+
+also_with_bundles!(
+    faults::it_matches_its_twin_through_many_crashes_power_cuts_and_full_disks,
+    faults::power_can_fail_at_every_disk_call,
+    faults::every_disk_call_can_fail_and_what_a_restart_then_shows_is_durable,
+    faults::every_disk_call_can_find_no_room,
+    faults::power_can_fail_at_every_disk_call_of_a_recovery,
+    erasure::every_kind_of_deletion_leaves_every_file_of_a_store_that_falls_idle,
+    erasure::the_deadline_is_met_though_power_fails_at_any_disk_call,
+    damage::any_file_can_be_flipped_cut_or_lost,
+);
+
+/// Each log gets so many batches, and a checkpoint follows. Gives the batches by log.
+fn written(version: Version, rounds: i64) -> (Rig, Vec<Vec<Batch>>) {
+    let mut rig = Rig::at(version, keep_all());
+    let mut logs = vec![Vec::new(); LOGS as usize];
+    (0..LOGS).for_each(|index| rig.lead(partition(index), keep_all()));
+    rig.settle();
+    for offset in 0..rounds {
+        for (index, batches) in (0..).zip(&mut logs) {
+            let value = format!("{index}/{offset}");
+            batches.push(NewBatch::wrap(value.as_bytes(), 1, 0, None).place(offset, LeaderEpoch(0)));
+            rig.store.append(rig.now, partition(index), batches[offset as usize].clone());
+        }
+        rig.settle();
+    }
+    rig.wait(5);
+    (rig, logs)
+}
+
+fn bundles(rig: &Rig) -> Vec<String> {
+    rig.disk.files().into_iter().map(|(name, _)| name).filter(|name| name.starts_with("bundle-")).collect()
+}
+
+fn read(rig: &mut Rig) -> Vec<Vec<Batch>> {
+    (0..LOGS).map(|index| rig.read_all(partition(index))).collect()
+}
+
+#[test]
+fn a_checkpoint_of_many_logs_makes_few_files_and_all_is_read_after_a_power_cut() {
+    let (rig, logs) = written(Version::V12, 1);
+    assert_eq!((rig.segment_files().len(), bundles(&rig).len()), (32, 1));
+    assert!(read(&mut rig.after_power_cut(1)) == logs);
+}
+
+#[test]
+fn a_folder_that_the_last_release_may_open_has_no_bundle() {
+    let (rig, _) = written(Version::V11, 1);
+    assert!(bundles(&rig).is_empty() && rig.segment_files().len() > 250);
+}
+
+#[test]
+fn bundles_are_emptied_and_removed_as_they_fill() {
+    let (mut rig, logs) = written(Version::V12, 24);
+    rig.wait(60);
+    assert!(!bundles(&rig).contains(&"bundle-0".to_owned()) && rig.segment_files().len() >= LOGS as usize);
+    assert!(read(&mut rig) == logs && read(&mut rig.after_power_cut(1)) == logs);
+}
+
+#[test]
+fn a_start_marks_as_damaged_just_what_a_short_bundle_lacks() {
+    let (rig, logs) = written(Version::V12, 1);
+    let (disk, name) = (rig.disk.copy(), &bundles(&rig)[0]);
+    let bundle = disk.open(name).unwrap();
+    bundle.resize(bundle.size().unwrap() / 2).unwrap();
+    let mut rig = Rig::on(disk);
+    let damaged =
+        BTreeSet::from_iter((0..LOGS).filter(|&it| rig.store.log(partition(it)).unwrap().is_damaged()));
+    assert!((120..=140).contains(&damaged.len()), "{}", damaged.len());
+    for (index, (found, batches)) in (0..).zip(read(&mut rig).into_iter().zip(logs)) {
+        assert_eq!(found, if damaged.contains(&index) { Vec::new() } else { batches });
+    }
+}
+
+#[test]
+fn without_its_checkpoints_a_bundle_is_kept_and_names_the_log_of_each_batch() {
+    let (rig, logs) = written(Version::V12, 1);
+    let (disk, name) = (rig.disk.copy(), format!("{}.lost", bundles(&rig)[0]));
+    ["checkpoint-0", "checkpoint-1", "journal-0"].into_iter().for_each(|it| disk.remove(it).unwrap());
+    let kept = Rig::on(disk).disk.open_existing(&name).unwrap();
+    let mut bytes = vec![0; kept.size().unwrap() as usize];
+    kept.read_at(0, &mut bytes).unwrap();
+    let salvage = lost::records_in(&name, &bytes);
+    assert!(salvage.batches.len() > 250 && !salvage.has_damage);
+    for found in salvage.batches {
+        assert!(found.is_verified && logs[found.log.unwrap().index as usize] == [found.batch]);
+    }
+}
