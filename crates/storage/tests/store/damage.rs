@@ -50,7 +50,12 @@ pub fn any_file_can_be_flipped_cut_or_lost() {
         assert!(once_held, "{name}");
 
         let damaged: Vec<_> = seen.keys().copied().filter(|&id| is_damaged(id)).collect();
-        assert!(damaged.is_empty() || name.ends_with(".log") || name.starts_with("journal"));
+        assert!(
+            damaged.is_empty()
+                || name.ends_with(".log")
+                || name.starts_with("journal")
+                || name.starts_with("bundle")
+        );
         damaged.iter().for_each(|&id| after.store.discard_damage(id));
         after.settle();
         let mut last = after.after_power_cut(seed);

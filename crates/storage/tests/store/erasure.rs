@@ -108,7 +108,11 @@ pub fn every_kind_of_deletion_leaves_every_file_of_a_store_that_falls_idle() {
         assert_eq!(rig.store.unerased_for(), None);
         assert_eq!(served(&mut open(rig.after_power_cut(seed))), before);
     }
-    assert_eq!(kinds.len(), 4, "segments, checkpoints, shared files and the journal had some: {kinds:?}");
+    assert_eq!(
+        kinds.len(),
+        4 + usize::from(crate::bundles::ARE_FORCED.get()),
+        "segments, checkpoints, shared files and the journal had some: {kinds:?}"
+    );
 }
 
 #[test]
