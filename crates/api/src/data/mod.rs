@@ -1,6 +1,5 @@
 //! The connections' side of writing and reading records. The logs' side is `shoal-partitions`.
 
-mod congestion;
 mod copies;
 mod describe_producers;
 mod fetch;
@@ -14,11 +13,13 @@ mod offset_for_leader_epoch;
 mod pace;
 mod produce;
 mod recompression;
+mod shortage;
 mod split_sends;
 mod throttling;
 mod timestamps;
 
-pub(crate) use fetch::{CLOSING_EPOCH, Fetches};
+pub use fetch::{Borrower, FromBorrower, ToBorrower};
+pub(crate) use fetch::{CLOSING_EPOCH, FetchNotes, Fetches};
 pub(crate) use gaps::Gaps;
 pub(crate) use given_up::GivenUp;
 pub(crate) use kafkajs_warnings::KafkajsWarnings;
@@ -28,6 +29,7 @@ pub(crate) use produce::{Produce, Produces};
 pub(crate) use recompression::Recompressing;
 pub use recompression::Recompression;
 use shoal_partitions::Isolation;
+pub use shortage::ThreadTimes;
 pub(crate) use split_sends::{SplitSender, SplitSends};
 pub(crate) use throttling::ProduceQuota;
 

@@ -212,7 +212,7 @@ fn check(
 
 impl Handler for Produce {
     fn handle(mut self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
-        api.pace.note_request(now.at, to.connection, replicas);
+        api.pace.note_request(to.connection);
         self.quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout()).map(Box::new);
         if self.may_be_split {
             self.review_split(to.connection, replicas, api);
@@ -661,7 +661,7 @@ impl Produce {
         replicas: &ReplicaHandle,
     ) -> Frame {
         let mut writer = Writer::responding(header, 16 + 72 * self.entries.len());
-        let mut hints = Hints::new(replicas, listener, header.version >= 10);
+        let mut hints = Hints::new((header.version >= 10).then_some(replicas), listener);
         let by_topic = || self.entries.chunk_by(|a, b| a.topic == b.topic);
         writer.length(by_topic().count());
         for entries in by_topic() {
