@@ -28,7 +28,7 @@ floods)
     done
     row later --total 2100
     row minority --total 2100
-    row once --total 2100 --punch
+    row once --total 130 --punch
     ;;
 paced) for layout in once later runs minority; do row $layout --rate 300 --total 3000 --keep 800 --brief; done ;;
 long-fio) limit 20g ;;
