@@ -28,9 +28,14 @@ pub fn package() -> Result<()> {
 
     let name = format!("shoal-{VERSION}-{}-linux", std::env::consts::ARCH);
     let (plain, debian) = (dist.join(&name), dist.join("debian"));
-    let unit = fs::read_to_string(root().join("deploy/shoal.service"))?;
+    let units = debian.join("usr/lib/systemd/system");
+    fs::create_dir_all(&units)?;
     install(&binary, &plain, &["--strip"])?;
-    fs::write(plain.join("shoal.service"), &unit)?;
+    for name in ["shoal.service", "shoal-agent.service"] {
+        let unit = fs::read_to_string(root().join("deploy").join(name))?;
+        fs::write(plain.join(name), &unit)?;
+        fs::write(units.join(name), unit.replace("/usr/local/bin/", "/usr/bin/"))?;
+    }
     add_documents(&plain, &notices)?;
     let tarball = format!("{name}.tar.gz");
     run(Command::new("tar")
@@ -38,9 +43,6 @@ pub fn package() -> Result<()> {
         .current_dir(&dist))?;
 
     install(&binary, &debian.join("usr/bin"), &["--strip"])?;
-    let units = debian.join("usr/lib/systemd/system");
-    fs::create_dir_all(&units)?;
-    fs::write(units.join("shoal.service"), unit.replace("/usr/local/bin/", "/usr/bin/"))?;
     add_documents(&debian.join("usr/share/doc/shoal"), &notices)?;
     pack_for_debian(&debian, &dist)?;
 

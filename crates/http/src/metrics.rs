@@ -11,7 +11,7 @@ use crate::machine;
 use crate::sampler::Snapshot;
 
 #[rustfmt::skip]
-pub fn render(snapshot: &Snapshot, data_dir: &Path, certificate_expires: Option<SystemTime>) -> String {
+pub fn render(snapshot: &Snapshot, data_dir: &Path, certificate_expires: Option<SystemTime>, agents: usize) -> String {
     let (sample, status) = (&snapshot.sample, snapshot.status());
     let mut page = Page::default();
     page.family("shoal_build_info", "gauge", "The version that this broker runs.");
@@ -23,6 +23,7 @@ pub fn render(snapshot: &Snapshot, data_dir: &Path, certificate_expires: Option<
     let busiest = sample.load.busiest.as_ref().map_or(0, |busiest| busiest.percent);
     page.gauge("shoal_busiest_tenant_percent", "What one user or address takes of the data thread, if that is much.", busiest);
     throttling(&mut page, &sample.load.throttling);
+    page.gauge("shoal_agents", "Agents that watch the cluster through this broker. Each uses three brokers.", agents);
 
     let traffic = &sample.load.traffic;
     page.counter("shoal_written_records_total", "Records acknowledged as leader.", traffic.records_in);
@@ -136,6 +137,7 @@ fn modes(page: &mut Page, modes: &Modes) {
     page.counter("shoal_stretched_gatherings_total", "Tenths of a second in which writes queued, so work could gather longer.", modes.stretched_gatherings);
     page.counter("shoal_congested_turns_total", "Turns that held producers back for the disk.", modes.congested_turns);
     page.counter("shoal_socket_jobs_total", "Lots of socket work that the data thread gave to others.", modes.socket_jobs);
+    page.counter("shoal_io_thread_fetches_total", "Fetches that an I/O thread answered without the data thread.", modes.io_thread_fetches);
     page.counter("shoal_transferred_bytes_total", "Bytes of segments that replicas here have been sent whole, to catch up.", modes.bytes_transferred);
     page.counter("shoal_written_once_bytes_total", "Bytes of large batches that need no second write.", modes.bytes_written_once);
     page.counter("shoal_cold_reads_total", "Reads of records that had left memory.", modes.cold_reads);
