@@ -25,6 +25,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
 - [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [read-path](read-path.md): a fetch loads only what it will serve.
+- [replay-copies](replay-copies.md): why verified bytes cost two copies, and how groups that replay together share the first.
 - [sparing-writers](sparing-writers.md): writers feel the depth of old data at the device, and hardly its rate.
 - [tiered-storage](tiered-storage.md): old records live in an object store, whose listing is the index.
 - [tiered-speed](tiered-speed.md): many readers of a store, and writers beside its backlog.
@@ -39,6 +40,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
+- [two-layouts](two-layouts.md): writing each byte once against sorted runs, for 12,000 logs, and why neither is enough alone.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
 - [mending](mending.md): damage as ranges, mended in place from any copy.
 - [split-sends](split-sends.md): a split send of KafkaJS fails rather than being retried.
