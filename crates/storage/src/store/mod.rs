@@ -429,7 +429,7 @@ impl Store {
         let write = self.wal.poll(now.at, &self.room.reserve, &self.memo)?;
         // A queued write is timed from the end of the one before it, so that a backlog does not pass for a slow disk.
         Some(match write.is_queued() {
-            true => Job { work: Work::Wal(write), began: now.at },
+            true => Job { work: Work::Wal(write), began: now.at, bundled: self.bundled.clone() },
             false => self.begin(now, Work::Wal(write)),
         })
     }
