@@ -13,7 +13,8 @@ use shoal_sim::{Connection, Producer, Setup, Sim, TopicPartition, ms, secs};
 use crate::cast::*;
 
 const ANSWERED_THERE: &str = "api: an I/O thread answers a fetch";
-const VERSION: i16 = 13;
+const BY_NAME: i16 = 12;
+const BY_ID: i16 = 13;
 
 fn busy() -> Setup {
     Setup { io_threads: Some(1), costly_requests: 0.0, storage: Default::default(), ..Setup::of(8) }
@@ -23,6 +24,7 @@ fn busy() -> Setup {
 struct Tail {
     connection: Connection,
     request: FetchRequest,
+    version: i16,
     position: Offset,
 }
 
@@ -34,14 +36,28 @@ impl Tail {
         partition: &TopicPartition,
         producer: &mut Producer,
     ) -> Self {
+        Self::lent_in(BY_ID, sim, connection, partition, producer).await
+    }
+
+    async fn lent_in(
+        version: i16,
+        sim: &Sim,
+        connection: Connection,
+        partition: &TopicPartition,
+        producer: &mut Producer,
+    ) -> Self {
         let wanted = FetchPartition::default().with_partition_max_bytes(1 << 20);
         let uuid = sim.image().topic_named(&partition.topic).unwrap().uuid;
+        let topic = match version {
+            BY_ID => FetchTopic::default().with_topic_id(uuid),
+            _ => FetchTopic::default().with_topic(partition.topic_name()),
+        };
         let request = FetchRequest::default()
             .with_min_bytes(1)
             .with_session_epoch(0)
             .with_rack_id(sim.rack_name(connection.broker).into())
-            .with_topics(vec![FetchTopic::default().with_topic_id(uuid).with_partitions(vec![wanted])]);
-        let mut tail = Self { connection, request, position: 0 };
+            .with_topics(vec![topic.with_partitions(vec![wanted])]);
+        let mut tail = Self { connection, request, version, position: 0 };
         let before = marks::times_reached(ANSWERED_THERE);
         for _ in 0..10 {
             let offset = producer.write().await;
@@ -54,7 +70,7 @@ impl Tail {
     fn send(&mut self, max_wait: Duration) {
         self.request.max_wait_ms = max_wait.as_millis() as i32;
         self.request.topics[0].partitions.iter_mut().for_each(|it| it.fetch_offset = self.position);
-        self.connection.send(&self.request, VERSION);
+        self.connection.send(&self.request, self.version);
         self.request.session_epoch += 1;
     }
 
@@ -227,6 +243,21 @@ fn a_consumer_that_names_another_epoch_is_refused() {
         let epoch = sim.state_of(&partition).unwrap().epoch;
         tail.request.topics[0].partitions[0].current_leader_epoch = epoch.0 + 1;
         assert_eq!(tail.fetch(ms(100)).await.error_code, ResponseError::UnknownLeaderEpoch.code());
+    });
+}
+
+/// It would otherwise go on in the new topic, at its offset in the old one.
+#[test]
+fn a_session_is_told_of_its_topics_deletion_although_the_name_is_in_use_again() {
+    apart_on(busy(), async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        let mut tail = Tail::lent_in(BY_NAME, sim, sim.connect(A), &partition, &mut producer).await;
+        sim.within(ms(1500), "the topic is made anew while the session is lent", async {
+            sim.delete_topic("t").await;
+            sim.create_partition("t", &[A, B, C]).await;
+        })
+        .await;
+        assert_eq!(tail.fetch(ms(100)).await.error_code, ResponseError::UnknownTopicOrPartition.code());
     });
 }
 

@@ -328,6 +328,11 @@ impl Cursor {
         part: &mut Part,
         terms: &mut Terms,
     ) -> Result<Progress, ErrorCode> {
+        // To locate a deleted topic gives its error only once, which must be where the consumer can be told.
+        if cx.source.logs().is_none() && self.id.is_some_and(|id| cx.source.image().topic(id.topic).is_none())
+        {
+            return Err(self.topic.unknown());
+        }
         let id = self.locate(cx.source.image(), cx.watch)?;
         let extent @ Extent { offsets, .. } = cx.source.examine(self.position(id, terms), terms.isolation)?;
         self.judge(cx, id, extent, part, terms)?;
