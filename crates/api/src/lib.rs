@@ -59,7 +59,7 @@ use crate::security::{Lease, Logins, Rights};
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
 pub use connections::{ConnectionId, Origin};
-pub use data::{Borrower, FromBorrower, Recompression, ToBorrower};
+pub use data::{Borrower, FromBorrower, Recompression, ThreadTimes, ToBorrower};
 pub use request::{Expected, Request, Seat};
 pub use security::{AuditProgress, CheckedPassword, PasswordCheck, Passwords, Policy};
 pub use shoal_kafka_codec::Malformed;
@@ -552,6 +552,23 @@ impl Api {
     /// How long after one poll the driver should let inputs gather for the next.
     pub fn pace(&self, now: Moment) -> Duration {
         self.pace.wait(now)
+    }
+
+    /// Whether the driver should leave syncs to another thread, and go on with its turns meanwhile.
+    pub fn hands_syncs_over(&self, now: Moment) -> bool {
+        self.pace.hands_syncs_over(now)
+    }
+
+    /// To be called once a turn. `times` is asked at most ten times a second, and only while there are writes.
+    pub fn review_pace(
+        &mut self,
+        now: Moment,
+        replicas: &ReplicaHandle,
+        times: impl FnOnce() -> ThreadTimes,
+    ) {
+        if self.pace.is_review_due(now) {
+            self.pace.review(now, times(), replicas);
+        }
     }
 
     /// A proposal that is lost is made again with the next image, or for the next controller.

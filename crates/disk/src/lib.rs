@@ -59,6 +59,12 @@ pub trait File: Send + Sync {
     fn birth(&self) -> Option<u64>;
     /// Fills all of `into`, or fails.
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()>;
+    /// The same, onto the end of `onto`, whose new bytes are of no use after a failure.
+    fn read_onto(&self, position: u64, len: usize, onto: &mut Vec<u8>) -> io::Result<()> {
+        let held = onto.len();
+        onto.resize(held + len, 0);
+        self.read_at(position, &mut onto[held..])
+    }
     fn write_at(&self, position: u64, bytes: &[u8]) -> io::Result<()>;
     fn resize(&self, size: u64) -> io::Result<()>;
     /// Until this returns, a power cut may drop or tear any write. After it fails, nothing is known
@@ -92,12 +98,13 @@ pub trait File: Send + Sync {
         false
     }
 
-    /// As [`File::read_at`], for old data.
-    fn read_in_turns(&self, position: u64, into: &mut [u8]) -> io::Result<()> {
+    /// As [`File::read_onto`], for old data.
+    fn read_in_turns(&self, position: u64, len: usize, onto: &mut Vec<u8>) -> io::Result<()> {
+        onto.reserve_exact(len);
         let mut done = 0;
-        while done < into.len() {
-            let turn = self.take_turn(into.len() - done);
-            self.read_at(position + done as u64, &mut into[done..][..turn.bytes()])?;
+        while done < len {
+            let turn = self.take_turn(len - done);
+            self.read_onto(position + done as u64, turn.bytes(), onto)?;
             done += turn.bytes();
         }
         Ok(())
