@@ -30,19 +30,6 @@ impl Blocks {
         self[len..].fill(0);
     }
 
-    /// Keeps the bytes before `len`, which must end a block. Those that it adds are zeros.
-    pub fn set_len(&mut self, len: usize) {
-        assert!(len.is_multiple_of(BLOCK));
-        let kept = self.len.min(len);
-        if self.start + len > self.memory.len() {
-            let mut longer = Self::zeroed(len);
-            longer[..kept].copy_from_slice(self);
-            *self = longer;
-        }
-        self.len = len;
-        self[kept..].fill(0);
-    }
-
     pub fn capacity(&self) -> usize {
         self.memory.len()
     }

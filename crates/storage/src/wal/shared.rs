@@ -59,7 +59,7 @@ impl Spot {
 }
 
 /// Where the next shared frame goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Cursor {
     pub file: SharedFile,
     pub position: u64,

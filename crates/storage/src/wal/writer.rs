@@ -3,11 +3,10 @@
 //! Each write goes on from where the last one left this state, so it need not wait for the store to hear of that one.
 
 use shoal_base::{Version, mark};
-use shoal_disk::{BLOCK, Blocks, Disk};
+use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
 use super::commit_record::CommitRecords;
 use super::reach::Reach;
-use super::shared::Cursor;
 use super::write::{Outcome, Write};
 use super::{FILES, Mark, SharedFile};
 use crate::identity::Identity;
@@ -28,10 +27,6 @@ pub(super) struct Writer {
     /// How much of each of the two files has been written before.
     prepared: [u64; 2],
     cuts: [Cut; 2],
-    /// The end of the zeros that lie ahead in a shared file.
-    zeroed: Cursor,
-    /// Bytes of small shared frames since the last large one.
-    small_run: u64,
     /// The last shared file whose name is known to be durable.
     named: Option<SharedFile>,
     commit_records: CommitRecords,
@@ -46,8 +41,6 @@ impl Writer {
             stored: None,
             prepared,
             cuts: Default::default(),
-            zeroed: Cursor::FIRST,
-            small_run: 0,
             named: None,
             commit_records: CommitRecords::default(),
             marked,
@@ -106,7 +99,7 @@ impl Writer {
                 || self.commit_records.write(disk, &reserve, synced).inspect_err(|_| has_taken_room = true);
             outcome = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, attempt);
         }
-        write.report.reserve_bytes = has_taken_room.then(|| shoal_disk::Reserve::size_on(disk));
+        write.report.reserve_bytes = has_taken_room.then(|| Reserve::size_on(disk));
         if outcome.is_ok() {
             write.memo.note(disk, synced.0);
         }
@@ -140,34 +133,14 @@ impl Writer {
     }
 
     fn append(&mut self, disk: &dyn Disk, write: &mut Write) -> Result<(), Trouble> {
-        let (at, size) = (write.frame.mark.shared, write.frame.size);
+        let at = write.frame.mark.shared;
         let file = write.reserve.open(disk, &at.file.name()).map_err(Trouble::Passing)?;
-        let grows = at.after(size) > self.zeroed;
-        let zeros = if grows { self.zeros_behind(at, size) } else { 0 };
-        write.blocks.set_len((size + zeros) as usize);
-        let written = file.write_through(at.position, &write.blocks);
-        // A retry may come for lack of room.
-        self.small_run = if written.is_ok() && self.is_small(size) { self.small_run + size } else { 0 };
-        written.map_err(Trouble::of_write)?;
-        self.zeroed = self.zeroed.max(at.after(size + zeros));
+        file.write_through(at.position, &write.blocks).map_err(Trouble::of_write)?;
         if self.named != Some(at.file) {
             disk.sync_names().map_err(Trouble::Fatal)?;
             self.named = Some(at.file);
         }
-        write.must_measure |= grows;
+        write.must_measure = true;
         Ok(())
-    }
-
-    /// A sync that grows its file costs two or three times as much as one that overwrites. So a small frame brings zeros
-    /// for the next ones, once there have been enough small frames in a row to expect more. Large frames are written once.
-    fn zeros_behind(&self, at: Cursor, size: u64) -> u64 {
-        let room_in_file = self.limits.shared_file.saturating_sub(at.position + size);
-        let zeros =
-            self.small_run.min(self.limits.wal_growth).min(room_in_file) / BLOCK as u64 * BLOCK as u64;
-        if self.is_small(size) && zeros >= 4 * size { zeros } else { 0 }
-    }
-
-    fn is_small(&self, frame_size: u64) -> bool {
-        frame_size <= self.limits.wal_growth / 4
     }
 }
