@@ -39,6 +39,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [read-barrier](read-barrier.md): one way to make sure that a broker has missed nothing.
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
+- [wal-pipeline](wal-pipeline.md): why a write is queued behind another and never overlaps it, and the interface for several deciders.
+- [flood](flood.md): a disk with two speeds, the copies on a write's way, and a broker past its limit.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [two-layouts](two-layouts.md): writing each byte once against sorted runs, for 12,000 logs, and why neither is enough alone.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.

@@ -22,6 +22,9 @@ Rebuilds, and followers that no write waits for, go on as before.
 A second fix bounds what is taken on by the speed of the leader's own disk (`Wal::bearable_backlog`). Heavy producers wait while more is unanswered than it writes in 0.75 s, or 8 MiB if that is more.
 `floods::one_that_slow_disks_need_seconds_for_is_held_back_within_a_stock_clients_timeout` shows it for syncs of 150 to 450 ms. At 600 ms, 83 of 100 writes were still refused: five such syncs are longer than a leader waits, and its broker is soon demoted anyway.
 
+A third fix counts what other leaders send too: heavy producers wait while the WAL has 16 MiB before it ([flood](../flood.md#a-broker-past-its-limit)).
+Without it, `floods::nor_is_one_at_three_leaders_that_follow_each_other` had 69 writes refused.
+
 **The tests.** `floods::a_burst_that_overflows_the_links_is_not_refused`, in the simulator. Without the fix it refused 34 of 100 writes. The case `overload-refuses-nothing` got 75 and 90 of its 1,200 writes through without the fix, and all of them in five runs of
 five with it, on a very busy machine. Its verdict does depend on the machine's speed.
 
