@@ -1,6 +1,6 @@
 # A short wait for one silent machine
 
-This wait is now [off by default](bugs/frozen-machine-loses-leaders.md). The figures below are with it on.
+This wait is now [off by default](bugs/frozen-machine-loses-leaders.md). The figures below are with it on. With it off, a dark machine now [waits 2.3 s](failover-waits.md), and not 3.
 
 ## The problem
 

@@ -5,6 +5,7 @@ mod batches;
 mod cluster_time;
 mod copy_on_write;
 mod encoding;
+pub mod failover;
 mod frame;
 mod guessers;
 mod health;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::failover::{LONG_JOB, LONG_WAIT};
 use crate::{Moment, earliest};
 
 /// What clients wait for a broker to do, directly or in the end. New kinds go at the end.
@@ -78,8 +79,6 @@ pub struct Stall {
 }
 
 impl Stall {
-    /// One job has clearly outlasted a stall of 2 s.
-    const HANGS_AFTER: Duration = Duration::from_secs(3);
     /// Several jobs have together outlasted two stalls of 2 s, with a short gap between them.
     const CRAWLS_AFTER: Duration = Duration::from_secs(5);
 
@@ -96,12 +95,12 @@ impl Stall {
 
     /// Whether it has lasted too long to be taken for one that passes by itself.
     pub fn is_serious(self) -> bool {
-        self.oldest_job >= Self::HANGS_AFTER || self.lasted >= Self::CRAWLS_AFTER
+        self.oldest_job >= LONG_WAIT || self.lasted >= Self::CRAWLS_AFTER
     }
 
     /// Whether the broker answers no client, so that it is as good as dead to them.
     pub fn is_total(self) -> bool {
-        matches!(self.work, Work::DataThread | Work::Address) && self.oldest_job >= Self::HANGS_AFTER
+        matches!(self.work, Work::DataThread | Work::Address) && self.oldest_job >= LONG_WAIT
     }
 }
 
@@ -132,8 +131,6 @@ struct Spell {
 impl Spell {
     /// Stalls of 2 s must move no leader, however many they are, even with only 300 ms between them.
     const ENDS_AFTER: Duration = Duration::from_millis(150);
-    /// A job that took so long was no stall of 2 s. The break must then be as long as a job that hangs.
-    const LONG_JOB: Duration = Duration::from_millis(2250);
     /// More than four stalls of 2 s.
     const CHRONIC_AFTER: Duration = Duration::from_secs(9);
 
@@ -161,7 +158,7 @@ impl JobTimer {
             let spell = self.spell.get_or_insert(Spell { began, last_late: began, stalls: 0, ends: now });
             spell.stalls += u32::from(self.late_since.is_none());
             spell.last_late = now;
-            let pause = if now - began >= Spell::LONG_JOB { Stall::HANGS_AFTER } else { Spell::ENDS_AFTER };
+            let pause = if now - began >= LONG_JOB { LONG_WAIT } else { Spell::ENDS_AFTER };
             spell.ends = spell.ends.max(now + pause);
         }
         self.late_since = was_late.then(|| self.late_since.unwrap_or(began));

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use shoal_base::failover::TIME_TO_DROP;
 use shoal_base::{BrokerId, LeaderEpoch, Moment, PartitionId};
 use shoal_metadata::{Partition, ReassignmentRole, Task};
 
@@ -23,8 +24,6 @@ const SECOND_THOUGHTS: Duration = Duration::from_millis(500);
 const SPELL_ENDS_AFTER: Duration = Duration::from_millis(1500);
 /// A follower's word stands for longer, since it falls silent for a moment with each new link that then fails too.
 const REPORT_STANDS_FOR: Duration = Duration::from_millis(2500);
-/// Even an idle leader has dropped a follower that it can spare by then, unless its requests do not reach us.
-const TIME_TO_DROP: Duration = Duration::from_secs(5);
 /// No stall lasts this long, and a successor with troubles elsewhere is better than none.
 const DESPERATE_AFTER: Duration = Duration::from_secs(5);
 /// A broker that has resigned gets no leadership back for this long.

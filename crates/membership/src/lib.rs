@@ -7,7 +7,8 @@
 //! |-----------------|----------------------------|-----------------------------|---------------|
 //! | unanswered      | refused                    | the process is gone         | no wait       |
 //! | unanswered      | ignored by a whole rack    | power, or a switch          | 200 ms        |
-//! | unanswered      | accepted, or ignored by one| a stall, until it is not    | 3 s           |
+//! | unanswered      | ignored by one or two      | power, or a frozen machine  | 2.3 s         |
+//! | unanswered      | accepted, or anything else | a stall, until it is not    | 3 s           |
 //!
 //! Every broker runs SWIM (`gossip`) and passes its suspicions to the voters (`hints`). Each voter is a
 //! `witness`: it keeps a `watch` on every broker and on every `rack`, and tells the other voters what it

@@ -1,9 +1,11 @@
-//! The short wait for a single machine whose kernel answers nobody.
+//! The waits for a single machine whose kernel answers nobody.
 //!
 //! A stalled process or disk leaves its kernel answering knocks, so such silence means that the machine has lost
-//! its power or its network, or is a frozen virtual machine. The last two may pass by themselves, and whatever
-//! causes them may go from machine to machine. So only a few machines in a minute get the short wait, and no
-//! machine gets it twice in a row. All others get the long one. See `journal/one-silent-machine.md`.
+//! its power or its network, or is a frozen virtual machine. It is fenced as soon as it has outlasted a stall, after
+//! [`DARK_MACHINE`]. Three such machines at once are more likely a fault of the network, and get the long wait.
+//!
+//! A setting gives a still shorter wait. A freeze may pass by itself, and whatever causes it may go from machine to machine. So
+//! only a few machines in a minute get the short wait, and none twice in a row. See `journal/one-silent-machine.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -11,13 +13,13 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, mark};
 
-use crate::timing::KNOCKS_TO_BE_SURE;
+use crate::timing::{DARK_MACHINE, KNOCKS_TO_BE_SURE};
 use crate::watch::Watch;
 
 /// At most so many machines get the short wait within one [`PERIOD`].
 const MOST_MACHINES: usize = 2;
 const PERIOD: Duration = Duration::from_secs(60);
-/// A machine that has had the short wait gets the long one for this long afterwards.
+/// A machine that has had the short wait does not get it again for this long.
 const RELAPSE: Duration = Duration::from_secs(600);
 /// So many unanswered knocks in a row make a machine quiet. One or two may only be lost or on their way.
 const KNOCKS_TO_BE_QUIET: u32 = 3;
@@ -50,23 +52,26 @@ impl Machines {
         }
     }
 
-    /// The machines that have answered nothing for `wait`, and may be fenced for that. `own` is this witness's
+    /// The machines that have answered nothing for their wait, and may be fenced for that. `own` is this witness's
     /// machine, whose kernel is plainly alive.
     pub fn dark(
         &self,
         now: Moment,
-        wait: Duration,
+        short_wait: Option<Duration>,
+        round_trip: Duration,
         own: IpAddr,
         watches: &BTreeMap<BrokerId, Watch>,
     ) -> BTreeSet<IpAddr> {
         let lately = self.fenced.iter().filter(|&(_, &at)| now - at < PERIOD).map(|(machine, _)| machine);
         let are_few =
             self.quiet.len() + lately.filter(|it| !self.quiet.contains(it)).count() <= MOST_MACHINES;
-        if !are_few {
-            mark!("membership: too many machines are quiet for the short wait", if !self.quiet.is_empty());
+        mark!("membership: too many machines are quiet for the short wait", if short_wait.is_some() && !are_few && !self.quiet.is_empty());
+        if self.quiet.len() > MOST_MACHINES {
             return BTreeSet::new();
         }
         let has_been_silent = |watch: &Watch| {
+            let short_wait = short_wait.filter(|_| are_few && !self.fenced.contains_key(&watch.machine()));
+            let wait = short_wait.map_or(DARK_MACHINE, |it| it.min(DARK_MACHINE)) + round_trip;
             // Knocks start later than pings, so the kernel gets half of the wait.
             let (ignored_for, knocks) = watch.ignored_knocks(now);
             watch.silence(now) >= wait
@@ -76,7 +81,7 @@ impl Machines {
         };
         let is_dark = |&machine: &IpAddr| {
             let mut brokers = watches.values().filter(|watch| watch.is_live() && watch.machine() == machine);
-            machine != own && !self.fenced.contains_key(&machine) && brokers.all(has_been_silent)
+            machine != own && brokers.all(has_been_silent)
         };
         self.quiet.iter().copied().filter(is_dark).collect()
     }

@@ -117,7 +117,7 @@ pub enum Grade {
     Gone,
     /// Another process answers in its place, and has had time to register.
     Replaced,
-    /// Not even its machine's kernel has answered for the short wait.
+    /// Not even its machine's kernel has answered for a machine's wait.
     Dark,
     /// It has not answered for the long wait.
     Silent,

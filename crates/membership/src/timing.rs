@@ -1,8 +1,9 @@
-//! The waits that more than one part must agree on. The short waits for a rack and for a machine are cluster settings.
+//! The waits that more than one part must agree on. Those that other crates depend on are in [`shoal_base::failover`].
 
 use std::time::Duration;
 
 use shoal_base::Moment;
+pub use shoal_base::failover::{DARK_MACHINE, FENCE_OVERDUE, LONG_WAIT, LONG_WAIT_IF_STARVED, STALL};
 
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -11,12 +12,7 @@ pub const fn ms(millis: u64) -> Duration {
 /// How often a witness pings each other voter, and one broker of each rack.
 pub const BEAT: Duration = ms(20);
 
-/// A stall must clearly outlast 2 s before it costs a broker its leadership.
-pub const LONG_WAIT: Duration = ms(3000);
-
-/// A starved witness has no clock to go by but the other voters' answers. This much silence by that clock is proof enough
-/// however starved it is, and the latest word of another witness counts for [`LATE_WORD_LASTS`].
-pub const LONG_WAIT_IF_STARVED: Duration = ms(5000);
+/// For how long the latest word of another witness counts with a starved one.
 pub const LATE_WORD_LASTS: Duration = ms(4000);
 
 /// Fewer ignored knocks than this could be packet loss in front of a stalled process.

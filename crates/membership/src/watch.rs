@@ -11,7 +11,9 @@ use shoal_metadata::{Broker, BrokerState};
 
 use crate::Knock;
 use crate::message::{Grade, Ordinal};
-use crate::timing::{BEAT, LONG_WAIT, LONG_WAIT_IF_STARVED, STALL_OF_NOTE, TIME_TO_REGISTER, is_due, ms};
+use crate::timing::{
+    BEAT, DARK_MACHINE, LONG_WAIT, LONG_WAIT_IF_STARVED, STALL, STALL_OF_NOTE, TIME_TO_REGISTER, is_due, ms,
+};
 use crate::witness::presence::Search;
 
 /// Silence that a few lost datagrams do not explain.
@@ -241,7 +243,10 @@ impl Watch {
     pub fn take_knock(&mut self, now: Moment, pace: Pace) -> bool {
         let is_live = self.is_live();
         let Some(doubt) = self.doubt.as_mut().filter(|_| is_live) else { return false };
+        // A machine that thaws after a stall must get the chance to answer, even if its broker is slow to.
+        let may_have_thawed = doubt.accepted == 0 && (STALL..DARK_MACHINE).contains(&(now - doubt.since));
         let gap = match doubt.ignored {
+            Some(_) if may_have_thawed => BEAT * 3,
             Some((_, count)) => BEAT * (1 << (count / 4).min(6)),
             None if doubt.refused => FOLLOW_UP * 2,
             None => ms(2) * (1 << doubt.accepted.min(9)),

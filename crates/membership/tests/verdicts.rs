@@ -134,15 +134,16 @@ fn a_rack_of_killed_processes_is_fenced_sooner_than_one_without_power() {
 #[test]
 fn the_rack_shortcut_needs_the_setting_several_machines_and_two_other_racks() {
     let off = Settings { rack_shortcut: false, ..Settings::default() };
-    for (layout, settings, rack) in [
-        (NINE, off, 1),
-        (Layout { one_machine: true, ..NINE }, Settings::default(), 1),
-        (Layout::of(3, 3), Settings::default(), 1),
-        (Layout::of(8, 2), Settings::default(), 1),
+    for (layout, settings, rack, within) in [
+        (NINE, off, 1, 2900..4000),
+        (Layout { one_machine: true, ..NINE }, Settings::default(), 1, 2900..4000),
+        // A rack of one machine gets a machine's wait.
+        (Layout::of(3, 3), Settings::default(), 1, 2290..2400),
+        (Layout::of(8, 2), Settings::default(), 1, 2900..4000),
     ] {
         let mut world = Graded::world(layout, settings, 0);
         world.cut_power(&layout.rack(rack));
-        expect_fence(&mut world, &layout.rack(rack), 2900..4000);
+        expect_fence(&mut world, &layout.rack(rack), within);
     }
 }
 
@@ -170,20 +171,23 @@ fn a_controller_whose_word_has_lapsed_still_gets_the_long_wait() {
 #[test]
 fn anything_less_certain_is_fenced_after_the_long_wait() {
     type Fault = fn(&mut World<Graded>, usize);
-    let faults: [Fault; 5] = [
-        |world, it| world.cut_power(&[it]),
-        |world, it| world.pause(&[it], ms(60_000)),
-        |world, it| world.detector.brokers[it].disk_hung = Some((world.now, ms(60_000))),
-        |world, it| world.cut_one_way(&world.layout.all(), &[it]),
-        |world, it| world.cut_one_way(&[it], &world.layout.all()),
+    // Each with the soonest that it may be fenced, which depends on whether the machine's kernel is heard.
+    let faults: [(Fault, u64); 5] = [
+        (|world, it| world.cut_power(&[it]), 2290),
+        (|world, it| world.pause(&[it], ms(60_000)), 2900),
+        (|world, it| world.detector.brokers[it].disk_hung = Some((world.now, ms(60_000))), 2900),
+        (|world, it| world.cut_one_way(&world.layout.all(), &[it]), 2290),
+        (|world, it| world.cut_one_way(&[it], &world.layout.all()), 2290),
     ];
     for (layout, victims) in
         [(NINE, [0, 1, 8]), (Layout::of(3, 1), [0, 1, 2]), (Layout::of(300, 3), [0, 1, 200])]
     {
-        for (fault, victim) in faults.iter().flat_map(|fault| victims.map(|victim| (fault, victim))) {
+        for (&(fault, soonest), victim) in
+            faults.iter().flat_map(|fault| victims.map(|victim| (fault, victim)))
+        {
             for mut world in worlds(layout, 2) {
                 fault(&mut world, victim);
-                expect_fence(&mut world, &[victim], 2900..5500);
+                expect_fence(&mut world, &[victim], soonest..5500);
             }
             // With the short wait some go sooner, but none later, and still nobody else.
             for mut world in hasty_worlds(layout, 2) {
@@ -213,6 +217,30 @@ fn a_machine_that_is_frozen_for_two_seconds_is_not_fenced_by_default() {
     for (layout, victim) in [(NINE, 0), (NINE, 8), (Layout::of(3, 3), 0), (Layout::of(3, 3), 2)] {
         for mut world in worlds(layout, 10) {
             world.pause(&[victim], ms(2000));
+            world.isolate(&[victim]);
+            expect_calm(&mut world, ms(2000));
+            world.heal();
+            expect_calm(&mut world, ms(5000));
+        }
+    }
+}
+
+#[test]
+fn one_dark_machine_is_fenced_within_2400_ms() {
+    for (layout, victim) in [(NINE, 0), (NINE, 1), (NINE, 8), (Layout::of(3, 3), 0), (Layout::of(3, 3), 2)] {
+        for mut world in worlds(layout, 20) {
+            world.cut_power(&[victim]);
+            expect_fence(&mut world, &[victim], 2290..2400);
+        }
+    }
+}
+
+/// Its kernel answers as soon as it thaws, and that must earn its broker the wait of a stalled process.
+#[test]
+fn a_machine_that_thaws_after_two_seconds_is_not_fenced_though_its_broker_is_slow_to_wake() {
+    for (layout, victim) in [(NINE, 0), (NINE, 8), (Layout::of(3, 3), 2), (Layout::of(99, 3), 50)] {
+        for mut world in worlds(layout, 20) {
+            world.pause(&[victim], ms(2700));
             world.isolate(&[victim]);
             expect_calm(&mut world, ms(2000));
             world.heal();

@@ -11,7 +11,7 @@ use shoal_storage::Log;
 use crate::context::Context;
 use crate::follower::Follower;
 use crate::notice::Notice;
-use crate::timeouts::GIVE_UP;
+use crate::timeouts::OUT_OF_TOUCH;
 
 impl Follower {
     pub fn wake_readers(&self, cx: &mut Context) {
@@ -32,7 +32,7 @@ impl Follower {
         ours.is_some_and(|it| it.replica_state == ReplicaState::Trusted)
             && cx.may(cx.me.id, Task::StayInSync)
             && self.has_begun()
-            && cx.broker.links.peer(self.leader).is_some_and(|peer| peer.silence(&cx.clock) < GIVE_UP)
+            && cx.broker.links.peer(self.leader).is_some_and(|peer| peer.silence(&cx.clock) < OUT_OF_TOUCH)
     }
 
     /// Whether the log may still have a value that the leader has removed for its tombstone.

@@ -7,7 +7,7 @@ use shoal_metadata::Partition;
 use crate::context::Context;
 use crate::notice::{Notice, Refusal};
 use crate::role::{Role, Roles};
-use crate::timeouts::{ASK_AGAIN, GIVE_UP, SLOW};
+use crate::timeouts::{ASK_AGAIN, OUT_OF_TOUCH, SLOW};
 
 #[derive(Default)]
 pub struct Contact {
@@ -46,8 +46,8 @@ impl Contact {
         }
         let shortest_silence = cx.broker.links.peers().map(|peer| peer.silence(&cx.clock)).min();
         self.peers_just_fell_silent =
-            shortest_silence.is_some_and(|silence| (2 * SLOW..=GIVE_UP).contains(&silence));
-        let cut_off = adrift && shortest_silence > Some(GIVE_UP);
+            shortest_silence.is_some_and(|silence| (2 * SLOW..=OUT_OF_TOUCH).contains(&silence));
+        let cut_off = adrift && shortest_silence > Some(OUT_OF_TOUCH);
         if cut_off && !self.is_cut_off {
             tracing::warn!("cut off from the controller and from every peer: sending clients elsewhere");
             for (&id, role) in roles.iter_mut() {
@@ -66,7 +66,8 @@ impl Contact {
             .map(|peer| peer.who.id)
             .collect();
         // An idle session comes to the read barrier only when it is woken, and would else be left with an old end.
-        let lost = cx.broker.links.peers().filter(|peer| adrift && peer.silence(&cx.clock) > GIVE_UP).count();
+        let lost =
+            cx.broker.links.peers().filter(|peer| adrift && peer.silence(&cx.clock) > OUT_OF_TOUCH).count();
         if std::mem::replace(&mut self.lost_peers, lost) < lost {
             cx.notices.extend(roles.iter_mut().map(|(&id, _)| Notice::Readable(id)));
         }

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use shoal_base::Moment;
+pub use shoal_base::failover::{
+    LOST_FOR_GOOD, OUT_OF_TOUCH, READ_BARRIER_TIMEOUT, SLOW, UNREACHABLE, WRITE_TIMEOUT,
+};
 
 /// Between looks at whatever is outstanding.
 pub const REVIEW: Duration = Duration::from_millis(25);
@@ -10,9 +13,6 @@ pub const REVIEW: Duration = Duration::from_millis(25);
 pub const PROMPT: Duration = Duration::from_millis(100);
 /// A link this quiet is worth a look by the failure detector.
 pub const QUIET: Duration = Duration::from_millis(150);
-/// A follower this far behind does not keep up. It is dropped if it is joining or has restarted.
-/// One that is trusted and in session gets `follower.lag.max.ms`.
-pub const SLOW: Duration = Duration::from_millis(250);
 /// For a trusted follower to open a session. With a new link that takes several round trips, and the leader may be the slow one.
 pub const NEW_SESSION: Duration = Duration::from_secs(1);
 /// Before a request to the controller is repeated.
@@ -20,14 +20,6 @@ pub const ASK_AGAIN: Duration = Duration::from_millis(300);
 /// The same, if no write waits for it. When a rack returns there is one for every partition, and a
 /// controller that is slow to answer them must not be sent them all again and again.
 pub const ASK_AGAIN_AT_LEISURE: Duration = Duration::from_secs(2);
-/// Before waiting writes are failed. Longer than the stalls that should go unnoticed.
-pub const GIVE_UP: Duration = Duration::from_millis(2_800);
-/// Before a leader that reaches no follower resigns, or a quiet link is redialled. By then the
-/// controller would have fenced the other side if the fault were theirs.
-pub const UNREACHABLE: Duration = Duration::from_secs(4);
-/// Before a follower that is out of reach is dropped although the topic's minimum needs it. A leader that reaches it
-/// would have been given the partition by then.
-pub const LOST_FOR_GOOD: Duration = Duration::from_secs(16);
 
 /// Measures how late others are, and starts again after each stall of this process, which then cannot tell
 /// who was late. So it is not for a client's wait, which would never end at a broker that keeps stalling.

@@ -19,6 +19,7 @@ mod evidence;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use shoal_base::failover::{LONG_WAIT, STAYS_SLOW};
 use shoal_base::{
     BrokerId, HealthReport, Lag, Moment, PartitionId, Sender, Stall, Verdict, Work, long_pause, mark,
 };
@@ -32,13 +33,11 @@ use crate::draft::Draft;
 use crate::resignation::Resignations;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
-/// With the time that the harm takes to add up to a first report, this clearly outlasts a stall of 2 s.
-const STAYS_SLOW: Duration = Duration::from_millis(2500);
 /// A queue on a link is no stall, so it need only outlast a short burst, and be this long.
 const STAYS_QUEUED: Duration = Duration::from_millis(1250);
 const LONG_QUEUE: Duration = Duration::from_millis(500);
 /// We must have seen a stall last this long, and a broker is on time once it has reported none for as long.
-const STAYS_STALLED: Duration = Duration::from_secs(3);
+const STAYS_STALLED: Duration = LONG_WAIT;
 
 pub struct Health {
     evidence: BTreeMap<BrokerId, Evidence>,

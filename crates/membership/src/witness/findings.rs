@@ -1,7 +1,7 @@
 //! What a witness concludes, in rising order of proof: a report for the other voters, a lost voter for
 //! the election, and at the controller a verdict.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Verdict, mark};
@@ -10,7 +10,7 @@ use super::{Witness, rack_of};
 use crate::Output;
 use crate::jury::Jury;
 use crate::message::{Body, Grade, Ordinal, Outbox, RackGrade, Report};
-use crate::timing::{LONG_WAIT, TIME_TO_REGISTER, is_due, ms};
+use crate::timing::{DARK_MACHINE, FENCE_OVERDUE, LONG_WAIT, TIME_TO_REGISTER, is_due, ms};
 use crate::watch::Watch;
 
 // A needless election moves no partition leader, so these are short: the new controller should be in
@@ -23,8 +23,6 @@ const LOST_REPEAT: Duration = ms(500);
 /// free of it at the same moment. So each witness frees its own voter again almost at once.
 const LOST_REPEAT_IF_ANSWERING: Duration = ms(40);
 const VERDICT_REPEAT: Duration = ms(100);
-/// A controller that reaches a verdict at all has it on record long before this, even for a large rack.
-const FENCE_OVERDUE: Duration = ms(6000);
 
 /// After a blackout, brokers start a moment apart. One that we have never heard gets that moment.
 const TIME_TO_START: Duration = ms(1500);
@@ -46,13 +44,9 @@ impl Witness {
         let may_judge = |watch: &&Watch| watch.is_live() && !(is_starting && watch.answered().is_none());
         let round_trip = self.longest_round_trip();
         let settings = self.image.settings();
-        let dark_machines = match settings.machine_shortcut {
-            true => {
-                let wait = settings.machine_silence + round_trip;
-                self.machines.dark(now, wait, self.me.address.ip(), &self.watches)
-            }
-            false => BTreeSet::new(),
-        };
+        let short_wait = settings.machine_shortcut.then_some(settings.machine_silence);
+        let dark_machines =
+            self.machines.dark(now, short_wait, round_trip, self.me.address.ip(), &self.watches);
         let grade = |watch: &Watch| match watch.grade(now, round_trip) {
             None | Some(Grade::Doubted) if dark_machines.contains(&watch.machine()) => Some(Grade::Dark),
             grade => grade,
@@ -208,12 +202,13 @@ impl Witness {
                 // Nobody could register while there was no controller.
                 Some(Grade::Replaced) if now - self.controller_since < TIME_TO_REGISTER => continue,
                 Some(Grade::Replaced) => NOT_REGISTERED,
+                Some(Grade::Dark) if watch.silence(now) >= DARK_MACHINE => "no answer for 2.3 s, even to TCP",
                 Some(Grade::Dark) => "its machine has fallen silent, even to TCP",
                 Some(Grade::Silent) => "no answer for 3 s",
                 Some(Grade::Well | Grade::Doubted) | None => continue,
             };
             if let Some(witnesses) = self.conviction(now, &jury, watch.broker.id, watch.ordinal) {
-                mark!("membership: a machine gets the short wait", if self.report.grade(watch.ordinal) == Some(Grade::Dark));
+                mark!("membership: a machine gets the short wait", if self.report.grade(watch.ordinal) == Some(Grade::Dark) && watch.silence(now) < DARK_MACHINE);
                 dead.push((watch.broker.id, watch.broker.incarnation));
                 if !evidence.iter().any(|(given, _)| given == reason) {
                     evidence.push((reason.to_owned(), witnesses));

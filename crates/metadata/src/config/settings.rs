@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_base::Retention;
+use shoal_base::failover::MOST_FOLLOWER_LAG;
 
 use super::ConfigKind::{Boolean, Int, Long};
 use super::{
@@ -369,7 +370,8 @@ impl Settings {
             default: "2300",
             doc: "How long a leader waits for a follower that nobody else complains of, before it drops that one from the ISR by itself.",
             set: |settings, value| {
-                between(value, 100, 2500).map(|ms| settings.longest_follower_lag = Duration::from_millis(ms))
+                between(value, 100, MOST_FOLLOWER_LAG.as_millis() as u64)
+                    .map(|ms| settings.longest_follower_lag = Duration::from_millis(ms))
             },
         },
         ConfigKey {
@@ -387,7 +389,7 @@ impl Settings {
             set: |settings, value| millis(value, 50).map(|wait| settings.rack_silence = wait),
         },
         // Gains a quicker failover when one machine loses power: new leaders took 0.43 to 0.47 s instead of
-        // 3.0 s, and the longest write 1.1 to 1.6 s instead of 3.7 to 4.5 s, in three runs each of builds
+        // 3.0 s (2.4 s since journal/failover-waits.md), and the longest write 1.1 to 1.6 s instead of 3.7 to 4.5 s, in three runs each of builds
         // with and without it. It is off because a virtual machine that is frozen for 600 ms then loses its
         // leaders, and a stall of 2 s is to move none. Turn it on where machines are never frozen, or where
         // such moves matter less than the wait. See journal/one-silent-machine.md and
@@ -396,7 +398,7 @@ impl Settings {
             name: "machine.shortcut.enable",
             kind: Boolean,
             default: "false",
-            doc: "Fence a machine that falls silent, even to TCP, after machine.silence.ms instead of 3 s. Two machines a minute at most get this. A virtual machine that is frozen for that long then loses its leaders.",
+            doc: "Fence a machine that falls silent, even to TCP, after machine.silence.ms instead of 2.3 s. Two machines a minute at most get this. A virtual machine that is frozen for that long then loses its leaders.",
             set: |settings, value| boolean(value).map(|on| settings.machine_shortcut = on),
         },
         ConfigKey {

@@ -4,9 +4,8 @@
 use std::time::Duration;
 
 use shoal_base::Moment;
+use shoal_base::failover::HANG_UP_AFTER;
 
-/// Beyond any stall that should go unnoticed. A health check is asked for within half a second of a client's request.
-const AFTER: Duration = Duration::from_millis(3500);
 /// For those who have come since.
 const AGAIN: Duration = Duration::from_secs(1);
 /// A control thread that was itself stopped for this long cannot tell whether the data thread was slower.
@@ -24,7 +23,7 @@ impl HangUps {
         if now - std::mem::replace(&mut self.polled_at, now) >= OWN_STALL {
             self.not_before = now + AGAIN;
         }
-        let is_due = is_fenced && silent_for >= AFTER && now >= self.not_before;
+        let is_due = is_fenced && silent_for >= HANG_UP_AFTER && now >= self.not_before;
         if is_due {
             self.not_before = now + AGAIN;
         }

@@ -18,6 +18,7 @@ use std::time::Duration;
 use raft::StateRole;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use shoal_base::failover::LONG_WAIT;
 use shoal_base::{BrokerId, Incarnation, Moment, Sender};
 
 use super::Consensus;
@@ -30,7 +31,7 @@ use crate::state::State;
 /// Of a leader, before the first in rank stands.
 pub const SILENCE: Duration = Duration::from_millis(1000);
 /// The same for a successor, while it settles in. A broker that is silent for longer is fenced anyway.
-const SILENCE_OF_A_SUCCESSOR: Duration = Duration::from_millis(3000);
+const SILENCE_OF_A_SUCCESSOR: Duration = LONG_WAIT;
 const SETTLING_IN: Duration = Duration::from_secs(10);
 /// Loyalty ends this much sooner, so that the first to stand finds the others free.
 const HEAD_START: Duration = Duration::from_millis(200);

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::message::{FromLeader, Message};
 use crate::notice::Refusal;
 use crate::timeouts::{
-    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, GIVE_UP, LOST_FOR_GOOD, NEW_SESSION, PROMPT, SLOW, UNREACHABLE,
+    ASK_AGAIN, ASK_AGAIN_AT_LEISURE, LOST_FOR_GOOD, NEW_SESSION, PROMPT, SLOW, UNREACHABLE, WRITE_TIMEOUT,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -173,7 +173,7 @@ impl Leader {
         // A third copy is worth waiting for. Whether one broker is to blame is for the controller to say.
         let longest = cx.image.settings().longest_follower_lag;
         // A follower can be on time in each of a write's two rounds, and still have it fail.
-        let is_write_failing = self.writes.longest_wait(cx.now.at) > GIVE_UP - SLOW;
+        let is_write_failing = self.writes.longest_wait(cx.now.at) > WRITE_TIMEOUT - SLOW;
         let timeouts = match (follower.replica_state, &follower.feed) {
             (ReplicaState::Trusted, Feed::Streaming { .. }) if is_write_failing => longest.min(SLOW),
             (ReplicaState::Trusted, Feed::Streaming { .. }) => longest,
@@ -239,13 +239,13 @@ impl Leader {
     }
 
     fn give_up_if_stuck(&mut self, cx: &mut Context, lags: &[Duration]) {
-        self.writes.give_up_doubted(cx, GIVE_UP);
+        self.writes.give_up_doubted(cx, WRITE_TIMEOUT);
         let counted = self.followers.iter().zip(lags).filter(|(follower, _)| follower.counts());
         // A follower's lag starts afresh when it restarts or when we stall, and a client's wait does not.
         let oldest_write = self.writes.longest_wait(cx.now.at);
         let followers_lag = counted.map(|(_, &lag)| lag).max().unwrap_or_default();
         let own_lag = self.own.lag(&cx.clock).unwrap_or_default();
-        let is_overdue = followers_lag.max(own_lag).max(oldest_write) > GIVE_UP;
+        let is_overdue = followers_lag.max(own_lag).max(oldest_write) > WRITE_TIMEOUT;
         self.writes.write_stall.review(cx.now.at, is_overdue);
         self.writes.stuck = self.followers.isr_size() < self.followers.safe_isr || is_overdue;
         if self.writes.stuck {

@@ -12,7 +12,7 @@ use crate::context::{BrokerContext, Context};
 use crate::message::{Message, News};
 use crate::notice::{Notice, Output, Refusal, Waiter};
 use crate::role::Role;
-use crate::timeouts::GIVE_UP;
+use crate::timeouts::READ_BARRIER_TIMEOUT;
 
 /// If a replica has taken longer than this, now or last time, the controller is asked too.
 const QUICK: Duration = Duration::from_millis(10);
@@ -47,7 +47,7 @@ impl Replicas {
         mark!("replication: a read waits at the barrier");
         let (earliest, since) = self.cx.broker.barrier.readers.entry((id, claim)).or_insert((round, now.at));
         *earliest = round.min(*earliest);
-        let until = *since + GIVE_UP;
+        let until = *since + READ_BARRIER_TIMEOUT;
         self.cx.broker.barrier.review_by(now.at + QUICK);
         if now.at < until { Passage::Pending { until } } else { Passage::Failed }
     }
@@ -151,12 +151,14 @@ impl Replicas {
         let mut readers = mem::take(&mut self.cx.broker.barrier.readers);
         readers.retain(|&(id, claim), &mut (round, since)| {
             let goes = !self.has_part_in(id) || self.is_current(id, round, claim);
-            self.cx.notices.extend((goes || now - since >= GIVE_UP).then_some(Notice::AtBarrier(id)));
+            self.cx
+                .notices
+                .extend((goes || now - since >= READ_BARRIER_TIMEOUT).then_some(Notice::AtBarrier(id)));
             !goes
         });
         let mut waiters = mem::take(&mut self.cx.broker.barrier.waiters);
         waiters.retain(|it| {
-            let failure = (now - it.since >= GIVE_UP).then_some(Err(Refusal::NotLeader));
+            let failure = (now - it.since >= READ_BARRIER_TIMEOUT).then_some(Err(Refusal::NotLeader));
             let outcome = self.is_current(it.id, it.round, Claim::Absence).then_some(Ok(())).or(failure);
             self.cx.notices.extend(outcome.map(|outcome| it.notice(outcome)));
             outcome.is_none()
@@ -165,7 +167,7 @@ impl Replicas {
         let mut rounds = readers.values().map(|&(round, _)| round).chain(waiters.iter().map(|it| it.round));
         let pause =
             if rounds.all(|round| barrier.controller.is_asked_for(round)) { READ_INDEX_AGAIN } else { QUICK };
-        barrier.review_at = waiters.front().map(|oldest| oldest.since + GIVE_UP);
+        barrier.review_at = waiters.front().map(|oldest| oldest.since + READ_BARRIER_TIMEOUT);
         (barrier.readers, barrier.waiters) = (readers, waiters);
         barrier.review_by(now + pause);
     }

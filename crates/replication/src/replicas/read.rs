@@ -15,7 +15,7 @@ use crate::message::{FromFollower, Message};
 use crate::notice::Notice;
 use crate::notice::Refusal;
 use crate::role::Role;
-use crate::timeouts::GIVE_UP;
+use crate::timeouts::OUT_OF_TOUCH;
 
 /// What bounds the reads of one replica, in rising order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -186,7 +186,7 @@ impl Replicas {
             if peer.link.as_ref().is_some_and(|link| link.has_readers) {
                 peer.ping(cx.now.at);
             }
-            is_any_silent |= peer.silence(&cx.clock) >= GIVE_UP;
+            is_any_silent |= peer.silence(&cx.clock) >= OUT_OF_TOUCH;
         }
         for role in self.roles.values().take_while(|_| is_any_silent) {
             if let Role::Follower(follower) = role {

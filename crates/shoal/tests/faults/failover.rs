@@ -42,7 +42,7 @@ fn a_machine_without_power_gets_the_short_wait_but_not_twice_in_a_row() {
         assert!(
             cluster.shoal(witness, &["settings", "set", "machine.shortcut.enable=true"]).status.success()
         );
-        for evidence in ["its machine has fallen silent", "no answer for 3 s"] {
+        for evidence in ["its machine has fallen silent", "no answer for 2.3 s, even to TCP"] {
             cluster.assert_failover(&victim, FAILOVER, Cluster::cut_power);
             // Only the controller logs an event, but every broker lists it.
             let event = format!("broker {} fenced: {evidence}", victim[0]);
