@@ -5,18 +5,23 @@ mod namespaces;
 mod refusals;
 mod sockets;
 
+use std::cmp::Reverse;
 use std::io;
 use std::net::SocketAddr;
+use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use rustix::io::Errno;
+use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CapabilitySet, capabilities};
 use shoal_base::Moment;
 
 use self::namespaces::Namespaces;
 pub use self::refusals::Refusals;
-use self::sockets::Sockets;
+use self::sockets::{Census, Sockets};
 use crate::decide::{Judgement, Sweep, Swept};
+
+const NICENESS: i32 = -15;
 
 /// Fails if the agent could do nothing here, and warns of each thing that it lacks for the rest.
 pub fn open() -> Result<(Sweeper, Option<Refusals>)> {
@@ -43,6 +48,12 @@ pub fn open() -> Result<(Sweeper, Option<Refusals>)> {
     for (name, _) in needed.iter().filter(|(_, right)| !rights.contains(*right)) {
         tracing::warn!("without {name} the agent cannot close the connections of clients in containers");
     }
+    // Each connection that is closed wakes a client, which would otherwise take the processor from the rest of the sweep.
+    if getpriority_process(None)? > NICENESS && setpriority_process(None, NICENESS).is_err() {
+        tracing::warn!(
+            "without CAP_SYS_NICE the agent cannot raise its priority, and is slower on a busy machine"
+        );
+    }
     let namespaces = Namespaces::open(rights.contains(CapabilitySet::SYS_ADMIN))?;
     tracing::info!("the agent sees {} network namespaces besides its own", namespaces.others().len());
     Ok((Sweeper { namespaces }, refusals.ok()))
@@ -54,31 +65,42 @@ pub struct Sweeper {
 
 impl Sweeper {
     pub fn run(&self, sweep: &Sweep, clock: impl Fn() -> Moment) -> Swept {
-        let mut swept = Swept::default();
-        let others = self.namespaces.others();
-        for namespace in [None].into_iter().chain(others.iter().map(Some)) {
-            let sockets =
-                namespace.map_or_else(Sockets::open, |it| self.namespaces.inside(it, Sockets::open));
-            let outcome =
-                sockets.and_then(|it| close_in(&it, namespace.is_none(), sweep, &clock, &mut swept));
-            // A namespace's process may have ended since it was listed.
-            if let Some(why) = outcome.err().filter(|it| it.kind() != io::ErrorKind::NotFound) {
+        let (began, mut swept, others) = (clock(), Swept::default(), self.namespaces.others());
+        let everywhere = [None].into_iter().chain(others.iter().map(|it| Some(it.as_path())));
+        let counted = everywhere.filter_map(|it| Some((it, self.visit(it, || Ok(Census::take()))?)));
+        let mut counted: Vec<_> = counted.filter(|(_, census)| census.total() > 0).collect();
+        // Kafka's clients keep many connections, so they are likely to come first.
+        counted.sort_by_key(|(_, census)| Reverse(census.total()));
+        for (namespace, census) in counted {
+            let Some(sockets) = self.visit(namespace, Sockets::open) else { continue };
+            if let Err(why) = close_in(&sockets, census, namespace.is_none(), sweep, &clock, &mut swept) {
                 tracing::warn!(?namespace, "cannot close connections: {why}");
             }
         }
         if swept.closed > 0 {
-            tracing::info!(
-                closed = swept.closed,
-                spared = swept.spared,
-                "closed connections to blocked brokers"
-            );
+            let (closed, spared, took) = (swept.closed, swept.spared, clock() - began);
+            tracing::info!(closed, spared, ?took, "closed connections to blocked brokers");
         }
         swept
+    }
+
+    /// Runs `work` in that namespace, or in the agent's own.
+    fn visit<T>(&self, namespace: Option<&Path>, work: impl FnOnce() -> io::Result<T>) -> Option<T> {
+        let outcome = match namespace {
+            Some(other) => self.namespaces.inside(other, work),
+            None => work(),
+        };
+        // A namespace's process may have ended since it was listed.
+        if let Some(why) = outcome.as_ref().err().filter(|it| it.kind() != io::ErrorKind::NotFound) {
+            tracing::warn!(?namespace, "cannot look for connections: {why}");
+        }
+        outcome.ok()
     }
 }
 
 fn close_in(
     sockets: &Sockets,
+    census: Census,
     is_home: bool,
     sweep: &Sweep,
     clock: impl Fn() -> Moment,
@@ -86,7 +108,7 @@ fn close_in(
 ) -> io::Result<()> {
     let mut ports = sweep.peers.iter().map(SocketAddr::port);
     let only_port = ports.next().filter(|&first| ports.all(|it| it == first));
-    let connections = sockets.list(only_port)?;
+    let connections = sockets.list(census, only_port)?;
     let listed_at = clock();
     // Another namespace's loopback addresses are its own, and lead to no broker.
     for connection in connections.iter().filter(|it| is_home || !it.peer.ip().is_loopback()) {

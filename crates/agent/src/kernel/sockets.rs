@@ -1,8 +1,8 @@
 //! Lists and closes the TCP connections of one network namespace, with sock_diag(7). The owner of one that is closed gets `ECONNABORTED`.
 
-use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
+use std::{fs, io};
 
 use netlink_packet_core::NLM_F_DUMP;
 use netlink_packet_sock_diag::inet::nlas::Nla;
@@ -18,6 +18,32 @@ use shoal_netlink::Netlink;
 const LAST_DATA_RECEIVED_AT: usize = 52;
 
 pub struct Sockets(Netlink);
+
+/// How many TCP sockets of each family a namespace has. Listing a family takes a millisecond or more even if it has none,
+/// because the kernel walks one table for the whole machine.
+#[derive(Clone, Copy)]
+pub struct Census {
+    ipv4: usize,
+    ipv6: usize,
+}
+
+impl Census {
+    /// Of this thread's namespace. A family whose count cannot be read is taken to have one.
+    pub fn take() -> Self {
+        let count = |file, label| {
+            let text = fs::read_to_string(format!("/proc/thread-self/net/{file}")).ok()?;
+            text.split_once(label)?.1.split_whitespace().next()?.parse().ok()
+        };
+        Self {
+            ipv4: count("sockstat", "TCP: inuse").unwrap_or(1),
+            ipv6: count("sockstat6", "TCP6: inuse").unwrap_or(1),
+        }
+    }
+
+    pub fn total(self) -> usize {
+        self.ipv4 + self.ipv6
+    }
+}
 
 pub struct Connection {
     pub local: SocketAddr,
@@ -36,14 +62,16 @@ impl Sockets {
 
     /// Asks the kernel to close a socket that cannot exist.
     pub fn check_support(&self) -> io::Result<()> {
-        self.list(Some(1))?;
+        self.list(Census { ipv4: 1, ipv6: 1 }, Some(1))?;
         self.destroy(AF_INET, SocketId::new_v4()).map(drop)
     }
 
     /// The connections that are open or opening, to `port` or to any. Java's are of the IPv6 family even when their peer is IPv4.
-    pub fn list(&self, port: Option<u16>) -> io::Result<Vec<Connection>> {
+    pub fn list(&self, census: Census, port: Option<u16>) -> io::Result<Vec<Connection>> {
         let mut connections = Vec::new();
-        for (family, any) in [(AF_INET, SocketId::new_v4()), (AF_INET6, SocketId::new_v6())] {
+        let families =
+            [(AF_INET, SocketId::new_v4(), census.ipv4), (AF_INET6, SocketId::new_v6(), census.ipv6)];
+        for (family, any, _) in families.into_iter().filter(|&(.., count)| count > 0) {
             let request = request(family, SocketId { destination_port: port.unwrap_or(0), ..any });
             for answer in self.0.ask(request, NLM_F_DUMP)? {
                 if let SockDiagMessage::InetResponse(socket) = answer {
