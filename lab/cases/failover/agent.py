@@ -1,5 +1,7 @@
 """`shoal agent` beside clients whose broker falls silent. No client here would give up by itself in under 30 s."""
 
+import functools
+import os
 import re
 import signal
 import socket
@@ -231,8 +233,12 @@ def agent_frees_a_rebalancing_group(cluster: Cluster) -> str | None:
 
 @case(needs="CROWD")
 def two_thousand_agents(cluster: Cluster) -> str | None:
-    """Nine brokers serve 2,000 agents, and lose a rack. A hundred agents share each namespace, and keep to it."""
+    """Nine brokers serve 2,000 agents, and lose a rack. A hundred agents share each namespace, and keep to it.
+    The figures go to the file that CROWD names."""
+    note = functools.partial(print, file=open(os.environ["CROWD"], "a"), flush=True)
     machines(cluster, 9), cluster.grow(9)
+    # Each machine gets a table of sockets of its own. Otherwise 2,000 sweeps walk this machine's, and starve the brokers.
+    sh("echo 1024 > /proc/sys/net/ipv4/tcp_child_ehash_entries")
     agents, seeds = [], ",".join(f"{host(broker)}:9094" for broker in (1, 2, 3))
     for number in range(20):
         add_container(name := f"machine{number}", number)
@@ -243,7 +249,7 @@ def two_thousand_agents(cluster: Cluster) -> str | None:
     cpu = lambda: [sum(map(cpu_seconds, it)) for it in (cluster.running.values(), (it.process for it in agents))]
     cpu_before, _ = cpu(), time.sleep(10)
     brokers, all_agents = ((after - before) / 10 for before, after in zip(cpu_before, cpu()))
-    print(f"agents a broker: {counts()}; cores of the brokers: {brokers:.2f}, of the agents: {all_agents:.2f}")
+    note(f"agents a broker: {counts()}; cores of the brokers: {brokers:.2f}, of the agents: {all_agents:.2f}")
     if noisy := [it for it in agents if re.search("blocking|has answered", it.log.read_text())]:
         return f"{len(noisy)} agents were troubled in a calm cluster: {noisy[0].log.read_text()}"
 
@@ -254,6 +260,6 @@ def two_thousand_agents(cluster: Cluster) -> str | None:
     if not all(found):
         return f"{found.count(None)} agents do not block the rack"
     waits = sorted(round(datetime.fromisoformat(it[1]).timestamp() - lost_at, 2) for it in found)
-    print(f"the first, the median and the last agent blocked after {waits[0]}, {waits[1000]} and {waits[-1]} s; {counts()}")
+    note(f"the first, median and last blocked after {waits[0]}, {waits[1000]} and {waits[-1]} s; {counts()}")
     lapsed = sum("has answered" in it.log.read_text() for it in agents)
     return f"the leases of {lapsed} agents have lapsed" if lapsed else None
