@@ -27,8 +27,30 @@ use self::source::Source;
 use crate::notice::{Notice, Refusal, Waiter};
 
 /// A request's place among this broker's rounds. Whatever has this number or a later one began after it arrived.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Arrival(pub(crate) u64);
+
+/// Some brokers, and maybe others: those whose ids are equal modulo 64 are not told apart.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Peers(u64);
+
+impl Peers {
+    pub(crate) fn of(broker: BrokerId) -> Self {
+        Self(1u64.rotate_left(broker.0 as u32))
+    }
+
+    pub fn add(&mut self, others: Self) {
+        self.0 |= others.0;
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub(crate) fn has(self, broker: BrokerId) -> bool {
+        self.0 & Self::of(broker).0 != 0
+    }
+}
 
 /// What an answer says of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

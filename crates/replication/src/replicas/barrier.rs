@@ -7,7 +7,7 @@ use shoal_base::{BrokerId, Now, PartitionId, mark};
 use shoal_metadata::{Delta, Issued, Request};
 
 use super::Replicas;
-use crate::barrier::{Answer, Arrival, Barrier, Claim, Passage, Waiting};
+use crate::barrier::{Answer, Arrival, Barrier, Claim, Passage, Peers, Waiting};
 use crate::context::{BrokerContext, Context};
 use crate::message::{Message, News};
 use crate::notice::{Notice, Output, Refusal, Waiter};
@@ -50,6 +50,31 @@ impl Replicas {
         let until = *since + READ_BARRIER_TIMEOUT;
         self.cx.broker.barrier.review_by(now.at + QUICK);
         if now.at < until { Passage::Pending { until } } else { Passage::Failed }
+    }
+
+    /// The other in-sync replicas.
+    pub fn peers_of(&self, id: PartitionId) -> Peers {
+        let (mut peers, partition) = (Peers::default(), self.cx.image.partition(id));
+        let others = partition.into_iter().flat_map(|it| it.in_sync()).filter(|&it| it != self.cx.me.id);
+        others.for_each(|peer| peers.add(Peers::of(peer)));
+        peers
+    }
+
+    /// Has the questions asked that reads are likely to need. Nothing waits for them, and no notice follows.
+    pub fn ask_peers(&mut self, peers: Peers, Arrival(round): Arrival) {
+        let sources = self.cx.broker.barrier.peers.iter_mut().take_while(|_| !peers.is_empty());
+        sources.filter(|(peer, _)| peers.has(**peer)).for_each(|(_, source)| source.want(round));
+    }
+
+    /// A recent arrival that would pass with any claim, if one is known without asking.
+    pub fn last_passed(&mut self, id: PartitionId) -> Option<Arrival> {
+        let Context { broker, image, me, .. } = &self.cx;
+        let peers = image.partition(id)?.in_sync().filter(|&it| it != me.id);
+        let answered = peers.map(|it| broker.barrier.peers.get(&it)?.answered_round()).min();
+        let committed = self.roles.leader(id).map(|leader| leader.confirmed_round());
+        // This only guesses the round. Whether that has passed is judged as for any read.
+        let round = answered.unwrap_or(Some(broker.rounds)).max(committed).filter(|&round| round > 0)?;
+        (self.has_part_in(id) && self.is_current(id, round, Claim::Absence)).then_some(Arrival(round))
     }
 
     /// Finds out whether we still lead. On `Ok`, exactly one [`Notice::Confirmed`] follows, in the order of the calls for
