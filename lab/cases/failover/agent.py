@@ -26,7 +26,7 @@ from support.agent import (
     watching,
 )
 from support.groups import coordinator
-from support.rig import FAULT, Cluster, case, host
+from support.rig import Cluster, case, host
 from support.stock_clients import servers
 from support.transactions import committed_values, transacting
 
@@ -150,7 +150,10 @@ def agent_follows_a_broker_to_another_address(cluster: Cluster) -> str | None:
     """Brokers advertise names, as pods do. Broker 3 returns at a new address, and then broker 2 at the old one of broker 3."""
     machines(cluster, 3)
     hosts, places = cluster.folder / "hosts", {broker: host(broker) for broker in (1, 2, 3)}
-    publish = lambda: hosts.write_text("".join(f"{place} broker{broker}\n" for broker, place in places.items()))
+
+    def publish():
+        hosts.write_text("".join(f"{place} broker{broker}\n" for broker, place in places.items()))
+
     publish(), sh(f"mount --bind {hosts} /etc/hosts")
     cluster.flags = {broker: f"--advertise broker{broker}:9092" for broker in places}
     cluster.grow(3), watching(cluster)
@@ -182,7 +185,10 @@ def agent_follows_a_broker_to_another_address(cluster: Cluster) -> str | None:
 def agent_says_what_it_lacks(cluster: Cluster) -> str | None:
     """One agent has no capability, and another has only what clients outside containers need."""
     machines(cluster, 3), cluster.grow(3)
-    with_only = lambda rights: ["setpriv", f"--bounding-set=-all{rights}"]
+
+    def with_only(rights):
+        return ["setpriv", f"--bounding-set=-all{rights}"]
+
     powerless = Agent(cluster, name="powerless", before=with_only(""))
     if powerless.process.wait(30) != 1 or not powerless.says("CAP_NET_ADMIN"):
         return f"without rights it says: {powerless.log.read_text()}"
@@ -197,10 +203,12 @@ def agent_says_what_it_lacks(cluster: Cluster) -> str | None:
 def agent_frees_transactions(cluster: Cluster) -> str | None:
     """Three stock librdkafka producers commit and abort while the coordinator of one of them loses power."""
     machines(cluster, 3), cluster.grow(3), cluster.create("t"), cluster.create("u")
-    if FAULT:
-        watching(cluster)
+    watching(cluster)
     with transacting(cluster, ["t", "u"]) as committed:
-        commits = lambda: {name: sum(value.startswith(name) for value in committed) for name in "abc"}
+
+        def commits():
+            return {name: sum(value.startswith(name) for value in committed) for name in "abc"}
+
         assert until(30, lambda: all(commits().values()))
         fall_silent(cluster, coordinator(cluster, "a", 1)), time.sleep(1)
         before = commits()
@@ -218,10 +226,12 @@ def agent_frees_transactions(cluster: Cluster) -> str | None:
 def agent_frees_a_rebalancing_group(cluster: Cluster) -> str | None:
     """The coordinator loses power while it holds a new member's JoinGroup, which librdkafka would await for five minutes."""
     machines(cluster, 3), cluster.grow(3), cluster.create("t", "--partitions 6")
-    if FAULT:
-        watching(cluster)
+    watching(cluster)
     first, second = (Consumer({**servers(cluster), "group.id": "g"}) for _ in range(2))
-    shares = lambda: [(it.poll(0), len(it.assignment()))[1] for it in (first, second)]
+
+    def shares():
+        return [(it.poll(0), len(it.assignment()))[1] for it in (first, second)]
+
     first.subscribe(["t"])
     assert until(30, lambda: shares() == [6, 0])
     # The first member is not polled, so it cannot give up its partitions and join again.
@@ -244,9 +254,15 @@ def two_thousand_agents(cluster: Cluster) -> str | None:
         add_container(name := f"machine{number}", number)
         before = ["nsenter", f"--net=/run/netns/{name}", "setpriv", "--bounding-set=-all,+net_admin"]
         agents += [Agent(cluster, "--watch", seeds, name=f"agent{number}.{it}", before=before) for it in range(100)]
-    counts = lambda: [int(cluster.metrics(broker).get("agents", 0)) for broker in cluster.running]
+
+    def counts():
+        return [int(cluster.metrics(broker).get("agents", 0)) for broker in cluster.running]
+
     assert until(90, lambda: sum(counts()) == 3 * len(agents)), counts()
-    cpu = lambda: [sum(map(cpu_seconds, it)) for it in (cluster.running.values(), (it.process for it in agents))]
+
+    def cpu():
+        return [sum(map(cpu_seconds, it)) for it in (cluster.running.values(), (it.process for it in agents))]
+
     cpu_before, _ = cpu(), time.sleep(10)
     brokers, all_agents = ((after - before) / 10 for before, after in zip(cpu_before, cpu()))
     note(f"agents a broker: {counts()}; cores of the brokers: {brokers:.2f}, of the agents: {all_agents:.2f}")

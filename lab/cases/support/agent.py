@@ -54,7 +54,10 @@ def watching(cluster: Cluster, *flags: str) -> Agent:
     """An agent that is given only the first broker, once it has found the others."""
     agent = Agent(cluster, *flags)
     assert agent.says("watching the cluster"), agent.log.read_text()
-    count = lambda: subprocess.getoutput("ss -Htn state established dport = :9094").count(":9094")
+
+    def count() -> int:
+        return subprocess.getoutput("ss -Htn state established dport = :9094").count(":9094")
+
     assert until(15, lambda: count() >= 3), agent.log.read_text()
     return agent
 
