@@ -10,7 +10,6 @@ import threading
 import time
 from datetime import datetime
 
-from confluent_kafka import Consumer
 from shoal_rig.broker import cpu_seconds
 from shoal_rig.shell import sh, until
 from support.agent import (
@@ -26,12 +25,28 @@ from support.agent import (
     watching,
 )
 from support.groups import coordinator
+from support.paths import TARGET
 from support.rig import Cluster, case, host
-from support.stock_clients import servers
 from support.transactions import committed_values, transacting
 
 SERVICE = "10.96.0.10"
 FREED_WITHIN_S = 15
+MEMBER = """import java.util.*;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+public class Member {
+    public static void main(String[] seeds) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", seeds[0], "group.id", "g");
+        var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+        consumer.subscribe(List.of("t"));
+        while (true) {
+            consumer.poll(java.time.Duration.ofMillis(100));
+            System.out.print(consumer.assignment().size());
+        }
+    }
+}
+"""
 
 
 def still_open(links: dict[str, socket.socket]) -> list[str]:
@@ -224,21 +239,29 @@ def agent_frees_transactions(cluster: Cluster) -> str | None:
 
 @case(ci=True)
 def agent_frees_a_rebalancing_group(cluster: Cluster) -> str | None:
-    """The coordinator loses power while it holds a new member's JoinGroup, which librdkafka would await for five minutes."""
+    """The coordinator loses power while it holds a new member's JoinGroup, which Java would await for five minutes."""
     machines(cluster, 3), cluster.grow(3), cluster.create("t", "--partitions 6")
     watching(cluster)
-    first, second = (Consumer({**servers(cluster), "group.id": "g"}) for _ in range(2))
+    seeds = ",".join(f"{host(broker)}:9092" for broker in cluster.running)
+    (source := cluster.folder / "Member.java").write_text(MEMBER)
 
-    def shares():
-        return [(it.poll(0), len(it.assignment()))[1] for it in (first, second)]
+    def member(name: str) -> subprocess.Popen[bytes]:
+        command = ["java", "-XX:-UsePerfData", "-cp", f"{TARGET}/java-client/*", source, seeds]
+        with open(cluster.folder / f"{name}.out", "w") as out, open(cluster.folder / f"{name}.log", "w") as log:
+            return subprocess.Popen(command, stdout=out, stderr=log)
 
-    first.subscribe(["t"])
-    assert until(30, lambda: shares() == [6, 0])
-    # The first member is not polled, so it cannot give up its partitions and join again.
-    second.subscribe(["t"])
-    assert until(30, lambda: "preparing" in cluster.cli("group describe g").stdout.lower()), "no rebalance began"
-    fall_silent(cluster, coordinator(cluster, "g", 0))
-    return None if until(FREED_WITHIN_S, lambda: shares() == [3, 3]) else f"the members have {shares()} partitions"
+    def share(name: str) -> str:
+        return (cluster.folder / f"{name}.out").read_text()[-1:]
+
+    first = member("first")
+    assert until(60, lambda: share("first") == "6")
+    # The rebalance waits for the first member, which is paused.
+    first.send_signal(signal.SIGSTOP), member("second")
+    assert until(40, lambda: "preparing" in cluster.cli("group describe g").stdout.lower()), "no rebalance began"
+    fall_silent(cluster, coordinator(cluster, "g", 0)), first.send_signal(signal.SIGCONT)
+    if until(FREED_WITHIN_S, lambda: share("first") == share("second") == "3"):
+        return None
+    return f"the members have {share('first')} and {share('second')} partitions"
 
 
 @case(needs="CROWD")
