@@ -28,3 +28,8 @@ The margin of 300 ms is for a frozen virtual machine. Its kernel answers as soon
 2.3 s of silence they now go every 60 ms, and one answer earns the broker the whole 3 s.
 
 **The cost:** a machine that is frozen, or cut off, for 2.3 to 3 s now loses its leaders.
+
+## The numbers
+
+In the seeded world a dark machine among nine is condemned within 2.29 to 2.4 s, where the median was 3.06 s. On real processes, `machine-loss-agent` had new leaders after 2.36, 2.37 and 2.40 s.
+`stalls` and `hiccups` moved no leader, in one run each. Those five runs were at a quarter of the usual rate, on a machine whose cores were saturated by other work. `crowd-stalls` was not run.
