@@ -1,5 +1,7 @@
 //! What several clients' replays of one log cost in reads of the disk and in memory.
 
+use std::time::Duration;
+
 use shoal_base::{Batch, Offset, Retention};
 use shoal_storage::{Lookup, Pick, Query, Reader};
 
@@ -8,6 +10,8 @@ use crate::rig::{P, Rig, keep_all};
 /// The buffer of the tiny limits holds about 100 of the rig's batches at first, and 1,600 at most.
 const BATCHES: usize = 6000;
 const FETCH_BYTES: usize = 1000;
+/// A replay then takes longer than a load is remembered, so the next repeats none.
+const BETWEEN_FETCHES: Duration = Duration::from_millis(1);
 
 fn filled() -> (Rig, Vec<Batch>) {
     let mut rig = Rig::new(Retention { segment_bytes: 1 << 20, ..keep_all() });
@@ -27,6 +31,7 @@ fn query(client: usize, from: usize) -> Query {
 fn replay(rig: &mut Rig, batches: &[Batch], gaps: &[usize]) -> f64 {
     let (before, mut places) = (rig.disk.bytes_read(), vec![0; gaps.len()]);
     while places.iter().any(|&place| place < BATCHES) {
+        rig.tick(BETWEEN_FETCHES);
         for (client, &gap) in gaps.iter().enumerate() {
             let from = places[client];
             if from < BATCHES && gap <= places[0] {
@@ -63,8 +68,7 @@ fn only_repeated_loads_take_more_memory_and_never_more_than_the_limit() {
     replay(&mut rig, &batches, &[0, 1000, 2000, 3000, 4000]);
     let crowded = batches_in_memory(&mut rig);
     assert!((500..1700).contains(&crowded), "{crowded}");
-    rig.wait(2);
-    replay(&mut rig, &batches, &[0]);
+    (0..3).for_each(|_| _ = replay(&mut rig, &batches, &[0]));
     let alone = batches_in_memory(&mut rig);
     assert!(alone < 120, "{alone}");
 }
