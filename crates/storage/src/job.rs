@@ -3,12 +3,12 @@
 use shoal_base::Moment;
 use shoal_disk::Disk;
 
-use crate::{background, compaction, probe, reads, repair, set_aside, transfer, wal};
+use crate::{background, bundle, compaction, probe, reads, repair, set_aside, transfer, wal};
 
 /// Lanes run side by side, so that a WAL write never queues behind other work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
-    /// In order, one at a time.
+    /// In order, one at a time, and they must come back in that order. One may be [prepared](Job::prepare) while it waits.
     Wal,
     /// In order, one at a time.
     Background,
@@ -22,6 +22,7 @@ pub struct Job {
     pub(crate) work: Work,
     /// When the store handed it out.
     pub(crate) began: Moment,
+    pub(crate) bundled: bundle::Table,
 }
 
 pub(crate) enum Work {
@@ -60,10 +61,24 @@ impl Job {
         if let Work::Wal(write) = &self.work { write.bytes() } else { 0 }
     }
 
+    /// Whether it is a write of the WAL that was handed out before the last one had come back.
+    pub fn is_queued(&self) -> bool {
+        matches!(&self.work, Work::Wal(write) if write.is_queued())
+    }
+
+    /// Does the part of its work that needs no disk. Otherwise [`Self::run`] does that first.
+    pub fn prepare(&mut self) {
+        if let Work::Wal(write) = &mut self.work {
+            write.encode();
+        }
+    }
+
     /// Blocks.
     pub fn run(mut self, disk: &dyn Disk) -> Done {
+        let view = bundle::View { disk, table: &self.bundled };
+        let (bare, disk) = (disk, &view);
         match &mut self.work {
-            Work::Wal(write) => write.run(disk),
+            Work::Wal(write) => write.run(bare),
             Work::Background(round) => round.run(disk),
             Work::Compaction(pass) => pass.run(disk),
             Work::Repair(slice) => slice.run(disk),

@@ -21,7 +21,7 @@ fn filled() -> (Rig, Vec<shoal_base::Batch>) {
 }
 
 #[test]
-fn any_file_can_be_flipped_cut_or_lost() {
+pub fn any_file_can_be_flipped_cut_or_lost() {
     for_seeds(1000, |seed| {
         let (mut rig, script) = scripted(seed, 1000, 0..0);
         rig.settle();
@@ -50,7 +50,12 @@ fn any_file_can_be_flipped_cut_or_lost() {
         assert!(once_held, "{name}");
 
         let damaged: Vec<_> = seen.keys().copied().filter(|&id| is_damaged(id)).collect();
-        assert!(damaged.is_empty() || name.ends_with(".log") || name.starts_with("journal"));
+        assert!(
+            damaged.is_empty()
+                || name.ends_with(".log")
+                || name.starts_with("journal")
+                || name.starts_with("bundle")
+        );
         damaged.iter().for_each(|&id| after.store.discard_damage(id));
         after.settle();
         let mut last = after.after_power_cut(seed);

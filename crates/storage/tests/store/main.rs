@@ -2,6 +2,7 @@
 
 mod bad_starts;
 mod behaviour;
+mod bundles;
 mod compaction;
 mod damage;
 mod deletion;
@@ -11,6 +12,7 @@ mod faults;
 mod many_keys;
 mod marks;
 mod memos;
+mod pipeline;
 mod producer_budget;
 mod repairing;
 mod replacing;
