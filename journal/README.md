@@ -25,6 +25,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [catching-up](catching-up.md): old data travels as ranges, straight into segments, at a pace that writers set.
 - [moves-by-bytes](moves-by-bytes.md): moves are bounded by bytes, leaders by a share, and the scrub by a deadline.
 - [read-path](read-path.md): a fetch loads only what it will serve.
+- [replay-copies](replay-copies.md): why verified bytes cost two copies, and how groups that replay together share the first.
 - [sparing-writers](sparing-writers.md): writers feel the depth of old data at the device, and hardly its rate.
 - [tiered-storage](tiered-storage.md): old records live in an object store, whose listing is the index.
 - [tiered-speed](tiered-speed.md): many readers of a store, and writers beside its backlog.
@@ -39,6 +40,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
+- [two-layouts](two-layouts.md): writing each byte once against sorted runs, for 12,000 logs, and why neither is enough alone.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
 - [mending](mending.md): damage as ranges, mended in place from any copy.
 - [split-sends](split-sends.md): a split send of KafkaJS fails rather than being retried.
@@ -62,6 +64,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 
 - [event-loops](event-loops.md): two plain loops, and no async runtime.
 - [gathering](gathering.md): why a busy broker sleeps between turns.
+- [gathering-on-demand](gathering-on-demand.md): it sleeps only while something is short, and why nine busy brokers gain little from that.
+- [end-to-end-latency](end-to-end-latency.md): an empty answer just before a commit cost the next fetch a round trip.
+- [spread-tickles](spread-tickles.md): what sets the p99 and the longest wait of a rack's loss, and a back-off that two resets at once cause.
 - [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond. Since removed.
 - [short-turns](short-turns.md): a bound on replies, and why the fair queue had a long tail.
 - [less-for-each-message](less-for-each-message.md): copies, counts of references and cache misses, each with what removing it gained.

@@ -2,6 +2,7 @@
 
 mod bad_starts;
 mod behaviour;
+mod bundles;
 mod compaction;
 mod damage;
 mod deletion;
@@ -11,9 +12,11 @@ mod faults;
 mod many_keys;
 mod marks;
 mod memos;
+mod pipeline;
 mod producer_budget;
 mod repairing;
 mod replacing;
+mod replays;
 mod rig;
 mod room;
 mod seals;
