@@ -43,6 +43,13 @@ Three brokers of two cores on one disk, 2 ms apart, with the client next to each
 | And links before the sync | 7.49, 10 | |
 | And every sync handed over | 7.63, 12 | |
 
-What is left is the write itself, since the tool waits for the acknowledgement before it polls.
+What is left is the write itself, since the tool waits for the acknowledgement before it polls. Once that took [one and a half round trips](early-commits.md) we ran three turns, at a high priority on the busy machine.
+**Data was in memory for both systems,** since other work filled the disk. Two real syncs come on top, which took 0.2 to 1 ms in all on this disk.
+
+| | Mean, ms |
+|---|--:|
+| Kafka 4.4 | 6.07, 5.80, 7.39 |
+| e40ec126 | 8.94, 8.76, 8.44 |
+| 2fffe7d3 | 5.25, 4.66, 4.65 |
 
 It costs a consumer with a short `fetch.max.wait.ms` up to 50 ms for each empty answer while a follower stalls. It gains nothing if the write arrives after the barrier has answered, as on loopback, where that round trip is short anyway.

@@ -23,7 +23,7 @@ The simulator drives it with drawn times. It has no sync within a turn, so only 
 
 ## Each step by itself
 
-Commit c04f51a6 has the switches. Three brokers of two cores, 360 connections without linger, and rates of the cluster. Each cell is one trial of 3 s **on a busy machine**, at a quiet moment or a high priority.
+Every build here was made without link-time optimization, so it takes more CPU than a release. Commit c04f51a6 has the switches. Three brokers of two cores, 360 connections without linger, and rates of the cluster. Each cell is one trial of 3 s **on a busy machine**, at a quiet moment or a high priority.
 The volume is modelled: data is in memory, and each write call sleeps for 0.45 ms, which makes a sync about 1 ms.
 
 | Median, ms; CPU a write, µs | As it was | No beat, links first | And every sync handed over |

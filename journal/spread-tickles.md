@@ -2,7 +2,7 @@
 
 ## Where they are
 
-`rack-loss-stock` on a quiet machine of 32 cores, after a warm-up of 14 s. The rack is dark from second 10 to second 55. These are all three runs, and none failed a write.
+`rack-loss-stock` on a quiet machine of 32 cores, after a warm-up of 14 s, and built without link-time optimization. The rack is dark from second 10 to second 55. These are all three runs, and none failed a write.
 
 | | Median, p99, longest, ms | Of the slowest 1%: the fault's second | The rack's return | All other seconds |
 |---|--:|--:|--:|--:|

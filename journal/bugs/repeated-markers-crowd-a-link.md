@@ -15,4 +15,4 @@ The seed had lowered that number, the time between repeats and the link's window
 | Repeat less and less often | A marker would then be late after a failover, and still be stored again. |
 | **The leader remembers each marker until it has confirmed it** | Built, in `api/src/data/transactions/markers.rs`. It is only in memory, and holds for one leader epoch. Safety still rests on the log: while the producer has a transaction open there, only the log is asked. |
 
-**The test** is `transactions::more_markers_are_repeated_than_a_log_remembers`. **The cost** is an entry in a map while a marker waits. Beyond the 256, a new leader stores a marker once more, and so may a repeat that crosses its confirmation.
+**The test** is `transactions::more_markers_are_repeated_than_a_log_remembers`. **The cost** is an entry in a map while a marker waits. Beyond the 256, a new leader stores a marker once more. So did a repeat that crossed its confirmation, which failed the test for a third of its dice. A marker is now remembered for 250 ms longer.

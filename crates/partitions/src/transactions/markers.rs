@@ -1,6 +1,6 @@
 //! Appends markers, and tells their coordinators once they are safe. After any failure the coordinator sends them again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{
@@ -13,6 +13,8 @@ use slab::Slab;
 
 /// A coordinator that has not repeated a marker for this long has its confirmation, or has failed.
 const REPEATED_WITHIN: Duration = Duration::from_mins(1);
+/// A repeat may cross the confirmation, so a marker is remembered for this much longer.
+const CROSSING: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Markers {
@@ -20,6 +22,8 @@ pub(crate) struct Markers {
     waiting: Slab<(BrokerId, PartitionId, Marker)>,
     /// By partition and producer id. A log remembers only so many markers, and any number may be repeated while they wait.
     unconfirmed: BTreeMap<(PartitionId, i64), Unconfirmed>,
+    /// Those entries that have been confirmed up to a number, and when. Oldest first.
+    confirmed: VecDeque<(Moment, (PartitionId, i64), u64)>,
     sweep_at: Option<Moment>,
 }
 
@@ -75,11 +79,13 @@ impl Markers {
         if let Some((to, partition, marker)) =
             self.waiting.try_remove(waiter.index as usize).filter(|_| is_safe)
         {
-            let key = (partition, marker.producer.id);
-            if self.unconfirmed.get(&key).is_some_and(|it| it.number <= marker.number) {
+            self.confirmed.push_back((now.at, (partition, marker.producer.id), marker.number));
+            replicas.send_transaction(now, to, TransactionMessage::Marked { partition, marker });
+        }
+        while let Some((_, key, number)) = self.confirmed.pop_front_if(|(at, ..)| now.at - *at >= CROSSING) {
+            if self.unconfirmed.get(&key).is_some_and(|it| it.number <= number) {
                 self.unconfirmed.remove(&key);
             }
-            replicas.send_transaction(now, to, TransactionMessage::Marked { partition, marker });
         }
     }
 }
