@@ -12,6 +12,7 @@ mod faults;
 mod many_keys;
 mod marks;
 mod memos;
+mod pipeline;
 mod producer_budget;
 mod repairing;
 mod replacing;
