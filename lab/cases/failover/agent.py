@@ -1,5 +1,7 @@
 """`shoal agent` beside clients whose broker falls silent. No client here would give up by itself in under 30 s."""
 
+import functools
+import os
 import re
 import signal
 import socket
@@ -8,7 +10,6 @@ import threading
 import time
 from datetime import datetime
 
-from confluent_kafka import Consumer
 from shoal_rig.broker import cpu_seconds
 from shoal_rig.shell import sh, until
 from support.agent import (
@@ -24,12 +25,28 @@ from support.agent import (
     watching,
 )
 from support.groups import coordinator
-from support.rig import FAULT, Cluster, case, host
-from support.stock_clients import servers
+from support.paths import TARGET
+from support.rig import Cluster, case, host
 from support.transactions import committed_values, transacting
 
 SERVICE = "10.96.0.10"
 FREED_WITHIN_S = 15
+MEMBER = """import java.util.*;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+public class Member {
+    public static void main(String[] seeds) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", seeds[0], "group.id", "g");
+        var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+        consumer.subscribe(List.of("t"));
+        while (true) {
+            consumer.poll(java.time.Duration.ofMillis(100));
+            System.out.print(consumer.assignment().size());
+        }
+    }
+}
+"""
 
 
 def still_open(links: dict[str, socket.socket]) -> list[str]:
@@ -148,7 +165,10 @@ def agent_follows_a_broker_to_another_address(cluster: Cluster) -> str | None:
     """Brokers advertise names, as pods do. Broker 3 returns at a new address, and then broker 2 at the old one of broker 3."""
     machines(cluster, 3)
     hosts, places = cluster.folder / "hosts", {broker: host(broker) for broker in (1, 2, 3)}
-    publish = lambda: hosts.write_text("".join(f"{place} broker{broker}\n" for broker, place in places.items()))
+
+    def publish():
+        hosts.write_text("".join(f"{place} broker{broker}\n" for broker, place in places.items()))
+
     publish(), sh(f"mount --bind {hosts} /etc/hosts")
     cluster.flags = {broker: f"--advertise broker{broker}:9092" for broker in places}
     cluster.grow(3), watching(cluster)
@@ -180,7 +200,10 @@ def agent_follows_a_broker_to_another_address(cluster: Cluster) -> str | None:
 def agent_says_what_it_lacks(cluster: Cluster) -> str | None:
     """One agent has no capability, and another has only what clients outside containers need."""
     machines(cluster, 3), cluster.grow(3)
-    with_only = lambda rights: ["setpriv", f"--bounding-set=-all{rights}"]
+
+    def with_only(rights):
+        return ["setpriv", f"--bounding-set=-all{rights}"]
+
     powerless = Agent(cluster, name="powerless", before=with_only(""))
     if powerless.process.wait(30) != 1 or not powerless.says("CAP_NET_ADMIN"):
         return f"without rights it says: {powerless.log.read_text()}"
@@ -195,10 +218,12 @@ def agent_says_what_it_lacks(cluster: Cluster) -> str | None:
 def agent_frees_transactions(cluster: Cluster) -> str | None:
     """Three stock librdkafka producers commit and abort while the coordinator of one of them loses power."""
     machines(cluster, 3), cluster.grow(3), cluster.create("t"), cluster.create("u")
-    if FAULT:
-        watching(cluster)
+    watching(cluster)
     with transacting(cluster, ["t", "u"]) as committed:
-        commits = lambda: {name: sum(value.startswith(name) for value in committed) for name in "abc"}
+
+        def commits():
+            return {name: sum(value.startswith(name) for value in committed) for name in "abc"}
+
         assert until(30, lambda: all(commits().values()))
         fall_silent(cluster, coordinator(cluster, "a", 1)), time.sleep(1)
         before = commits()
@@ -214,36 +239,56 @@ def agent_frees_transactions(cluster: Cluster) -> str | None:
 
 @case(ci=True)
 def agent_frees_a_rebalancing_group(cluster: Cluster) -> str | None:
-    """The coordinator loses power while it holds a new member's JoinGroup, which librdkafka would await for five minutes."""
+    """The coordinator loses power while it holds a new member's JoinGroup, which Java would await for five minutes."""
     machines(cluster, 3), cluster.grow(3), cluster.create("t", "--partitions 6")
-    if FAULT:
-        watching(cluster)
-    first, second = (Consumer({**servers(cluster), "group.id": "g"}) for _ in range(2))
-    shares = lambda: [(it.poll(0), len(it.assignment()))[1] for it in (first, second)]
-    first.subscribe(["t"])
-    assert until(30, lambda: shares() == [6, 0])
-    # The first member is not polled, so it cannot give up its partitions and join again.
-    second.subscribe(["t"])
-    assert until(30, lambda: "preparing" in cluster.cli("group describe g").stdout.lower()), "no rebalance began"
-    fall_silent(cluster, coordinator(cluster, "g", 0))
-    return None if until(FREED_WITHIN_S, lambda: shares() == [3, 3]) else f"the members have {shares()} partitions"
+    watching(cluster)
+    seeds = ",".join(f"{host(broker)}:9092" for broker in cluster.running)
+    (source := cluster.folder / "Member.java").write_text(MEMBER)
+
+    def member(name: str) -> subprocess.Popen[bytes]:
+        command = ["java", "-XX:-UsePerfData", "-cp", f"{TARGET}/java-client/*", source, seeds]
+        with open(cluster.folder / f"{name}.out", "w") as out, open(cluster.folder / f"{name}.log", "w") as log:
+            return subprocess.Popen(command, stdout=out, stderr=log)
+
+    def share(name: str) -> str:
+        return (cluster.folder / f"{name}.out").read_text()[-1:]
+
+    first = member("first")
+    assert until(60, lambda: share("first") == "6")
+    # The rebalance waits for the first member, which is paused.
+    first.send_signal(signal.SIGSTOP), member("second")
+    assert until(40, lambda: "preparing" in cluster.cli("group describe g").stdout.lower()), "no rebalance began"
+    fall_silent(cluster, coordinator(cluster, "g", 0)), first.send_signal(signal.SIGCONT)
+    if until(FREED_WITHIN_S, lambda: share("first") == share("second") == "3"):
+        return None
+    return f"the members have {share('first')} and {share('second')} partitions"
 
 
 @case(needs="CROWD")
 def two_thousand_agents(cluster: Cluster) -> str | None:
-    """Nine brokers serve 2,000 agents, and lose a rack. A hundred agents share each namespace, and keep to it."""
+    """Nine brokers serve 2,000 agents, and lose a rack. A hundred agents share each namespace, and keep to it.
+    The figures go to the file that CROWD names."""
+    note = functools.partial(print, file=open(os.environ["CROWD"], "a"), flush=True)
     machines(cluster, 9), cluster.grow(9)
+    # Each machine gets a table of sockets of its own. Otherwise 2,000 sweeps walk this machine's, and starve the brokers.
+    sh("echo 1024 > /proc/sys/net/ipv4/tcp_child_ehash_entries")
     agents, seeds = [], ",".join(f"{host(broker)}:9094" for broker in (1, 2, 3))
     for number in range(20):
         add_container(name := f"machine{number}", number)
         before = ["nsenter", f"--net=/run/netns/{name}", "setpriv", "--bounding-set=-all,+net_admin"]
         agents += [Agent(cluster, "--watch", seeds, name=f"agent{number}.{it}", before=before) for it in range(100)]
-    counts = lambda: [int(cluster.metrics(broker).get("agents", 0)) for broker in cluster.running]
+
+    def counts():
+        return [int(cluster.metrics(broker).get("agents", 0)) for broker in cluster.running]
+
     assert until(90, lambda: sum(counts()) == 3 * len(agents)), counts()
-    cpu = lambda: [sum(map(cpu_seconds, it)) for it in (cluster.running.values(), (it.process for it in agents))]
+
+    def cpu():
+        return [sum(map(cpu_seconds, it)) for it in (cluster.running.values(), (it.process for it in agents))]
+
     cpu_before, _ = cpu(), time.sleep(10)
     brokers, all_agents = ((after - before) / 10 for before, after in zip(cpu_before, cpu()))
-    print(f"agents a broker: {counts()}; cores of the brokers: {brokers:.2f}, of the agents: {all_agents:.2f}")
+    note(f"agents a broker: {counts()}; cores of the brokers: {brokers:.2f}, of the agents: {all_agents:.2f}")
     if noisy := [it for it in agents if re.search("blocking|has answered", it.log.read_text())]:
         return f"{len(noisy)} agents were troubled in a calm cluster: {noisy[0].log.read_text()}"
 
@@ -254,6 +299,6 @@ def two_thousand_agents(cluster: Cluster) -> str | None:
     if not all(found):
         return f"{found.count(None)} agents do not block the rack"
     waits = sorted(round(datetime.fromisoformat(it[1]).timestamp() - lost_at, 2) for it in found)
-    print(f"the first, the median and the last agent blocked after {waits[0]}, {waits[1000]} and {waits[-1]} s; {counts()}")
+    note(f"the first, median and last blocked after {waits[0]}, {waits[1000]} and {waits[-1]} s; {counts()}")
     lapsed = sum("has answered" in it.log.read_text() for it in agents)
     return f"the leases of {lapsed} agents have lapsed" if lapsed else None
