@@ -44,8 +44,6 @@ A byte was copied from the read buffer to the connection's, again whenever that 
 - **Long pieces are sealed where they lie.** [BLAKE3 over pieces was nine times slower](peer-authentication.md) when they were 300 bytes. It needs runs of 16 KiB that begin at a multiple of that, so only the seams between pieces are copied. The tag is the same.
 - **A link's frame closes at 512 KiB, not 8 MiB.** A follower keeps a batch in place only if that is a quarter of its frame, which a batch of 1 MB seldom was.
 
-FIGURES
-
 ## A broker past its limit
 
 We gave each of three brokers a volume of its own, by a preloaded library that makes writes wait their turn at a fixed rate, plus 1 ms. 72 connections kept five writes of 1 MB in flight each.
