@@ -9,11 +9,11 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use shoal_base::{LeaderEpoch, Moment, NewBatch, Now, PartitionId, Retention, Sequence, TopicId};
+use shoal_base::{LeaderEpoch, Moment, NewBatch, Now, PartitionId, Retention, Sequence, TopicId, Version};
 use shoal_disk::FolderDisk;
 use shoal_storage::{Job, Lane, Lookup, Store};
 
-const PRODUCERS: u64 = 120;
+const PRODUCERS: u64 = 2;
 
 fn thread_cpu() -> Duration {
     let stats = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
@@ -29,6 +29,7 @@ fn main() -> std::io::Result<()> {
     let mut store = Store::recover(disk)?;
     let kept: u64 = store.partitions().filter_map(|id| store.log(id)).map(|log| log.bytes()).sum();
     println!("recovered {} MB in {:.2?}", kept >> 20, began.elapsed());
+    store.set_version(Version::V12);
     (0..logs).for_each(|index| store.open(partition(index), Retention::default()));
 
     let (report, reports) = mpsc::channel();
@@ -44,6 +45,7 @@ fn main() -> std::io::Result<()> {
         let (began, cpu_before, records) = (Instant::now(), thread_cpu(), vec![7; bytes as usize]);
         let due = |batch: u64| Duration::from_secs_f64(batch as f64 / rate as f64);
         let (mut sent, mut unsynced, mut waits, mut jobs) = (0, VecDeque::new(), Vec::new(), Vec::new());
+        let mut polls = Vec::new();
         let (mut replaying, mut replayed) = ((args.len() > 6).then_some((0, 0)), 0);
         while (waits.len() as u64) < rate * seconds {
             let idle = due(sent).saturating_sub(began.elapsed()).max(Duration::from_micros(100));
@@ -77,7 +79,9 @@ fn main() -> std::io::Result<()> {
                     batches.last().map_or((*index + 1, 0), |last| (*index, last.header().end_offset()));
             }
             while store.next_notice().is_some() {}
+            let before = Instant::now();
             store.poll(now, &mut jobs);
+            polls.push(before.elapsed());
             jobs.drain(..)
                 .for_each(|job| lanes[job.lane() as usize].send(job).expect("lanes outlive the load"));
         }
@@ -87,6 +91,8 @@ fn main() -> std::io::Result<()> {
             "waits: p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}, most {:.1?}",
             waits[waits.len() - 1]
         );
+        polls.sort_unstable();
+        println!("the longest polls: {:.1?}", &polls[polls.len().saturating_sub(16)..]);
         println!("loop: {:.2?} of CPU, {} MB replayed", thread_cpu() - cpu_before, replayed >> 20);
     });
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
