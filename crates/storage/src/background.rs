@@ -199,18 +199,27 @@ impl Background {
         }
     }
 
-    /// The checkpoint must name no piece that has not been handed in.
-    pub fn begin_checkpoint(&mut self, checkpoint: Checkpoint, memo: &Memo, is_padded: bool) {
-        let memo = Step::Memo(memo.clone(), checkpoint.replay_from.frames_before());
+    /// The checkpoint covers so many frames, and must name no piece that has not been handed in by now.
+    pub fn begin_checkpoint(&mut self, frames: u64, memo: &Memo, is_padded: bool) {
+        let memo = Step::Memo(memo.clone(), frames);
         let copies = vec![1 - self.first_copy, self.first_copy];
         if let (ended, true) = self.bundle {
             self.bundle = (ended.next(), false);
         }
-        let (checkpoint, before, named) = (Some(Box::new(checkpoint)), self.bundle.0, BTreeSet::new());
+        let (checkpoint, before, named) = (None, self.bundle.0, BTreeSet::new());
         let save = Step::Save { checkpoint, bytes: Vec::new(), copies, is_padded, before, named };
         self.written.clear();
         let syncs = mem::take(&mut self.unsynced).into_iter().map(Step::Sync);
         self.checkpoint = syncs.chain([Step::SyncNames, save, memo]).collect();
+    }
+
+    /// It must come before the checkpoint is [advanced](Self::advance_checkpoint).
+    pub fn fill_checkpoint(&mut self, filled: Checkpoint) {
+        let place = self.checkpoint.iter_mut().find_map(|step| match step {
+            Step::Save { checkpoint, .. } => Some(checkpoint),
+            _ => None,
+        });
+        *place.expect("a checkpoint has begun") = Some(Box::new(filled));
     }
 
     pub fn wipe_with_checkpoint(&mut self, wipes: impl Iterator<Item = Wipe>) {
@@ -389,6 +398,7 @@ impl Step {
                     *named = checkpoint.bundled.bundles();
                     *bytes = checkpoint.encode();
                 }
+                assert!(!bytes.is_empty(), "a checkpoint is filled before it is saved");
                 while let Some(&copy) = copies.last() {
                     if *is_padded {
                         checkpoint::pad_for_copy(disk, copy, bytes).map_err(Trouble::Passing)?;

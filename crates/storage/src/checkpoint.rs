@@ -6,11 +6,11 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{Offset, PartitionId, crc32c, decode, or_default};
+use shoal_base::{Offset, PartitionId, Version, crc32c, decode, or_default};
 use shoal_disk::{Disk, File};
 
 use crate::bundle;
-use crate::log::{Fingerprint, Provenance, SavedLog, SharedTransactions};
+use crate::log::{Fingerprint, Log, Provenance, SavedLog, SharedTransactions};
 use crate::lost;
 use crate::segment::SealKeys;
 use crate::trouble::{OtherVersion, Trouble};
@@ -18,6 +18,8 @@ use crate::wal::Mark;
 
 const COPIES: [&str; 2] = ["checkpoint-0", "checkpoint-1"];
 const FORMAT: u8 = 6;
+/// A start reads at each of these places before it goes on, and a failing disk may take long over each.
+const MOST_FURTHER_DAMAGE: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
@@ -81,6 +83,22 @@ impl Checkpoint {
         seal_keys: SealKeys::NONE,
         bundled: bundle::Saved::NONE,
     };
+
+    pub fn add(&mut self, id: PartitionId, log: &Log, version: Version) {
+        self.logs.extend(log.save().map(|saved| (id, saved)));
+        let room = MOST_FURTHER_DAMAGE - self.further_damage.len();
+        self.further_damage.extend(log.damage().skip(1).take(room).map(|it| (id, it.start)));
+        self.provenances.extend(Some((id, log.provenance())).filter(|it| it.1 != Provenance::default()));
+        self.transactions.extend(Some((id, log.shared_transactions())).filter(|it| !it.1.is_none()));
+        self.tier_starts.extend(Some((id, log.tier_start())).filter(|it| it.1 > 0));
+        if log.committed() < log.end() && version >= Version::V11 {
+            let flushed = log.tail.flushed_fingerprints(log.committed());
+            self.fingerprints.extend((!flushed.is_empty()).then_some((id, flushed)));
+        }
+        self.untiered_starts.extend(log.logged_untiered_start.map(|start| (id, start)));
+        self.skips.extend((!log.skips().is_empty()).then(|| (id, log.skips().to_vec())));
+        self.seal_keys.add(log.segments());
+    }
 
     /// A checksum, a length, and that many bytes: the format and the checkpoint.
     pub fn encode(&self) -> Vec<u8> {

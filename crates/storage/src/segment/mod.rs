@@ -64,7 +64,13 @@ impl SealKeys {
     pub const NONE: Self = Self(BTreeMap::new());
 
     pub fn of<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> Self {
-        Self(segments.into_iter().filter_map(|it| Some((it.file.number, it.file.key?))).collect())
+        let mut keys = Self::NONE;
+        keys.add(segments);
+        keys
+    }
+
+    pub fn add<'a>(&mut self, segments: impl IntoIterator<Item = &'a Segment>) {
+        self.0.extend(segments.into_iter().filter_map(|it| Some((it.file.number, it.file.key?))));
     }
 
     pub fn restore(&self, segments: &mut [Segment]) {

@@ -4,19 +4,19 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{Moment, Version, earliest, mark};
+use shoal_base::{Moment, Threshold, earliest, mark, threshold};
 
 use super::Store;
 use crate::background::Garbage;
 use crate::checkpoint::Checkpoint;
-use crate::log::Provenance;
-use crate::segment::SealKeys;
 use crate::segment::Segment;
 use crate::wal::Lsn;
 
 const LONGEST_REST: Duration = Duration::from_millis(50);
-/// A start reads at each of these places before it goes on, and a failing disk may take long over each.
-const MOST_FURTHER_DAMAGE: usize = 256;
+/// To save a log, or to flush it, takes a microsecond or two, and writers wait meanwhile.
+const LOGS_AT_ONCE: Threshold<usize> = threshold!("storage: logs that a checkpoint takes at once", 1024, 1);
+/// While the tails are flushed, others fill. So many further passes may make those fewer.
+const MOST_PASSES: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
@@ -30,6 +30,7 @@ pub(super) struct Checkpoints {
     holes_next: Vec<Segment>,
     /// While one is due, the weight that the tails have been brought down to so far.
     draining_to: Option<u64>,
+    passes: u32,
     /// What the one in progress covers, and the segments that it frees.
     running: Option<(Lsn, Vec<Segment>)>,
     /// One that is in no hurry leaves the disk to the WAL for two thirds of the time.
@@ -71,7 +72,12 @@ impl Store {
         {
             self.approach_checkpoint();
         }
-        self.background.advance_checkpoint();
+        if let Some(checkpoint) = self.logs.go_on_saving(LOGS_AT_ONCE.get()) {
+            self.background.fill_checkpoint(checkpoint);
+        }
+        if !self.logs.is_saving() {
+            self.background.advance_checkpoint();
+        }
     }
 
     /// After a round that took this long, a checkpoint rests, or has ended.
@@ -139,10 +145,28 @@ impl Store {
             mark!("storage: a checkpoint flushes in parts");
             self.begin_flushing_down_to(target + unsynced);
             self.checkpoints.draining_to = Some(target);
+        } else if self.is_worth_another_pass(synced) {
+            mark!("storage: a checkpoint flushes the tails that have filled meanwhile");
+            self.begin_flushing_down_to(carried / 2 + unsynced);
+            (self.checkpoints.draining_to, self.checkpoints.passes) = (Some(0), self.checkpoints.passes + 1);
         } else {
+            self.checkpoints.passes = 0;
             self.flush_at_once_down_to(carried);
             self.begin_checkpoint();
         }
+    }
+
+    fn is_worth_another_pass(&self, synced: u64) -> bool {
+        synced > self.limits.carried
+            && self.checkpoints.passes < MOST_PASSES
+            && self.wal.length() < self.limits.long_wal / 4 * 5
+            && !self.is_full()
+            && self.logs.values().filter(|log| log.tail.weight() > 0).nth(2 * LOGS_AT_ONCE.get()).is_some()
+    }
+
+    /// Whether the next part of a checkpoint needs a round, though that may have nothing to write.
+    pub(super) fn is_saving_logs(&self) -> bool {
+        self.logs.is_saving() && self.checkpoints.rest_until.is_none()
     }
 
     fn begin_checkpoint(&mut self) {
@@ -158,49 +182,17 @@ impl Store {
         self.producers.most_saved = self.producers.most_saved.max(self.producers.used.total());
         let replay_from = self.wal.begin_checkpoint();
         self.sharing.open_from = replay_from.shared_file();
-        // It takes megabytes, and growing it would touch twice as much fresh memory while writers wait.
-        let mut logs = Vec::with_capacity(self.logs.len());
-        logs.extend(self.logs.iter().filter_map(|(&id, log)| Some((id, log.save()?))));
         let checkpoint = Checkpoint {
             number: checkpoints.begun,
             replay_from,
             next_file: self.upkeep.next_file,
             producer_budget: self.producers.limit,
             uptime_ms: self.timekeeper.uptime_ms(),
-            logs,
-            further_damage: (self.logs.iter())
-                .flat_map(|(&id, log)| log.damage().skip(1).map(move |it| (id, it.start)))
-                .take(MOST_FURTHER_DAMAGE)
-                .collect(),
-            provenances: (self.logs.iter().map(|(&id, log)| (id, log.provenance())))
-                .filter(|it| it.1 != Provenance::default())
-                .collect(),
             unerased_since_ms: self.erasures.since_ms_to_save(),
-            transactions: (self.logs.iter().map(|(&id, log)| (id, log.shared_transactions())))
-                .filter(|it| !it.1.is_none())
-                .collect(),
-            tier_starts: self
-                .logs
-                .iter()
-                .map(|(&id, log)| (id, log.tier_start()))
-                .filter(|it| it.1 > 0)
-                .collect(),
-            fingerprints: (self.logs.iter())
-                .filter(|(_, log)| log.committed() < log.end() && self.wal.version() >= Version::V11)
-                .map(|(&id, log)| (id, log.tail.flushed_fingerprints(log.committed())))
-                .filter(|it| !it.1.is_empty())
-                .collect(),
-            untiered_starts: (self.logs.iter())
-                .filter_map(|(&id, log)| Some((id, log.logged_untiered_start?)))
-                .collect(),
-            skips: (self.logs.iter())
-                .filter(|(_, log)| !log.skips().is_empty())
-                .map(|(&id, log)| (id, log.skips().to_vec()))
-                .collect(),
-            seal_keys: SealKeys::of(self.segments()),
-            bundled: Default::default(),
+            ..Checkpoint::NONE
         };
-        self.background.begin_checkpoint(checkpoint, &self.memo, erases);
+        self.logs.begin_saving(checkpoint, self.wal.version());
+        self.background.begin_checkpoint(replay_from.frames_before(), &self.memo, erases);
         if erases {
             self.wipe_with_checkpoint();
         }

@@ -5,6 +5,7 @@ mod checkpointing;
 mod deletion;
 mod erasure;
 mod flushing;
+mod logs;
 mod lookup;
 mod producer_budget;
 mod receiving;
@@ -23,7 +24,6 @@ mod verifying;
 
 use std::collections::VecDeque;
 
-use rustc_hash::FxHashMap;
 use shoal_base::{
     Batch, ClusterId, LeaderEpoch, Moment, Now, Offset, PartitionId, Retention, Stall, Timekeeper, Version,
     earliest,
@@ -34,6 +34,7 @@ use self::bundling::Bundling;
 use self::checkpointing::Checkpoints;
 use self::erasure::Erasures;
 use self::flushing::Tails;
+use self::logs::Logs;
 pub use self::lookup::{Lookup, Pick, Query, Span};
 use self::producer_budget::ProducerBudget;
 pub use self::producer_budget::ProducerUsage;
@@ -100,8 +101,7 @@ pub struct Health {
 /// a prefix of that order. Changing a log that is not open is a bug, and panics.
 pub struct Store {
     limits: Limits,
-    /// Boxed, since over half of a table's places may be empty, and a log takes 700 bytes.
-    logs: FxHashMap<PartitionId, Box<Log>>,
+    logs: Logs,
     wal: Wal,
     is_synced_on_demand: bool,
     memo: Memo,

@@ -90,7 +90,7 @@ impl Store {
             self.room.measure_at.get_or_insert(now.at + MEASURE_DELAY);
         }
         let (reserve_bytes, must_grow) = self.plan_reserve();
-        let mut round = self.background.poll(now.at, must_measure || must_grow)?;
+        let mut round = self.background.poll(now.at, must_measure || must_grow || self.is_saving_logs())?;
         round.reserve_bytes = reserve_bytes;
         // Rounds grow when the disk falls behind. Pieces then gather in the page cache, into larger writes.
         round.writes_back = self.tails.flushing_weight <= self.most_unflushed() / 4;

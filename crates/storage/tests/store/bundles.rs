@@ -15,10 +15,14 @@ thread_local! {
     pub static ARE_FORCED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs a test in which every piece goes to a bundle, and few bundles may be in use.
+/// Runs a test in which every piece goes to a bundle, few bundles may be in use, and a checkpoint saves one log at a time.
 fn with_bundles(test: impl FnOnce()) {
-    let lowered =
-        ["files that are written without a bundle", "bundles in use", "files that one step unbundles"];
+    let lowered = [
+        "files that are written without a bundle",
+        "bundles in use",
+        "files that one step unbundles",
+        "logs that a checkpoint takes at once",
+    ];
     let names = thresholds::all().into_iter().filter(|name| lowered.iter().any(|it| name.ends_with(it)));
     thresholds::lower(names.map(|name| (name, 1)).collect());
     ARE_FORCED.set(true);
