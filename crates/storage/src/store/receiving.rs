@@ -223,7 +223,7 @@ impl Store {
         let of_segment = transfer.unchecked.iter().position(|range| range.ends_segment).map(|at| at + 1);
         let count = of_segment.unwrap_or(transfer.unchecked.len()).min(RANGES_CHECKED_TOGETHER);
         let (ranges, file) = (transfer.unchecked.drain(..count).collect(), transfer.file);
-        let check = Task::Check { draft, file, ranges, pieces: Vec::new(), limits: self.limits };
+        let check = Task::Check { draft, file, ranges, pieces: Vec::new(), limits: Box::new(self.limits) };
         transfer.begin(check, &mut self.receiving.steps);
     }
 

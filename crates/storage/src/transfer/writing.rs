@@ -67,7 +67,7 @@ pub(crate) enum Task {
         file: FileId,
         ranges: Vec<ReceivedRange>,
         pieces: Vec<Option<Piece>>,
-        limits: Limits,
+        limits: Box<Limits>,
     },
     /// With the number of ranges before it.
     Write(usize, Piece),

@@ -15,13 +15,13 @@ thread_local! {
     pub static ARE_FORCED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Runs a test in which every piece goes to a bundle, few bundles may be in use, and a checkpoint saves one log at a time.
-fn with_bundles(test: impl FnOnce()) {
+/// Runs a test in which every piece goes to a bundle, and few bundles may be in use.
+fn with_bundles(also_lowered: &str, test: impl FnOnce()) {
     let lowered = [
         "files that are written without a bundle",
         "bundles in use",
         "files that one step unbundles",
-        "logs that a checkpoint takes at once",
+        also_lowered,
     ];
     let names = thresholds::all().into_iter().filter(|name| lowered.iter().any(|it| name.ends_with(it)));
     thresholds::lower(names.map(|name| (name, 1)).collect());
@@ -31,20 +31,24 @@ fn with_bundles(test: impl FnOnce()) {
 }
 
 macro_rules! also_with_bundles {
-    ($($module:ident::$test:ident),* $(,)?) => {$(
+    ($also_lowered:literal: $($module:ident::$test:ident),* $(,)?) => {$(
         #[test]
         fn $test() {
-            with_bundles(crate::$module::$test);
+            with_bundles($also_lowered, crate::$module::$test);
         }
     )*};
 }
 
-also_with_bundles!(
+also_with_bundles!("logs that a checkpoint takes at once":
     faults::it_matches_its_twin_through_many_crashes_power_cuts_and_full_disks,
     faults::power_can_fail_at_every_disk_call,
     faults::every_disk_call_can_fail_and_what_a_restart_then_shows_is_durable,
     faults::every_disk_call_can_find_no_room,
     faults::power_can_fail_at_every_disk_call_of_a_recovery,
+);
+
+// Few tails would ride in a checkpoint that took one log at a time, and these need them to.
+also_with_bundles!("bundles in use":
     erasure::every_kind_of_deletion_leaves_every_file_of_a_store_that_falls_idle,
     erasure::the_deadline_is_met_though_power_fails_at_any_disk_call,
     damage::any_file_can_be_flipped_cut_or_lost,
