@@ -67,3 +67,8 @@ The simulator does not go by the brokers' timelines. It counts blackouts and tak
 Its operator claims at random during a storm. At the end, and after each disaster, it claims only if the status asks for that, and every deleted record must then go. So an object that waits unnoticed fails the seed too.
 Half of the seeds with objects end with a move of the store, whose first copy mostly lacks an object. Of 30 disasters, all fail if a blackout keeps the timeline, 16 if unclaimed objects are deleted, and 16 if they stay unnoticed.
 The scripts of `store_owner.rs` run one seed twice, as the clone and as the original.
+
+## A lead
+
+In seed 87 at 9737cb76, three voters were restarted two seconds apart, and the controller then began 17 timelines in 2 s. Two claims failed meanwhile, and said why. Nothing was deleted.
+A timeline ends whenever `may_have_gone_back` becomes true, so that must have come and gone. Why is not traced.

@@ -19,4 +19,4 @@ Until Kafka has fenced the broker, a cut that meets a difference waits.
 
 **What it does not cover.** Two brokers that are cut off together, and are in different racks or have none, can still agree on the past. That was not run.
 
-**The tests.** The cases of `lab/cases/mirror/deposed.py`.
+**The tests.** `stale-broker-of-kafka-keeps-a-short-retention`, `deposed-coordinator-of-kafka-undoes-a-seek`, and the other cases of their file.

@@ -9,7 +9,7 @@ use shoal_base::mark;
 use shoal_disk::{Disk, Reserve};
 
 use super::{Bundle, Extent, Table};
-use crate::segment::{WriteBack, blames_the_file};
+use crate::segment::{FileId, WriteBack, blames_the_file};
 use crate::trouble::Trouble;
 
 /// One round through all files, in the order of their names.
@@ -23,11 +23,13 @@ pub(crate) struct Unbundling {
     pub files: usize,
     pub bytes: u64,
     pub is_finished: bool,
+    /// The segments of which its last step could not read some bytes.
+    pub unreadable: Vec<String>,
 }
 
 impl Unbundling {
     pub fn new(before: Bundle) -> Self {
-        Self { before, after: String::new(), files: 0, bytes: 0, is_finished: false }
+        Self { before, after: String::new(), files: 0, bytes: 0, is_finished: false, unreadable: Vec::new() }
     }
 
     /// After a failure it can be repeated. It leaves `keep` bytes of the reserve.
@@ -43,21 +45,26 @@ impl Unbundling {
         for (name, extents) in &next {
             let copy = || copy(disk, name, extents, &mut buffer);
             match reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, copy) {
-                Ok(copied) => moved.push((name, copied)),
+                Ok(copied) => moved.push((name, extents, copied)),
                 Err(Trouble::Passing(error)) if blames_the_file(&error) => {
                     tracing::warn!("{name} cannot be written, and its bytes stay in their bundles: {error}");
                 }
                 Err(trouble) => return Err(trouble),
             }
         }
-        for (name, _) in moved.iter().filter(|(_, copied)| !copied.is_empty()) {
+        for (name, ..) in moved.iter().filter(|(.., copied)| !copied.is_empty()) {
             mark!("storage: a file is unbundled");
             disk.open_existing(name).map_err(Trouble::Passing)?.sync().map_err(Trouble::Fatal)?;
         }
         if !moved.is_empty() {
             disk.sync_names().map_err(Trouble::Fatal)?;
         }
-        moved.into_iter().for_each(|(name, copied)| table.lock().remove(name, |it| copied.contains(it)));
+        for (name, extents, copied) in moved {
+            // To lose points of an index only makes a few reads scan further.
+            let gone = if FileId::is_of_index(name) { extents } else { &copied };
+            table.lock().remove(name, |it| gone.contains(it));
+            self.unreadable.extend((gone.len() < extents.len()).then(|| name.clone()));
+        }
         if let Some((name, _)) = next.into_iter().next_back() {
             self.after = name;
         }

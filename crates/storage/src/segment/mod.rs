@@ -96,6 +96,10 @@ impl FileId {
         format!("{}-{}.index", self.partition, self.number)
     }
 
+    pub fn is_of_index(name: &str) -> bool {
+        name.ends_with(".index")
+    }
+
     /// For the scratch file of a compaction.
     pub fn keys_name(self) -> String {
         format!("{}-{}.keys", self.partition, self.number)

@@ -11,7 +11,7 @@ use shoal_disk::BLOCK;
 
 use super::Store;
 use crate::bundle::{Bundle, Load, Unbundling};
-use crate::segment::Piece;
+use crate::segment::{FileId, Piece};
 
 /// So many files are written directly between two checkpoints, so a broker with few busy logs has no bundles.
 const FEW_FILES: Threshold<usize> = threshold!("storage: files that are written without a bundle", 32, 0);
@@ -116,7 +116,15 @@ impl Store {
         step: Option<(Unbundling, bool)>,
     ) {
         let percent = self.bundled_percent();
-        let Some((step, went_well)) = step else { return };
+        let Some((mut step, went_well)) = step else { return };
+        // No reader may come there for days, and until a repair the bundle keeps other logs' deleted records.
+        if !step.unreadable.is_empty() {
+            let numbers =
+                Vec::from_iter(step.unreadable.drain(..).filter_map(|name| FileId::number_in(&name)));
+            let segments =
+                Vec::from_iter(self.segments().filter(|it| numbers.contains(&it.file.number)).copied());
+            segments.into_iter().for_each(|segment| self.verify_segment(segment));
+        }
         let bundling = &mut self.bundling;
         bundling.is_in_flight = false;
         let rest = match percent {

@@ -28,6 +28,8 @@ pub(super) struct Erasures {
     /// The uptime at the oldest deletion that the running erasure does not cover.
     next_since_ms: Option<u64>,
     running: Option<Erasure>,
+    /// The same, of what the last erasure had to leave. The next one waits as if that were new.
+    left_since_ms: Option<u64>,
 }
 
 struct Erasure {
@@ -56,7 +58,7 @@ enum Stage {
 
 impl Erasures {
     pub fn new(since_ms: Option<u64>) -> Self {
-        Self { deadline: None, next_since_ms: since_ms, running: None }
+        Self { deadline: None, next_since_ms: since_ms, running: None, left_since_ms: None }
     }
 
     /// The uptime at the oldest deletion whose records some file may still hold.
@@ -66,7 +68,8 @@ impl Erasures {
 
     /// The same, for a start from a checkpoint that begins now.
     pub fn since_ms_to_save(&self) -> Option<u64> {
-        if let Some(Stage::Saving { .. }) = self.stage() { self.next_since_ms } else { self.since_ms() }
+        let is_saving = matches!(self.stage(), Some(Stage::Saving { .. }));
+        self.left_since_ms.or(if is_saving { self.next_since_ms } else { self.since_ms() })
     }
 
     pub fn is_running(&self) -> bool {
@@ -91,7 +94,8 @@ impl Store {
 
     /// How long ago the oldest deletion was whose records some file may still hold.
     pub fn unerased_for(&self) -> Option<Duration> {
-        Some(Duration::from_millis(self.timekeeper.uptime_ms().saturating_sub(self.erasures.since_ms()?)))
+        let since_ms = self.erasures.left_since_ms.or(self.erasures.since_ms())?;
+        Some(Duration::from_millis(self.timekeeper.uptime_ms().saturating_sub(since_ms)))
     }
 
     pub(super) fn note_deletion(&mut self) {
@@ -195,12 +199,16 @@ impl Store {
             return next;
         }
         let left = self.segments_to_copy(erasure).next().map(|segment| segment.file);
-        if !self.bundling.empty_before(bundles_before)? {
+        let since_ms = self.erasures.left_since_ms.unwrap_or(erasure.since_ms);
+        let are_empty = self.bundling.empty_before(bundles_before)?;
+        if !are_empty {
             tracing::warn!("deleted records may stay on the disk until a damaged bundle has been repaired");
-            self.note_deletion();
         }
         if let Some(file) = left {
             tracing::warn!("deleted records stay on the disk until {} can be copied", file.log_name());
+        }
+        self.erasures.left_since_ms = (left.is_some() || !are_empty).then_some(since_ms);
+        if self.erasures.left_since_ms.is_some() {
             self.note_deletion();
         }
         self.erasures.enter(Stage::Saving { checkpoint: self.checkpoints.begun + 1 });

@@ -8,7 +8,7 @@ use std::ops::Range;
 use shoal_base::{Offset, PartitionId};
 
 use super::{Lookup, Store};
-use crate::segment::Source;
+use crate::segment::{Segment, Source};
 
 /// For each log that is being verified, the offsets that have yet to be read.
 #[derive(Default)]
@@ -25,6 +25,13 @@ impl Store {
             self.forget_past(id);
             self.unverified.0.insert(id, on_disk);
         }
+    }
+
+    /// For one that is likely to be damaged. It widens what is under way.
+    pub(super) fn verify_segment(&mut self, Segment { file, base, end, .. }: Segment) {
+        self.forget_past(file.partition);
+        let rest = self.unverified.0.entry(file.partition).or_insert(base..end);
+        *rest = rest.start.min(base)..rest.end.max(end);
     }
 
     pub fn stop_verifying(&mut self, id: PartitionId) {

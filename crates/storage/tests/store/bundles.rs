@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use shoal_base::{Batch, LeaderEpoch, NewBatch, Version, marks, thresholds};
 use shoal_disk::Disk;
@@ -129,4 +130,19 @@ fn without_its_checkpoints_a_bundle_is_kept_and_names_the_log_of_each_batch() {
     for found in salvage.batches {
         assert!(found.is_verified && logs[found.log.unwrap().index as usize] == [found.batch]);
     }
+}
+
+/// `journal/bugs/damaged-bundle-stalls-an-erasure.md`
+#[test]
+fn what_an_erasure_cannot_unbundle_is_marked_for_a_repair() {
+    let (mut rig, _) = written(Version::V12, 1);
+    let bundle = rig.disk.open(&bundles(&rig)[0]).unwrap();
+    bundle.resize(bundle.size().unwrap() - 1).unwrap();
+    rig.store.set_erasure_deadline(Duration::from_secs(6));
+    rig.store.remove(partition(0));
+    rig.wait(9);
+    let damaged = rig.store.partitions().filter(|&id| rig.store.log(id).unwrap().is_damaged());
+    assert_eq!(damaged.count(), 1);
+    rig.wait(30);
+    assert!(rig.store.unerased_for() > Some(Duration::from_secs(30)), "{:?}", rig.store.unerased_for());
 }
