@@ -63,6 +63,8 @@ struct View {
     extent: Extent,
     /// The records before this offset may have been deleted or compacted since they were pushed.
     intact_from: Offset,
+    /// More than one session reads the stream.
+    is_shared: bool,
     passed: Tickets,
     /// Those whose answers let a read pass, as a rule.
     peers: Peers,

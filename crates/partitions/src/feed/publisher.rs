@@ -263,7 +263,14 @@ impl Subscription {
         }
         self.review_passes(now, id, channel, replicas)?;
         self.role = Some(role);
-        Some(View { epoch, extent, intact_from, passed: self.passed, peers: self.peers })
+        Some(View {
+            epoch,
+            extent,
+            intact_from,
+            is_shared: self.sessions > 1,
+            passed: self.passed,
+            peers: self.peers,
+        })
     }
 
     /// `None` if the barrier has failed.

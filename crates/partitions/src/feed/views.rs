@@ -153,9 +153,15 @@ impl Views {
     }
 
     /// `None` if the batches from that offset on are not here.
-    pub fn read(&self, Read { id, from, isolation, pick, .. }: Read) -> Option<Span> {
-        let Mirror { offsets, pieces, .. } =
-            self.streams.get(&(id, isolation)).filter(|it| it.offsets.contains(&from))?;
+    pub fn read(&mut self, Read { id, from, isolation, pick, .. }: Read) -> Option<Span> {
+        let mirror = self.streams.get_mut(&(id, isolation)).filter(|it| it.offsets.contains(&from))?;
+        // Its only reader is past them.
+        while let Some(piece) =
+            mirror.pieces.pop_front_if(|it| !mirror.view.is_shared && it.end_offset() <= from)
+        {
+            mirror.offsets.start = piece.end_offset();
+        }
+        let Mirror { offsets, pieces, .. } = mirror;
         let first = pieces.partition_point(|piece| piece.end_offset() <= from);
         Some(Span::of(pieces.range(first..).cloned(), from..offsets.end, pick))
     }
