@@ -79,7 +79,7 @@ Two fifths of the seeds keep I/O threads throughout, and three quarters hold ord
 `scripts/lent_sessions.rs` has a story for each rule, and sixteen planted bugs show that those can fail. The first stories missed three of them, since a session's response names only what is news.
 The case `io-threads-serve-each-record-once` reads with librdkafka while real threads come and go.
 
-No test has a lent session whose client does not read, or a leader's change under pushed batches that the new leader lacks.
+A lent client that stopped reading was sent 5 of 80 MB, by hand, and no test repeats that. Nor has any a leader's change under pushed batches that the new leader lacks.
 
 ## What is left
 

@@ -41,7 +41,10 @@ pub enum Serving {
         /// The log cannot be read from the consumer's offset until it has been compacted.
         must_compact_first: bool,
     },
-    AsFollower,
+    AsFollower {
+        /// Records beyond its high watermark may have been acknowledged, and the leader has yet to say so.
+        has_early_commit: bool,
+    },
 }
 
 /// A partition that this broker leads.
@@ -170,7 +173,8 @@ pub(crate) fn examine(now: Now, replicas: &mut Replicas, at: FetchPosition) -> R
             (leading.log, serving)
         }
         Err(error @ ErrorCode::NotLeaderOrFollower) if at.may_follow => {
-            (replicas.read_as_follower(now, at.id, at.offset).ok_or(error)?, Serving::AsFollower)
+            let log = replicas.read_as_follower(now, at.id, at.offset).ok_or(error)?;
+            (log, Serving::AsFollower { has_early_commit: log.has_early_commit() })
         }
         Err(error) => return Err(error),
     };

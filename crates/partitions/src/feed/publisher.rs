@@ -251,7 +251,7 @@ impl Subscription {
                 (replicas.leading(id).ok()?.epoch, true)
             }
             Serving::AsLeader { .. } => return None,
-            Serving::AsFollower => (replicas.image().partition(id)?.epoch, false),
+            Serving::AsFollower { .. } => (replicas.image().partition(id)?.epoch, false),
         };
         // Another leader's log may have other batches at the same offsets.
         if self.role.is_some_and(|known| known != role) {

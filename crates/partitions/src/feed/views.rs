@@ -109,7 +109,7 @@ impl Views {
     /// `None` if only the partition's owner can answer this consumer.
     pub fn examine(&self, at: FetchPosition, isolation: Isolation) -> Option<Extent> {
         let View { epoch, extent, intact_from, .. } = self.streams.get(&(at.id, isolation))?.view;
-        let may_serve = at.may_follow || !matches!(extent.serving, Serving::AsFollower);
+        let may_serve = at.may_follow || !matches!(extent.serving, Serving::AsFollower { .. });
         let is_within = (intact_from..=extent.log_end).contains(&at.offset);
         (may_serve && is_within && (at.epoch < 0 || at.epoch == epoch.0)).then_some(extent)
     }

@@ -448,12 +448,16 @@ impl Cursor {
         &mut self,
         cx: &mut Context<'_>,
         id: PartitionId,
-        Extent { offsets, log_end: end, .. }: Extent,
+        Extent { offsets, log_end: end, serving }: Extent,
         part: &mut Part,
         terms @ &Terms { isolation, .. }: &Terms,
     ) -> Result<(), ErrorCode> {
         let Offsets { start, last_stable, high_watermark, .. } = offsets;
         part.bounds = Bounds { start: if start == 0 { 0 } else { -1 }, last_stable, high_watermark };
+        // The high watermark that comes with records is taken for the end too.
+        if matches!(serving, Serving::AsFollower { has_early_commit: true }) {
+            part.bounds = part.bounds.without_end();
+        }
         if self.offset >= offsets.end_for(isolation) {
             let wait = self.pass(cx, id, terms, Claim::Absence)?;
             part.expecting = wait.map(|_| Expecting::Confirmation);

@@ -98,7 +98,7 @@ impl Source<'_> {
                 let (stream, claim) = ((at.id, terms.isolation), Claim::Presence);
                 match views
                     .examine(at, terms.isolation)
-                    .filter(|it| matches!(it.serving, Serving::AsFollower))
+                    .filter(|it| matches!(it.serving, Serving::AsFollower { .. }))
                 {
                     Some(it) if at.offset < it.offsets.end_for(terms.isolation) => {
                         views.pass_barrier(stream, ticket, claim)
