@@ -45,7 +45,9 @@ def io_threads_serve_each_record_once(cluster):
         consumer = Consumer({**servers, "client.rack": rack, "group.id": "g", "enable.auto.commit": False})
         consumer.assign([TopicPartition("t", partition, 0) for partition in range(PARTITIONS)])
         while not over.is_set():
-            read[rack] += [(it.partition(), it.offset(), it.value()) for it in consumer.consume(500, 0.1) if not it.error()]
+            read[rack] += [
+                (it.partition(), it.offset(), it.value()) for it in consumer.consume(500, 0.1) if not it.error()
+            ]
 
     def await_io_threads():
         answered = lambda: cluster.metrics(1)["io_thread_fetches_total"]  # noqa: E731
