@@ -273,7 +273,10 @@ impl Follower {
             true => cx.disk.store.append_old(cx.now, id, batch),
             false => cx.disk.store.append(cx.now, id, batch),
         }
-        self.commit(cx, high_watermark);
+        match self.saved < Some(high_watermark) {
+            true => self.commit(cx, high_watermark),
+            false => self.told = high_watermark,
+        }
         Ok(())
     }
 
@@ -342,7 +345,7 @@ impl Follower {
         if self.epoch_start.is_some() {
             self.told = high_watermark;
             cx.disk.store.commit(id, high_watermark);
-            if high_watermark <= cx.log(id).end() {
+            if self.saved < Some(high_watermark) && high_watermark <= cx.log(id).end() {
                 self.save_commit(cx);
             }
         }
@@ -351,13 +354,17 @@ impl Follower {
     pub fn commit_early(&mut self, cx: &mut Context) {
         let committed = self.early_commit.committed();
         if self.has_begun() && self.saved < Some(committed) {
-            cx.disk.store.save_early_commit(self.session.partition, committed);
-            self.save_commit(cx);
+            let saved = cx.disk.store.save_early_commit(self.session.partition, committed);
+            self.report_once_synced(cx, saved);
         }
     }
 
     fn save_commit(&mut self, cx: &mut Context) {
         let saved = cx.disk.store.save_commit(self.session.partition);
+        self.report_once_synced(cx, saved);
+    }
+
+    fn report_once_synced(&mut self, cx: &mut Context, saved: Offset) {
         assert!(self.saved <= Some(saved), "a follower's high watermark does not fall within a session");
         if self.saved.replace(saved) != Some(saved) {
             cx.after_sync(AfterSync::FollowerSaved(self.leader, self.session, saved));

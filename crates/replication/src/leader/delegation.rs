@@ -91,7 +91,7 @@ impl Leader {
     /// Our disk has the log this far.
     pub(super) fn delegate(&mut self, cx: &mut Context, synced: Offset) {
         assert!(Some(synced) <= self.own.records.synced, "a leader delegates only what it has synced");
-        if synced <= self.epoch_start.max(self.delegation.until).max(cx.log(self.id).committed()) {
+        if synced <= self.epoch_start || (Some(self.epoch), synced) <= self.committed_within {
             return;
         }
         match self.delegates(cx) {

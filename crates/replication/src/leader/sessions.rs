@@ -41,7 +41,9 @@ impl Leader {
             FromFollower::Saved(saved) if follower.was_sent(session, saved) => {
                 let awaited = if follower.counts() { log.committed() } else { 0 };
                 follower.durability.high_watermark.reach(saved, awaited, cx.now.at);
-                self.learn_early_commit(cx, saved);
+                if saved > log.committed() {
+                    self.learn_early_commit(cx, saved);
+                }
                 self.advance(cx);
             }
             FromFollower::Saved(_) => {}

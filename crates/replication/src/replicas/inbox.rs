@@ -263,9 +263,10 @@ impl Replicas {
             Step::Append(it) => Some((self.expect(it.session.partition)?, it.batch.header())),
             Step::Committed(session, _)
             | Step::Delegated(session, _)
-            | Step::DelegatedToPair(session, _)
             | Step::FellowSynced { session, .. }
             | Step::Saved(session, _) => self.expect(session.partition).and(None),
+            // The fellow's word usually comes later, and only the last of them touches the log.
+            Step::DelegatedToPair(session, _) => self.expect_role(session.partition).and(None),
         });
         Log::expect_appends(&SmallVec::<[_; LOOK_AHEAD]>::from_iter(appends));
         for step in steps.drain(..) {

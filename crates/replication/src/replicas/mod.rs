@@ -234,12 +234,16 @@ impl Replicas {
 
     /// A hint that the partition will soon be worked on. Hints that are given together wait for memory together.
     pub fn expect(&self, id: PartitionId) -> Option<&Log> {
-        match self.roles.get(&id)? {
+        self.expect_role(id)?;
+        self.cx.disk.store.log(id).inspect(|log| log.expect_commit())
+    }
+
+    fn expect_role(&self, id: PartitionId) -> Option<&Role> {
+        self.roles.get(&id).inspect(|role| match role {
             Role::Leader(leader) => leader.expect_progress(),
             Role::Follower(follower) => prefetch_value(&**follower),
             _ => {}
-        }
-        self.cx.disk.store.log(id).inspect(|log| log.expect_commit())
+        })
     }
 
     /// For a loop over thousands of partitions, which would otherwise wait for memory at each. `coming` are those after the present one.

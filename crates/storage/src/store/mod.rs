@@ -277,12 +277,15 @@ impl Store {
     }
 
     /// Saves a high watermark that recovery finds, but that [`Log::committed`] shows only once it is revealed.
-    pub fn save_early_commit(&mut self, id: PartitionId, high_watermark: Offset) {
-        if let Some(log) = self.logs.get_mut(&id).filter(|log| log.saved_commit() < high_watermark) {
-            assert!(high_watermark <= log.end(), "an early commit lies within the log");
+    /// Returns the highest that is in the WAL.
+    pub fn save_early_commit(&mut self, id: PartitionId, high_watermark: Offset) -> Offset {
+        let log = self.logs.get_mut(&id).expect("only an open log is committed");
+        assert!(high_watermark <= log.end(), "an early commit lies within the log");
+        if log.logged_commit < high_watermark {
             log.logged_commit = high_watermark;
             self.wal.push(id, &Change::Commit(high_watermark));
         }
+        log.logged_commit
     }
 
     pub fn reveal_early_commit(&mut self, id: PartitionId) {
