@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use shoal_base::{Moment, Offset, PartitionId, Recent, mark};
 
+use super::growth::Growth;
 use super::{Chunk, Key, MOST_IN_FLIGHT, Want};
 use crate::segment::{FileId, Point};
 
@@ -19,6 +20,7 @@ pub(crate) struct Buffer {
     order: VecDeque<(Moment, Key)>,
     bytes: usize,
     unread_bytes: usize,
+    growth: Growth,
     /// Where loads have ended. The next begins just there, and not at the last point of the index. They never go out of
     /// date, since a file only grows.
     points: Recent<(FileId, Offset), Point, POINTS>,
@@ -53,7 +55,8 @@ impl Buffer {
         self.unread_bytes
     }
 
-    pub(super) fn insert(&mut self, expiry: Moment, key: Key, chunk: Chunk, most_bytes: usize) {
+    pub(super) fn insert(&mut self, expiry: Moment, key: Key, chunk: Chunk, usual_bytes: usize) {
+        let most_bytes = usual_bytes + self.growth.note_load(key, chunk.bytes, usual_bytes);
         if self.chunks.contains_key(&key) {
             self.remove_all(|it| it == key);
         }
@@ -62,7 +65,10 @@ impl Buffer {
             && (self.bytes + chunk.bytes > most_bytes || self.order.len() >= MOST_CHUNKS)
         {
             mark!("storage: a cold read pushes out another");
-            self.remove(self.order.iter().position(|(_, key)| self.chunks[key].1).unwrap_or(0));
+            let at = self.order.iter().position(|(_, key)| self.chunks[key].1).unwrap_or(0);
+            let (expiry, key) = self.order[at];
+            self.growth.note_eviction(key, self.chunks[&key].0.until, expiry);
+            self.remove(at);
         }
         if let Some(point) = chunk.end_point {
             self.points.insert((key.0, point.offset), point);
@@ -79,6 +85,10 @@ impl Buffer {
     pub(super) fn expire(&mut self, now: Moment) {
         while self.deadline().is_some_and(|expiry| expiry <= now) {
             self.remove(0);
+        }
+        match self.order.is_empty() {
+            true => self.growth = Growth::default(),
+            false => self.growth.expire(now),
         }
     }
 
