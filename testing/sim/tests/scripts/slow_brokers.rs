@@ -126,6 +126,16 @@ impl Load {
         *self.waits(time, is_asked_for).last().expect("there were writes")
     }
 
+    pub fn p99(&self, time: Range<Duration>) -> Duration {
+        let waits = self.waits(time, |_| true);
+        waits[waits.len() * 99 / 100]
+    }
+
+    pub fn share_over(&self, time: Range<Duration>, wait: Duration) -> f64 {
+        let waits = self.waits(time, |_| true);
+        1.0 - waits.partition_point(|&it| it <= wait) as f64 / waits.len() as f64
+    }
+
     /// The median of each second's 99th percentile.
     fn typical_p99(&self, from: Duration, seconds: u64) -> Duration {
         let p99 = |second| {

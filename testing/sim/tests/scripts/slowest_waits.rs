@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_base::BrokerId;
-use shoal_sim::{BadLink, Drive, Setup, Sim, Task, ms, script, secs};
+use shoal_sim::{BadLink, Drive, JobKind, Setup, Sim, Task, ms, script, secs};
 
 use crate::calm::{is_whole, pause};
 use crate::cast::voters;
@@ -177,5 +177,33 @@ fn a_broker_that_stops_hears_at_once_that_it_has_handed_over() {
             sim.start(broker);
             sim.settle().await;
         }
+    });
+}
+
+/// The p99 of the minute that `trouble` begins stays within twice the calm one, among nine brokers.
+fn keeps_the_minutes_p99(name: &'static str, trouble: impl AsyncFnOnce(&Sim) + 'static) {
+    script(nine(), async move |sim| {
+        let load = calm_load(sim).await;
+        let (calm, minute) = (load.p99(sim.now() - secs(4)..sim.now()), sim.now()..sim.now() + secs(60));
+        trouble(sim).await;
+        sim.sleep(minute.end - sim.now()).await;
+        let (p99, late) = (load.p99(minute.clone()), 100.0 * load.share_over(minute, 2 * calm));
+        println!(
+            "FIGURES {name}: p99 {calm:.1?} to {p99:.1?}, and {late:.2}% of writes took over twice the first"
+        );
+        assert!(p99 <= 2 * calm);
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn a_disk_that_takes_300_ms_a_write_does_not_set_the_minutes_p99() {
+    keeps_the_minutes_p99("a slow disk", async |sim| sim.delay_jobs(BYSTANDER, JobKind::Wal, ms(300)));
+}
+
+#[test]
+fn nor_does_a_controller_that_stalls_for_two_seconds() {
+    keeps_the_minutes_p99("a stalled controller", async |sim| {
+        pause(sim, sim.controller().unwrap(), secs(2)).await
     });
 }
