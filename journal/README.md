@@ -40,6 +40,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
+- [bundles](bundles.md): small pieces of many segments share one file, and a checkpoint saves its logs in parts.
+- [two-layouts](two-layouts.md): writing each byte once against sorted runs, for 12,000 logs, and why neither is enough alone.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
 - [mending](mending.md): damage as ranges, mended in place from any copy.
 - [split-sends](split-sends.md): a split send of KafkaJS fails rather than being retried.
@@ -88,6 +90,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [useless-brokers](useless-brokers.md): one rule for work that hangs or crawls, and demotion instead of a fence.
 - [slow-brokers](slow-brokers.md): the first design, which judged a broker only against its peers.
 - [one-health-policy](one-health-policy.md): one report of health, read by one policy in the controller.
+- [failover-waits](failover-waits.md): one table for the waits of a failover, and 2.4 s for a dark machine.
 - [quick-failover](quick-failover.md): the parts of a failover, two bytes for a partition, dense brokers, and the full size on 250 machines.
 - [failover-by-phase](failover-by-phase.md): connections that a fence lacked, a slow yardstick, the pauses of a dense broker, and the back-off of a Java producer.
 - [slowest-waits](slowest-waits.md): stalled followers, narrow links, pausing disks, and a load generator that stalled by itself.
