@@ -58,7 +58,7 @@ These are by reasoning, unless they have a figure.
 
 ## Figures
 
-One build with delegation off and on in turn, on a quiet 32-core machine: three brokers of two cores, one-record requests, 3 s each. It already gathered only on demand, so the gain is this change's alone.
+One build with delegation off and on in turn, on a quiet 32-core machine: three brokers of two cores, one-record requests, 3 s each. It already gathered only on demand, so the gain is this change's alone. It was built with `lto = "off"`, so its CPU is above a release's.
 Each figure is the median of three runs, with the worst in brackets. CPU is that of all brokers for one write.
 
 | | Round trip | Median, ms: off | On | p99: off | On | CPU, µs: off | On |
@@ -83,9 +83,24 @@ The floor of the first row is 3 ms of wire and two syncs, and that of the second
 | 3,000 partitions of two copies | 57.8 (49.5) | 58.6 (55.7) |
 | 900 partitions, one core a broker | 35.5 (33.4) | 35.0 (32.7) |
 
+The 4% over 3,000 partitions was look-ups of roles and logs, which miss the cache there. About half of the added ones have since been taken out.
+
+## A slow disk and a stalled controller
+
+Nothing was changed for these. Among nine simulated brokers, whose calm p99 is 8.4 ms:
+
+| In a minute | p99 | Writes over twice the calm p99 |
+|---|--:|--:|
+| One disk takes 300 ms a write throughout | 9.3 ms | 0.87% |
+| The controller's disks do | 10.1 ms | 0.97% |
+| The controller stalls for 2 s | 8.9 ms | 0.73% |
+
+The margin is thin. Each second for which a broker of nine keeps its leaders costs 0.19% of the minute's writes, a stall of 2 s may move none, and the slow disk's leave after 4.5 s. `slowest_waits.rs` holds the first row and the last. Real processes were not timed.
+
 ## What went wrong
 
 - **We expected no gain on a network of microseconds,** and had sketched three ways to measure a link's distance. But a hop also waits for the receiver's turn, and a light load gains a fifth. Distance is the wrong fact to choose by.
 - **A link of 12 KB/s had no room for the words.** After its broker had been relieved of its leaders, the p99 was 13 ms where it had been 10.4, and `a_broker_that_stays_slow_in_any_way_is_routed_around` failed with every dice. A broker that is held down is now not paired.
 - **The first rule for cutting a tail** took a full follower's end as the bound of all early commits. That is wrong for a suspect, which may have had more. The leader now remembers what each follower may have committed, until that opens a session and says.
+- **We missed a promise that had rested on the old order.** An acknowledgement used to imply that every follower had the commit in memory. A record of real clients found a follower's answer whose high watermark was below an acknowledged record. Whoever tells a client of an end from a follower's log must now ask `Log::has_early_commit`.
 - **Three of our scripts passed with their bug planted.** In two the controller had dropped the follower that the leader was meant to misjudge, and in one the leader learnt of the commit by another way.
