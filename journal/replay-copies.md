@@ -16,7 +16,7 @@ A profile of one broker, with four groups and batches of 1 MB, gave 0.73 seconds
 | 34% | The socket: 12 for the copy, and 11 because the kernel zeroes the pages that it copies into |
 | 10% | The data thread, at about one turn for each load |
 
-Every response of 2 MiB or more went through the same socket thread. More are added only when the data thread is busy, and in a replay it is idle.
+In that run every response of 2 MiB or more went through the same socket thread.
 
 ## The roofline
 
@@ -33,7 +33,7 @@ Every response of 2 MiB or more went through the same socket thread. More are ad
 | `sendfile`: Kafka | 0.11, 0.12 | Nothing is checked |
 | The read alone | 0.25, 0.25 | |
 
-So the read alone costs twice Kafka's whole path, and **a lone reader cannot have Kafka's CPU while Shoal serves only what it has verified.**
+So the read alone costs twice Kafka's whole path, and **a lone reader's bytes cannot be as cheap as Kafka's while Shoal serves only what it has verified.**
 A page of the cache can be evicted and read again between the check and the send, and erasure punches holes in files that are being read. librdkafka checks no CRC by default, so it would deliver those bytes.
 A mapping also turns a bad block into SIGBUS, and `sendfile` would make a socket thread wait for the disk. Neither can skip the blocks' headers.
 
@@ -46,20 +46,39 @@ What is left is to read less often. Kafka's readers share the page cache. Ours s
 - **Loads go into memory that is not zeroed.** This is `73a82e3a`, which [had been taken out](read-path.md) for want of a measurement.
 - **Long responses take turns at four socket threads.**
 
-| Six groups read 2.5 GB on the busy machine, in turn in one cluster | CPU seconds a GB | Of them in the readers' threads |
-|---|--:|--:|
-| As 0.4.0 | 0.79 | 0.36 |
-| Not zeroed | 0.74, 0.78 | 0.32, 0.35 |
-| Not zeroed, and the buffer grows | 0.48, 0.50 | 0.09, 0.10 |
+## Results: both goals are missed
 
-The largest broker's memory went from 275 MB to between 363 and 401.
+On a quiet AMD EPYC of 32 cores, with release builds. `22d7be6e` switches each change while its brokers run, so the variants took turns on the same data, in three clusters and three orders.
+With every switch off it does what 0.4.0 does. Eight groups each read 5 GB, and check the CRCs.
+
+| Each row adds to the one above | MB a second | CPU seconds a GB | Of them in the readers' threads |
+|---|--:|--:|--:|
+| As 0.4.0 | 4,008, 4,130, 4,402 | 1.24, 1.28, 1.23 | 0.52 to 0.55 |
+| Not zeroed | 4,155, 4,289, 4,432 | 1.21, 1.25, 1.22 | 0.49 to 0.53 |
+| Four socket threads | 4,308, 4,391, 4,394 | 1.19, 1.24, 1.20 | 0.49 to 0.53 |
+| The buffer grows | 4,757, 4,793, 4,973 | 0.76, 0.75, 0.75 | 0.10 to 0.12 |
+| One group alone, once: before; after | 1,150; 1,129 | 0.98; 0.93 | 0.43; 0.39 |
+
+Only the buffer is a clear gain. Each of the others saves 1 to 2% of the CPU in every cluster, which is less than the clusters differ by. The largest broker had 323 to 435 MB with the buffer, and mostly 125 to 270 without.
+
+| The duel's `flood-memory`, 12 GB, in the same sitting | Read, MB a second | CPU seconds a GB |
+|---|--:|--:|
+| `ce79e46f`, which has other changes too | 5,586, 4,784, 5,092 | 0.86, 0.90, 0.98 |
+| Kafka 4.4, tuned, once | 6,637 | 0.65 |
+
+So we have 0.72 to 0.84 of Kafka's rate, which is about what 0.4.0 had, for 1.3 to 1.5 times its CPU in place of 2. The longer run gains less, probably because the groups drift apart.
+
+**What limits the rate was not found.** It is not the wait for loads, since loading ahead changes nothing, and not one socket thread. The socket threads take 0.5 seconds a GB with eight groups and 0.24 with one, which points to memory.
+Our guess is that a consumer on loopback pays more to copy pages that another core has just written than pages of the cache. A profile of the consumers, or a run between machines, would tell.
 
 ## Options that lost
 
+The busy machine's builds had no link-time optimization, which raises the data thread's share.
+
 | Option | Why |
 |---|---|
-| A scattered read (`preadv`) that leaves the headers out | The readers' threads took 0.32 to 0.35 seconds a GB with it, and 0.28 to 0.30 without, on the busy machine. The kernel's 512 small copies cost what the move does. |
-| Loading a consumer's next fetch while it is busy with the last | One consumer of one partition got 529 to 578 MB a second in place of 428 to 494, on loopback and the busy machine. With 24 partitions it gained nothing. Between zones the barrier's round trip hides the load anyway, and it needs memory of its own. |
+| A scattered read (`preadv`) that leaves the headers out | The readers' threads took 0.32 to 0.35 seconds a GB with it, and 0.28 to 0.30 without, on the busy machine. On the quiet one it made no difference, in one run. The kernel's 512 small copies cost what the move does. |
+| Loading a consumer's next fetch while it is busy with the last | One consumer of one partition got 529 to 578 MB a second in place of 428 to 494, on loopback and the busy machine. With 24 partitions it gained nothing, and eight groups on the quiet machine got 4,522 and 4,835 in place of 4,757 and 4,973. Between zones the barrier's round trip hides the load anyway, and it needs memory of its own. |
 | `TCP_NOTSENT_LOWAT` of 256 KB, to keep the socket's pages in the cache | The socket threads went from 0.26 to 0.31 seconds a GB, and the data thread from 0.16 to 0.21, in one run on the busy machine. |
 | Twice the room for large responses | No gain in one run on the busy machine. |
 | Teaching `Demand` to count the long writes' thread | Two threads at 0.35 each fall under its rule for giving all up, so it would flap. Changing that rule keeps threads on ordinary brokers. Turns need no rule. |
@@ -71,6 +90,7 @@ All but the last three are in `22d7be6e`, behind switches that a file sets while
 
 ## Wrong guesses
 
+- We took the one socket thread for the limit of the rate. With eight groups the rule for crowds had already brought three.
 - We expected the headers in each block to be the cost of shared files. Moving a megabyte that has just been written is nearly free.
 - Zeroing is 13% of the profile, but leaving it out gains far less. It had paid the cache misses, which the copy now pays.
 - We looked for a spinning data thread, since it takes 0.15 seconds a GB. It makes one turn for each load, and each runs on cold caches.

@@ -42,7 +42,7 @@ const STAYING_ON_TWO_CORES: u64 = 4;
 const LARGE_REPLIES: usize = 3;
 const LARGE_REPLY: usize = 512 << 10;
 const CROWDED_FOR: Duration = Duration::from_millis(200);
-/// Long writes take turns at so many threads. They leave the data thread idle, so [`Demand`] would add none for them.
+/// Long writes take turns at so many threads. [`Demand`] adds none for them, unless several come in one turn.
 const THREADS_FOR_LONG_WRITES: usize = 4;
 
 /// The data thread's end.
