@@ -251,7 +251,7 @@ impl Subscription {
                 (replicas.leading(id).ok()?.epoch, true)
             }
             Serving::AsLeader { .. } => return None,
-            Serving::AsFollower => (replicas.image().partition(id)?.epoch, false),
+            Serving::AsFollower { .. } => (replicas.image().partition(id)?.epoch, false),
         };
         // Another leader's log may have other batches at the same offsets.
         if self.role.is_some_and(|known| known != role) {
@@ -263,7 +263,14 @@ impl Subscription {
         }
         self.review_passes(now, id, channel, replicas)?;
         self.role = Some(role);
-        Some(View { epoch, extent, intact_from, passed: self.passed, peers: self.peers })
+        Some(View {
+            epoch,
+            extent,
+            intact_from,
+            is_shared: self.sessions > 1,
+            passed: self.passed,
+            peers: self.peers,
+        })
     }
 
     /// `None` if the barrier has failed.
