@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use shoal_base::{Batch, LeaderEpoch, NewBatch, Version, marks, thresholds};
 use shoal_disk::Disk;
@@ -16,9 +17,13 @@ thread_local! {
 }
 
 /// Runs a test in which every piece goes to a bundle, and few bundles may be in use.
-fn with_bundles(test: impl FnOnce()) {
-    let lowered =
-        ["files that are written without a bundle", "bundles in use", "files that one step unbundles"];
+fn with_bundles(also_lowered: &str, test: impl FnOnce()) {
+    let lowered = [
+        "files that are written without a bundle",
+        "bundles in use",
+        "files that one step unbundles",
+        also_lowered,
+    ];
     let names = thresholds::all().into_iter().filter(|name| lowered.iter().any(|it| name.ends_with(it)));
     thresholds::lower(names.map(|name| (name, 1)).collect());
     ARE_FORCED.set(true);
@@ -27,20 +32,24 @@ fn with_bundles(test: impl FnOnce()) {
 }
 
 macro_rules! also_with_bundles {
-    ($($module:ident::$test:ident),* $(,)?) => {$(
+    ($also_lowered:literal: $($module:ident::$test:ident),* $(,)?) => {$(
         #[test]
         fn $test() {
-            with_bundles(crate::$module::$test);
+            with_bundles($also_lowered, crate::$module::$test);
         }
     )*};
 }
 
-also_with_bundles!(
+also_with_bundles!("logs that a checkpoint takes at once":
     faults::it_matches_its_twin_through_many_crashes_power_cuts_and_full_disks,
     faults::power_can_fail_at_every_disk_call,
     faults::every_disk_call_can_fail_and_what_a_restart_then_shows_is_durable,
     faults::every_disk_call_can_find_no_room,
     faults::power_can_fail_at_every_disk_call_of_a_recovery,
+);
+
+// Few tails would ride in a checkpoint that took one log at a time, and these need them to.
+also_with_bundles!("bundles in use":
     erasure::every_kind_of_deletion_leaves_every_file_of_a_store_that_falls_idle,
     erasure::the_deadline_is_met_though_power_fails_at_any_disk_call,
     damage::any_file_can_be_flipped_cut_or_lost,
@@ -121,4 +130,19 @@ fn without_its_checkpoints_a_bundle_is_kept_and_names_the_log_of_each_batch() {
     for found in salvage.batches {
         assert!(found.is_verified && logs[found.log.unwrap().index as usize] == [found.batch]);
     }
+}
+
+/// `journal/bugs/damaged-bundle-stalls-an-erasure.md`
+#[test]
+fn what_an_erasure_cannot_unbundle_is_marked_for_a_repair() {
+    let (mut rig, _) = written(Version::V12, 1);
+    let bundle = rig.disk.open(&bundles(&rig)[0]).unwrap();
+    bundle.resize(bundle.size().unwrap() - 1).unwrap();
+    rig.store.set_erasure_deadline(Duration::from_secs(6));
+    rig.store.remove(partition(0));
+    rig.wait(9);
+    let damaged = rig.store.partitions().filter(|&id| rig.store.log(id).unwrap().is_damaged());
+    assert_eq!(damaged.count(), 1);
+    rig.wait(30);
+    assert!(rig.store.unerased_for() > Some(Duration::from_secs(30)), "{:?}", rig.store.unerased_for());
 }
