@@ -44,6 +44,31 @@ A byte was copied from the read buffer to the connection's, again whenever that 
 - **Long pieces are sealed where they lie.** [BLAKE3 over pieces was nine times slower](peer-authentication.md) when they were 300 bytes. It needs runs of 16 KiB that begin at a multiple of that, so only the seams between pieces are copied. The tag is the same.
 - **A link's frame closes at 512 KiB, not 8 MiB.** A follower keeps a batch in place only if that is a quarter of its frame, which a batch of 1 MB seldom was.
 
+## What each change gained
+
+One release build had a switch for each change, on the quiet machine. The load was the flood's eight Java producers, without its warm-up or its readers, so these rates are not the duel's.
+Each row ran three times in turn, **always in this order.** The host kept the cores waiting in the first two rounds.
+
+| 9 GB, data in memory | MB a second | Brokers' CPU seconds a GB | A broker's most memory, MB |
+|---|--:|--:|--:|
+| None of the three | 611; 738; 797 | 11.5; 10.9; 9.9 | 263; 233; 237 |
+| Queued writes alone | 780; 894; 898 | 11.5; 10.4; 10.5 | 218; 236; 246 |
+| Fewer copies alone | 894; 857; 813 | 8.5; 9.0; 9.0 | 199; 201; 201 |
+| Both, and the bound below | 972; 1,037; 961 | 9.5; 9.3; 9.6 | 201; 201; 199 |
+
+| 4 GB, on the disk | MB a second | CPU seconds a GB |
+|---|--:|--:|
+| None | 179; 187; 192 | 7.4; 6.8; 7.3 |
+| All | 443; 335; 209 | 6.6; 6.5; 6.1 |
+| A third of what `fio` then synced, over 12.6 GB | 392; 311; 310 | |
+| 2 GB, before the fall: none; all | 478, 542; 582, 529 | 7.8, 7.5; 6.9, 6.6 |
+
+**On the disk only the CPU is a gain that we trust.** A run's rate depends on when the disk falls, and so on what ran before it, and the short runs show no difference beyond chance. Both builds wrote 1.17 to 1.20 times their bytes, since this was before
+[flushes spared frames on their way](saturated-disks.md). The slowest producer of a run had at least 0.77 of the quickest one's rate.
+
+**Twice Kafka is missed,** on the disk and in memory. In memory two socket threads now take 0.65 to 0.8 of a core each, and all others under 0.15. We take those to hold the two links, whose threads get an equal share of the clients as well, and to be the next limit.
+BLAKE3 is 16% of a broker's CPU, the most of anything. Keeping clients off a link's thread, and sealing apart from opening, are the next things to try. After that, writing to tmpfs would end near 2 GB a second. A light broker was not measured.
+
 ## A broker past its limit
 
 We gave each of three brokers a volume of its own, by a preloaded library that makes writes wait their turn at a fixed rate, plus 1 ms. 72 connections kept five writes of 1 MB in flight each.
@@ -52,7 +77,7 @@ With 125 MB a second, **a quarter of what the cluster stored was not acknowledge
 A broker took on what its disk could write in 0.75 s. But two thirds of that disk go to the leaders that it follows, and a write waits behind the backlog more than once.
 Now heavy producers also wait while the WAL has 16 MiB before it, whoever's those are. That is one frame on the disk and one queued, and more would only wait. 8 MiB may always be unanswered, so other leaders cannot shut a broker's own producers out.
 
-| One run of 14 s each, on a busy machine; MB a second | Acknowledged before | Errors a second | Acknowledged now | Errors a second |
+| One run of 14 s each, on a busy machine, built without LTO; MB a second | Acknowledged before | Errors a second | Acknowledged now | Errors a second |
 |---|--:|--:|--:|--:|
 | Volumes of 125 | 75 | 68 | 99 | 0 |
 | Volumes of 30 | 9 | 32 | 24 | 60, all of another kind |

@@ -10,7 +10,7 @@
 - **A queued write is skipped if the one before it failed.** Otherwise a start would find a frame behind a gap, and take a full disk for a loss.
 - **It is timed from the end of the one before it,** so a backlog does not pass for a slow disk.
 
-The format and the order on the disk are those of 0.4.0, so it needs no cluster version.
+The format and the order on the disk are those of 0.4.0, so it needs no cluster version. By itself it gave [a flood in memory](flood.md#what-each-change-gained) 13 to 28% more.
 
 ## Why two frames are never on their way together
 
