@@ -29,6 +29,12 @@ All three copy the same bytes before the stop. The move needs no state, and cove
 
 The floor of two stays. Lowering it during maintenance would acknowledge a write that one disk holds.
 
+## Wrong guesses
+
+An independent test got a yes for a stop that then stopped a partition or the quorum, in [three ways](bugs/maintenance-gives-leave-that-it-should-refuse.md). The rule had looked only at the present.
+
+It also got one for 2.3 s after another machine had gone dark. That stays: nobody knows it sooner, and it is no different from a failure just after the answer.
+
 ## What was run
 
-Six tests of the controller's decisions, two cases on real processes, and a mishap of the seeds in which two operators each ask for a broker amid other faults.
+Nine tests of the controller's decisions, two cases on real processes, and a mishap of the seeds in which two operators each ask for a broker amid other faults.

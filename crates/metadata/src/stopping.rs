@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 
 use shoal_base::{BrokerId, PartitionId};
 
-use crate::{Broker, BrokerState, Image, Partition, ReplicaState, Topic, words};
+use crate::{
+    Broker, BrokerState, Fitness, Image, Partition, ReassignmentRole, Replica, ReplicaState, Topic, words,
+};
 
 /// What the stop of one broker would stop.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -40,11 +42,15 @@ impl Broker {
 impl Image {
     /// Visits every partition. A broker that is down has no obstacles.
     pub fn obstacles_to_stopping(&self, id: BrokerId, voters: &[BrokerId]) -> Obstacles {
+        if self.is_live(id) { self.obstacles_to_absence(id, voters) } else { Obstacles::default() }
+    }
+
+    /// The same, whether or not it is up now.
+    pub fn obstacles_to_absence(&self, id: BrokerId, voters: &[BrokerId]) -> Obstacles {
         let mut found = Obstacles::default();
-        if !self.is_live(id) {
-            return found;
-        }
-        let votes = |it: &BrokerId| self.broker(*it).is_some_and(|it| it.is_live() && !it.in_maintenance);
+        let votes = |it: &BrokerId| {
+            self.broker(*it).is_some_and(|it| it.fitness() > Fitness::Stalled && !it.in_maintenance)
+        };
         let other_voters = voters.iter().copied().filter(|&it| it != id);
         if voters.contains(&id) && 2 * other_voters.clone().filter(votes).count() <= voters.len() {
             found.stops_quorum = true;
@@ -52,24 +58,29 @@ impl Image {
         }
         let stand_ins = BTreeSet::from_iter(self.brokers().filter(|it| it.can_stand_in()).map(Broker::id));
         for topic in self.topics() {
-            for (partition_id, partition) in
-                topic.partitions().filter(|(_, it)| it.holders().any(|it| it == id))
-            {
-                let is_sound = |broker: &BrokerId| {
-                    let is_trusted = partition
-                        .replica(*broker)
-                        .is_some_and(|it| it.replica_state == ReplicaState::Trusted);
-                    is_trusted && stand_ins.contains(broker)
+            for (partition_id, partition) in topic.partitions().filter(|(_, it)| it.replica(id).is_some()) {
+                let others = || partition.replicas.iter().filter(|it| it.broker != id);
+                let is_sound = |it: &&Replica| {
+                    it.replica_state == ReplicaState::Trusted && stand_ins.contains(&it.broker)
                 };
-                let others = || partition.holders().filter(|&it| it != id);
-                if others().filter(is_sound).count() >= topic.config.min_in_sync_of(partition) {
+                // A move under way may end at any moment, and its arrivals then count in place of those that leave.
+                let will_be_sound = |it: &&Replica| match it.reassignment_role {
+                    ReassignmentRole::Staying => is_sound(it),
+                    ReassignmentRole::Arriving => stand_ins.contains(&it.broker),
+                    ReassignmentRole::Leaving => false,
+                };
+                let needed = topic.config.min_in_sync_of(partition);
+                let is_needed_now =
+                    partition.holders().any(|it| it == id) && others().filter(is_sound).count() < needed;
+                let stays = partition.destination().any(|it| it == id);
+                if !is_needed_now && !(stays && others().filter(will_be_sound).count() < needed) {
                     continue;
                 }
                 if topic.has_no_spare(partition) && partition.leader.is_some() {
                     found.without_spare.push(partition_id);
                 } else {
                     found.short.push(partition_id);
-                    found.absent.extend(others().filter(|it| !is_sound(it)));
+                    found.absent.extend(others().filter(|it| !is_sound(it)).map(|it| it.broker));
                 }
             }
         }

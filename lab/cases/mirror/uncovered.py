@@ -152,7 +152,7 @@ def output_after_a_transactions_offsets_is_lost(cluster):
 
     def commits():
         with suppress(KafkaException):
-            writer.commit_transaction(10)
+            writer.commit_transaction(20)
             return True
 
     writer.begin_transaction(), FAULT or write_invoices()

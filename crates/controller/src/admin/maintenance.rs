@@ -30,7 +30,8 @@ fn check_may_begin(draft: &Draft, id: BrokerId) -> Answer {
             "The controller has only just taken office; try again.".to_owned(),
         );
     }
-    let mut obstacles = image.obstacles_to_stopping(id, &draft.history.voters);
+    // One that is down would keep its leave when it returns.
+    let mut obstacles = image.obstacles_to_absence(id, &draft.history.voters);
     let hosts = image.brokers().filter(|it| it.id() != id && it.can_stand_in() && !it.draining).count();
     let cannot_move =
         |id: &PartitionId| image.partition(*id).is_some_and(|it| it.destination().count() > hosts);

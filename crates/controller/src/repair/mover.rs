@@ -162,7 +162,7 @@ impl<'a> Mover<'a> {
         let out = self.layout.seats(image.brokers().filter(|it| it.in_maintenance).map(Broker::id));
         for topic in image.topics().take_while(|_| !out.is_empty()) {
             for (id, partition) in topic.partitions().filter(|(_, it)| topic.has_no_spare(it)) {
-                if partition.leader.is_some() && !partition.is_moving() && !self.is_saturated() {
+                if partition.leader.is_some() && (partition.is_moving() || !self.is_saturated()) {
                     let group = self.layout.seats(partition.destination());
                     self.replace_one_of(
                         draft,

@@ -1,9 +1,9 @@
 //! A broker's leave to stop.
 
-use shoal_base::{BrokerId, Version};
-use shoal_metadata::{Admin, NewPartitions, Obstacles, RefusalKind, Request};
+use shoal_base::{BrokerId, Version, Work};
+use shoal_metadata::{Admin, BrokerState, NewPartitions, Obstacles, Record, RefusalKind, Request};
 
-use crate::world::{World, ids};
+use crate::world::{P, World, ids};
 
 /// Brokers 0, 1 and 2 vote. There are 30 partitions of each of these replication factors.
 fn world(brokers: i32, replication_factors: &[u16]) -> World {
@@ -97,4 +97,32 @@ fn a_broker_is_refused_if_such_a_replica_has_nowhere_to_go() {
     let partitions = NewPartitions::Placed { count: Some(1), copies: Some(3) };
     world.admin(Admin::CreateTopic { name: "strict".into(), partitions, config }).unwrap();
     assert_eq!(maintain(world, 1, true), Err(RefusalKind::InvalidRequest));
+}
+
+/// `journal/bugs/maintenance-gives-leave-that-it-should-refuse.md`
+#[test]
+fn a_broker_at_which_a_needed_replica_arrives_cannot_stop_until_that_goes_elsewhere() {
+    let world = &mut world(6, &[]);
+    world.create_as("t", NewPartitions::Assigned(vec![ids([3, 4])])).unwrap();
+    world.admin(Admin::Reassign { partition: P, replicas: Some(ids([3, 5])) }).unwrap();
+    maintain(world, 5, true).unwrap();
+    assert_eq!(obstacles(world, 5).without_spare, [P]);
+    world.wait(1000);
+    assert!(world.p().replica(BrokerId(5)).is_none(), "{}", world.show());
+}
+
+#[test]
+fn a_broker_that_is_down_is_refused_beside_another() {
+    let world = &mut world(6, &[3]);
+    maintain(world, 3, true).unwrap();
+    world.send(4, Request::HandOver);
+    assert_eq!(maintain(world, 4, true), Err(RefusalKind::InvalidRequest));
+}
+
+#[test]
+fn a_demoted_voter_is_no_part_of_the_majority() {
+    let world = &mut world(4, &[]);
+    let demoted = Record::HealthChanged(BrokerId(1), BrokerState::Demoted(Work::MetadataDisk).into());
+    world.image.apply(demoted, &mut Default::default());
+    assert!(obstacles(world, 2).stops_quorum);
 }

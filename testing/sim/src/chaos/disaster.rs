@@ -84,14 +84,19 @@ impl Sim {
     pub(super) async fn force_leaders_and_settle(&self) {
         self.sleep(secs(6)).await;
         // An operator sees which partitions lack a leader only once there is a controller, which a blackout can delay.
+        let began = self.now();
         if self.controller().is_none() {
             self.expect(TIME_TO_REPAIR, "there is a controller", || self.controller().is_some()).await;
             self.sleep(secs(6)).await;
         }
+        let waited = self.now() - began;
         while self.force_leaders().await {
             self.sleep(secs(1)).await;
         }
-        self.settle().await;
+        match waited.is_zero() {
+            true => self.settle().await,
+            false => self.within(TIME_TO_REPAIR.saturating_sub(waited), "all is well", self.settle()).await,
+        }
         // The logs of removed replicas are kept for a while, and files are reported with the next health check.
         self.sleep(secs(8)).await;
     }
