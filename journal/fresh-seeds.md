@@ -267,3 +267,8 @@ So a seed whose storm has drawn no fault of a clock was not run again. A hundred
 | Run only at `11325419` | 59,250 | 210096501, [a leader that stayed](bugs/rare-seeds-stall.md#seed-210096501-at-11325419); 210060288, [a false alarm](bugs/alarm-before-the-next-read.md); and 210061558, [a batch that was not erased](bugs/erasure-misses-a-shared-file.md) |
 
 So **five of 100,000 fail,** and none is mended. None of them lost a record or gave a client a wrong answer. Two are faults of the system, and three look like faults of the simulator.
+
+## Seed 581 at 6fe36d71
+
+After an adoption, one of seven brokers had not registered within 15 s, and its partition had no leader. Nothing was lost. The others registered one after another, seconds apart.
+The seed lowers a voter's answers to pulls from 32 MB a second to a few KB, and every broker needed the whole image. That is the likely cause, and it was not confirmed.
