@@ -33,6 +33,8 @@ pub struct Limits {
     pub(crate) carried: u64,
     /// A batch this large is worth a read of its own, and so may stay in a shared file.
     pub(crate) large_batch: u64,
+    /// On a saturated disk, so may a batch of this size. A pointer to a smaller one would save too little.
+    pub(crate) medium_batch: u64,
     /// A frame this large is worth the dearer sync of a file that grows.
     pub(crate) large_frame: u64,
     /// A shared file takes no more frames once it is this long.
@@ -83,6 +85,7 @@ impl Default for Limits {
             checkpoint_delay: Duration::from_secs(15),
             carried: 2 * MB,
             large_batch: 2 * KB,
+            medium_batch: 512,
             large_frame: 64 * KB,
             shared_file: 64 * MB,
             large_piece: 64 * KB,
@@ -132,6 +135,7 @@ impl Limits {
             checkpoint_delay: Duration::from_secs(2),
             carried: 512,
             large_batch: 200,
+            medium_batch: 90,
             large_frame: 256,
             shared_file: 16 * KB,
             large_piece: KB,

@@ -47,7 +47,7 @@ pub use self::transactions::{
 pub(crate) use self::transferred::{Learnt, Transferred};
 use crate::change::{Change, Stored};
 use crate::segment::{FileId, Piece, SealKeys, Segment, Shared};
-use crate::wal::SharedFile;
+use crate::wal::{Lsn, SharedFile};
 
 #[derive(Default)]
 pub struct Log {
@@ -55,6 +55,8 @@ pub struct Log {
     pub(crate) tail: Tail,
     /// Unknown after a restart until the log is opened, and nothing is deleted meanwhile.
     pub retention: Option<Retention>,
+    /// The last change with a batch that a shared file may keep.
+    pub(crate) last_sharable: Lsn,
     /// Likewise unknown until then.
     pub(crate) remote: Option<std::ops::Range<Offset>>,
     /// Its start when it was tiered, if this run has known it before that.

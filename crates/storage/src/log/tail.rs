@@ -158,7 +158,7 @@ impl Tail {
         let is_it = |held: &[u8]| held.as_ptr() == batch.as_ptr() || held == &batch[..];
         let slot = self.batches.get(self.first_ending_after(batch.header().end_offset() - 1));
         let Some(&Slot { position, .. }) = slot.filter(|slot| is_it(self.bytes_of(slot))) else { return };
-        // Only with the limits that are meant for tests is a batch both packed with others and shared.
+        // A medium batch is packed with others, and a spot belongs to a whole pack.
         if position >= self.open_position() {
             self.close_pack();
         }
@@ -224,6 +224,11 @@ impl Tail {
 
     pub fn unflushed_headers(&self) -> impl Iterator<Item = BatchHeader<'_>> {
         self.batches.range(self.flushed..).map(|slot| BatchHeader::of_verified(self.bytes_of(slot)))
+    }
+
+    pub fn has_unflushed_spot(&self) -> bool {
+        let start = self.end_position - self.unflushed_bytes;
+        self.packs.iter().rev().take_while(|pack| pack.position >= start).any(|pack| pack.spot.is_some())
     }
 
     pub fn unflushed_bytes(&self) -> u64 {

@@ -85,7 +85,7 @@ impl Store {
             }
             self.tails.planned.pop_front();
             let before = self.tails.unflushed;
-            if self.logs.contains_key(&id) {
+            if self.logs.get(&id).is_some_and(|log| !self.awaits_spot(log)) {
                 self.flush(id, false);
             }
             let freed = before - self.tails.unflushed;

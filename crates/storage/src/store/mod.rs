@@ -478,7 +478,7 @@ impl Store {
         }
         let useless = self.apply(id, &change);
         self.wal.raise_version(change.since());
-        self.wal.push(id, &change);
+        self.push_to_wal(id, &change);
         self.remove_when_synced(useless);
     }
 

@@ -135,6 +135,7 @@ impl Store {
             sharing: Sharing {
                 sizes: BTreeMap::new(),
                 open_from: shared_from,
+                majority: Default::default(),
                 replayed_from: shared_from,
                 bytes_written_once: 0,
             },

@@ -1,14 +1,17 @@
-//! Gets back the room of shared files. One goes when no segment points into it. When a few long-lived
+//! Chooses the batches that may stay in shared files, and gets back the room of those. One goes when no segment points into it. When a few long-lived
 //! segments keep too much that is dead, they are copied into files of their own.
 //!
 //! No byte is copied twice, so at worst this costs what never sharing would have.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use shoal_base::mark;
+use shoal_base::{PartitionId, Retention, mark};
 
 use super::Store;
 use crate::background::Garbage;
+use crate::change::{Change, Stored};
+use crate::log::Log;
 use crate::segment::{FileId, Segment};
 use crate::wal::{SharedFile, Written};
 
@@ -19,9 +22,64 @@ pub(super) struct Sharing {
     /// The same, of the newest checkpoint that is durable.
     pub replayed_from: SharedFile,
     pub bytes_written_once: u64,
+    pub majority: Majority,
+}
+
+/// The lifetime that most recent bytes have, if any has most: Boyer and Moore's vote, with a lead that is bounded so that it can change.
+#[derive(Default)]
+pub(super) struct Majority {
+    lifetime: Duration,
+    lead: u64,
+}
+
+impl Majority {
+    fn vote(&mut self, lifetime: Duration, bytes: u64, longest_lead: u64) {
+        match self.lead.checked_sub(bytes) {
+            _ if lifetime == self.lifetime => self.lead = (self.lead + bytes).min(longest_lead),
+            Some(lead) => self.lead = lead,
+            None => *self = Self { lifetime, lead: bytes - self.lead },
+        }
+    }
+}
+
+fn lifetime(retention: &Retention) -> Duration {
+    retention.max_age.filter(|_| retention.delete).unwrap_or(Duration::MAX)
 }
 
 impl Store {
+    /// A large batch may always stay in a shared file. A medium one makes a cold replay of its log slow, so it stays only while the disk
+    /// is saturated. Even then it must not outlive most of its file, or freeing that file would cost the disk a read as well.
+    pub(super) fn push_to_wal(&mut self, id: PartitionId, change: &Change) {
+        let size =
+            if let Change::Append { batch: Stored(batch), .. } = change { batch.len() as u64 } else { 0 };
+        let mut least = self.limits.large_batch;
+        let is_candidate = size >= least || size >= self.limits.medium_batch && self.wal.is_saturated();
+        let Some(log) = is_candidate.then(|| self.logs.get_mut(&id)).flatten() else {
+            return self.wal.push(id, change);
+        };
+        if let Some(retention) = log.retention.as_ref().filter(|it| !it.compact) {
+            let majority = &mut self.sharing.majority;
+            majority.vote(lifetime(retention), size, self.limits.shared_file);
+            if size < least && lifetime(retention) <= majority.lifetime {
+                mark!("storage: a medium batch may stay in a shared file");
+                least = size;
+            }
+        }
+        self.wal.push_with(id, change, least);
+        if size >= least {
+            log.last_sharable = self.wal.written();
+        }
+    }
+
+    /// Whether flushing this log now would copy batches that its segment could soon point to.
+    pub(super) fn awaits_spot(&self, log: &Log) -> bool {
+        let awaits = self.wal.may_yet_share(log.last_sharable) && !log.tail.has_unflushed_spot();
+        if awaits {
+            mark!("storage: a flush leaves a tail whose frame is on its way");
+        }
+        awaits
+    }
+
     /// Counts the batches that a segment may point to, instead of holding a second copy.
     pub fn bytes_written_once(&self) -> u64 {
         self.sharing.bytes_written_once

@@ -12,6 +12,7 @@ mod reach;
 mod reader;
 mod replay;
 mod salvage;
+mod saturation;
 mod shared;
 mod wipe;
 mod write;
@@ -31,6 +32,7 @@ use self::payload::Payload;
 use self::reach::Reach;
 pub(crate) use self::replay::Replay;
 pub(crate) use self::salvage::salvage;
+use self::saturation::Saturation;
 use self::shared::Cursor;
 pub(crate) use self::shared::{SharedFile, Spot, Written};
 pub(crate) use self::wipe::Wipe;
@@ -164,6 +166,9 @@ pub(crate) struct Wal {
     last_queued: Moment,
     /// The weight of the last frame that was synced, and how long it took.
     last_write: (u64, Duration),
+    saturation: Saturation,
+    /// Whether the last frame with records that was closed is shared.
+    is_sharing: bool,
     retry_at: Option<Moment>,
     /// Where each log's unsynced batches began when a write last found no room, and how far we had synced then.
     unstored: Option<(Lsn, BTreeMap<PartitionId, Offset>)>,
@@ -203,6 +208,8 @@ impl Wal {
             began: Moment::START,
             last_queued: Moment::START,
             last_write: (0, Duration::ZERO),
+            saturation: Saturation::default(),
+            is_sharing: false,
             retry_at: None,
             unstored: None,
             measure_at: Moment::START,
@@ -216,9 +223,14 @@ impl Wal {
     }
 
     pub fn push(&mut self, id: PartitionId, change: &Change) {
+        self.push_with(id, change, self.limits.large_batch);
+    }
+
+    /// A batch of `large_batch` bytes or more gets a spot, if its frame is shared.
+    pub fn push_with(&mut self, id: PartitionId, change: &Change, large_batch: u64) {
         self.gathered_weight += change.weight();
         self.weight += change.weight();
-        self.gathering.push(id, change, self.limits.large_batch);
+        self.gathering.push(id, change, large_batch);
         self.written.0 += 1;
         if self.gathered_weight >= FRAME_WEIGHT.get() {
             mark!("storage: a frame is closed by its size");
@@ -315,6 +327,15 @@ impl Wal {
     /// Whether whole frames are queueing for a shared file.
     pub fn has_shared_backlog(&self) -> bool {
         !self.is_stuck() && self.waiting.iter().any(|frame| frame.is_shared)
+    }
+
+    /// Whether a large batch of this change is likely to get a spot, and has none yet.
+    pub fn may_yet_share(&self, change: Lsn) -> bool {
+        self.is_sharing && !self.is_stuck() && change > self.synced
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.saturation.is_on
     }
 
     /// Whether the last write found no room.
@@ -490,7 +511,7 @@ impl Wal {
     /// Writes must come back in the order in which they were handed out.
     pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<Written, Trouble> {
         self.in_flight = self.in_flight.checked_sub(1).expect("only a write that was handed out comes back");
-        let (took, report) = (now - mem::replace(&mut self.began, now), write.report);
+        let (began, report) = (mem::replace(&mut self.began, now), write.report);
         // A write takes a file for longer than it is, if that was cut after it had been handed out.
         for file in (0..FILES.len()).filter(|&file| write.cuts[file] == self.cuts[file]) {
             self.prepared[file] = report.prepared[file];
@@ -522,7 +543,8 @@ impl Wal {
             self.last_with_records = mark.number;
         }
         self.weight -= weight;
-        self.last_write = (weight, took);
+        self.last_write = (weight, now - began);
+        self.saturation.note_write(began, now, size, &self.limits);
         self.synced = self.synced.max(last);
         self.spare_payload = payload.take_buffer();
         self.spare_payload.clear();
@@ -553,7 +575,11 @@ impl Wal {
             (mem::replace(&mut self.gathering, next), mem::take(&mut self.gathered_weight));
         payload.close();
         // If the very first frame were kept, a store that has lost its checkpoint would look like a young one.
-        let is_shared = self.next.number > 1 && shared::is_worth_sharing(&payload, &self.limits);
+        let is_shared =
+            self.next.number > 1 && shared::is_worth_sharing(&payload, &self.limits, self.is_saturated());
+        if payload.has_records {
+            self.is_sharing = is_shared;
+        }
         if is_shared && self.next.shared.position >= self.limits.shared_file {
             mark!("storage: a shared file is full");
             self.next = self.next.in_next_shared_file();

@@ -19,6 +19,7 @@ mod replacing;
 mod replays;
 mod rig;
 mod room;
+mod saturation;
 mod seals;
 mod set_aside;
 mod sharing;
