@@ -1,7 +1,7 @@
 //! Whether the disk is *saturated*: so busy with bytes that it could not write each of them a second time.
 //!
-//! Neither sign says so alone. The WAL is always busy while many small writes wait for syncs, and frames are also large when
-//! only the data thread is slow.
+//! The WAL is always busy while writers wait for syncs, so only the time beyond its quickest write counts. Frames must be large
+//! too, since a disk's syncs may vary for other reasons.
 
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ const WINDOW: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Saturation {
     pub is_on: bool,
+    quickest: Option<Duration>,
     /// When the present window's first write began.
     since: Option<Moment>,
     busy: Duration,
@@ -23,19 +24,20 @@ pub(super) struct Saturation {
 
 impl Saturation {
     pub fn note_write(&mut self, began: Moment, now: Moment, size: u64, limits: &Limits) {
+        let took = now - began;
+        let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
         (self.busy, self.frames, self.bytes) =
-            (self.busy + (now - began), self.frames + 1, self.bytes + size);
+            (self.busy + (took - quickest), self.frames + 1, self.bytes + size);
         let window = now - *self.since.get_or_insert(began);
         if window < WINDOW {
             return;
         }
         // Writing once relieves the disk, so it takes less to stay saturated than to become so.
-        let (quarters, large_frames) = if self.is_on { (2, 2) } else { (3, 4) };
-        let is_on = 4 * self.busy >= quarters * window
-            && self.bytes / self.frames >= large_frames * limits.large_frame;
+        let (least_busy, large_frames) = if self.is_on { (window / 3, 2) } else { (window / 2, 4) };
+        let is_on = self.busy >= least_busy && self.bytes / self.frames >= large_frames * limits.large_frame;
         if is_on {
             mark!("storage: the disk is saturated");
         }
-        *self = Self { is_on, ..Self::default() };
+        *self = Self { is_on, quickest: self.quickest, ..Self::default() };
     }
 }

@@ -18,12 +18,17 @@ fn kept_for(max_age: Duration) -> Retention {
 }
 
 fn rig_with(other: Retention) -> Rig {
+    let mut rig = unwritten_rig_with(other);
+    rig.append(None);
+    rig
+}
+
+fn unwritten_rig_with(other: Retention) -> Rig {
     let disk = MemoryDisk::new();
     let mut rig = Rig::with(Store::recover_with(&disk, Limits::default()).unwrap(), disk);
     rig.store.set_version(Version::V12);
     rig.lead(P, kept_for(HOUR));
     rig.lead(OTHER, other);
-    rig.append(None);
     rig
 }
 
@@ -65,9 +70,16 @@ fn bytes_in_files_of(rig: &Rig, id: PartitionId) -> usize {
 #[test]
 fn medium_batches_are_written_once_only_while_the_disk_is_busy_with_large_frames() {
     let mut rig = rig_with(kept_for(HOUR));
-    let loads = [(200, 20), (50, 95), (200, 95), (100, 60), (50, 95), (200, 95), (200, 20)];
+    let loads = [(200, 40), (50, 95), (200, 95), (100, 40), (50, 95), (200, 95), (200, 20)];
     let percents = loads.map(|(batches, took_ms)| write(&mut rig, batches, took_ms).1);
     assert_eq!(percents, [0, 0, 100, 100, 0, 100, 0]);
+}
+
+#[test]
+fn a_disk_whose_small_writes_take_as_long_is_not_saturated() {
+    let mut rig = unwritten_rig_with(kept_for(HOUR));
+    write(&mut rig, 1, 80);
+    assert_eq!(write(&mut rig, 400, 95).1, 0);
 }
 
 #[test]
