@@ -40,6 +40,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
+- [saturated-disks](saturated-disks.md): medium batches are written once, but only while the disk cannot afford twice.
 - [two-layouts](two-layouts.md): writing each byte once against sorted runs, for 12,000 logs, and why neither is enough alone.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
 - [mending](mending.md): damage as ranges, mended in place from any copy.
