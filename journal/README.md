@@ -42,6 +42,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [wal-pipeline](wal-pipeline.md): why a write is queued behind another and never overlaps it, and the interface for several deciders.
 - [flood](flood.md): a disk with two speeds, the copies on a write's way, and a broker past its limit.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
+- [saturated-disks](saturated-disks.md): medium batches are written once, but only while the disk cannot afford twice.
 - [bundles](bundles.md): small pieces of many segments share one file, and a checkpoint saves its logs in parts.
 - [two-layouts](two-layouts.md): writing each byte once against sorted runs, for 12,000 logs, and why neither is enough alone.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
