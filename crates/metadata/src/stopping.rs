@@ -73,7 +73,8 @@ impl Image {
                 let is_needed_now =
                     partition.holders().any(|it| it == id) && others().filter(is_sound).count() < needed;
                 let stays = partition.destination().any(|it| it == id);
-                if !is_needed_now && !(stays && others().filter(will_be_sound).count() < needed) {
+                let is_needed_later = stays && others().filter(will_be_sound).count() < needed;
+                if !is_needed_now && !is_needed_later {
                     continue;
                 }
                 if topic.has_no_spare(partition) && partition.leader.is_some() {
