@@ -15,3 +15,6 @@ See [the mirror's side](../mirror-cuts.md). The cases are listed in [standbys.md
 | The seeds' mirrored topic (`testing/sim/src/chaos/mirrored`) | From cluster version 12 its requests name terms. Stricter: stale terms, serials, cuts and commits must be refused. | The brokers refuse a request without a term there. |
 
 `output-after-a-transactions-offsets-is-lost` took for granted that the commit is confirmed while its output lags, which was the bug. It now lets that commit go unanswered, tries it again after the promotion, and restarts the producer. Its verdict is the same, and its control must still be confirmed.
+
+`a_standby_has_no_offset_without_its_output` failed once at 31e9cab8: the forced promotion refused, since no cut was done. That refusal was right. The test's wait for the first cut asked whether a sum of commits
+exists, and an empty sum does, so it ended 8 ms after the copies were made, and the quota then kept the first cut from ending. It now waits for the group to be listed, and for `mirror status` to name the cut. No assertion has changed.

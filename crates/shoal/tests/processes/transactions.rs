@@ -91,7 +91,13 @@ fn a_standby_has_no_offset_without_its_output() {
     let _mirror = standby.folder.start("mirror", &mut shoal(&mirror));
     billing.cluster.shell("shoal group seek stopped trips 0 -p 0");
     // Only a cut brings it.
-    eventually("the commits of a group that has stopped", || standby.committed("stopped", "trips").is_some());
+    eventually("the commits of a group that has stopped", || {
+        standby.shell("shoal group list").contains("stopped")
+    });
+    eventually("the end of that cut", || {
+        let status = standby.shell("shoal mirror status --json || true");
+        status.contains("\"cut_unix_ms\"") && !status.contains("\"cut_unix_ms\":null")
+    });
     // The invoices are behind a backlog, which takes the mirror a minute.
     standby.shell("shoal quota set --for-client shoal --produce 100KB");
     billing.cluster.shell("head -c 9000000 /dev/urandom | base64 -w 1000 | shoal produce invoices");
