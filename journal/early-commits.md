@@ -83,7 +83,8 @@ The floor of the first row is 3 ms of wire and two syncs, and that of the second
 | 3,000 partitions of two copies | 57.8 (49.5) | 58.6 (55.7) |
 | 900 partitions, one core a broker | 35.5 (33.4) | 35.0 (32.7) |
 
-The 4% over 3,000 partitions was look-ups of roles and logs, which miss the cache there. About half of the added ones have since been taken out.
+We put the 4% over 3,000 partitions down to look-ups of roles and logs, which lead the profile there. About half of the added ones have since been taken out, but **that was not timed.** If a loss remains, followers should
+stop telling each other while their data thread is full. Neither `rack-loss-stock` nor hundreds of brokers were timed, and packets were not counted. By reasoning no link is added, since fellow followers were linked already, and a sparse write takes up to three more packets for each follower.
 
 ## A slow disk and a stalled controller
 
