@@ -194,6 +194,13 @@ impl Sample {
         }
     }
 
+    /// What `/can-stop` says in place of a plain yes, if the controller has given leave. The Helm chart's guard reads it.
+    pub const HAS_LEAVE: &str = "it can stop, and is in maintenance";
+
+    pub fn is_in_maintenance(&self) -> bool {
+        self.image.broker(self.me).is_some_and(|it| it.in_maintenance)
+    }
+
     /// Ready means that the next broker may be stopped, which is what a rolling restart needs to know.
     pub fn unready(&self, status: &Status) -> Option<String> {
         if let Some(stall) = self.stall.filter(|stall| stall.is_serious() && status.registered) {

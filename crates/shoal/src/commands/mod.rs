@@ -15,6 +15,7 @@ mod force_leader;
 mod gone;
 mod group;
 mod init;
+mod kubernetes;
 mod losses;
 mod maintenance;
 mod mirror;
@@ -43,6 +44,8 @@ pub enum Command {
     Broker(Box<broker::Args>),
     /// On a machine of Kafka clients: free them from brokers that the cluster has fenced
     Agent(agent::Args),
+    /// In a pod: what the Helm chart runs beside the brokers
+    Kubernetes(kubernetes::Args),
     /// Found a new cluster, once, on brokers that have just been started
     Init(init::Args),
     /// Let a cluster go on whose data folders were all restored from backups, or moved
@@ -121,6 +124,7 @@ impl Command {
         match self {
             Self::Broker(args) => broker::run(*args),
             Self::Agent(args) => agent::run(args),
+            Self::Kubernetes(args) => kubernetes::run(args),
             Self::Init(args) => init::run(args),
             Self::Adopt(args) => adopt::run(args),
             Self::Demo(args) => demo::run(args),
