@@ -11,7 +11,7 @@
 {{- $env := dict
   "SHOAL_CONFIG" "/etc/shoal/rack/rack.env"
   "SHOAL_LISTEN" "0.0.0.0:9092"
-  "SHOAL_ADVERTISE" (printf "$(POD).%s:9092" (include "shoal.domain" .))
+  "SHOAL_ADVERTISE" (printf "$(POD).%s.svc:9092" .Release.Namespace)
   "SHOAL_PEER_LISTEN" "$(POD_IP):9093"
   "SHOAL_JOIN" (include "shoal.seeds" (list . 9093))
   "SHOAL_HTTP" "0.0.0.0:9094"
@@ -25,7 +25,7 @@
 {{- $_ := set $env "SHOAL_LISTENERS" (printf "outside=SASL_SSL://0.0.0.0:9095@$(POD).%s:9095" .) }}
 {{- end }}
 {{- /* For `kubectl exec POD -- shoal ...`. */}}
-{{- $_ := merge $env (dict "SHOAL_BOOTSTRAP" (printf "$(POD).%s:9092" (include "shoal.domain" .))) }}
+{{- $_ := set $env "SHOAL_BOOTSTRAP" $env.SHOAL_ADVERTISE }}
 {{- $protocol := .Values.env.SHOAL_LISTEN_PROTOCOL | default "SASL_SSL" | upper }}
 {{- if contains "SASL" $protocol }}{{ $_ := set $env "SHOAL_USER" "admin" }}{{ end }}
 {{- if contains "SSL" $protocol }}{{ $_ := set $env "SHOAL_TLS_CA" "/etc/shoal/authority/ca.crt" }}{{ end }}

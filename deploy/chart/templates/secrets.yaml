@@ -38,6 +38,7 @@ data:
 {{- /* Every upgrade renews the certificate, which the brokers read again without a restart. */}}
 {{- $domain := include "shoal.domain" . }}
 {{- $names := list (print "*." $domain) $domain (print $domain ".cluster.local") (trimSuffix ".svc" $domain) .Release.Name "localhost" }}
+{{- range until (int .Values.brokers) }}{{ $names = append $names (printf "%s-%d.%s.svc" $.Release.Name . $.Release.Namespace) }}{{ end }}
 {{- with .Values.outside.domain }}{{ $names = append $names (print "*." .) }}{{ end }}
 {{- $certificate := genSignedCert .Release.Name nil $names 825 $authority }}
 ---

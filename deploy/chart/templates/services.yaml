@@ -12,9 +12,22 @@ spec:
   ports:
     - { name: kafka, port: 9092 }
     - { name: http, port: 9094 }
-{{- if .Values.outside.domain }}
 {{- range $id := until (int .Values.brokers) }}
 {{- $pod := printf "%s-%d" $.Release.Name $id }}
+---
+# What clients are told. Its address outlasts the pod's, which the cluster's DNS would go on giving out after a restart.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $pod }}
+  labels: {{ $labels }}
+spec:
+  publishNotReadyAddresses: true
+  selector: { statefulset.kubernetes.io/pod-name: {{ $pod }} }
+  ports:
+    - { name: kafka, port: 9092 }
+    - { name: http, port: 9094 }
+{{- if $.Values.outside.domain }}
 ---
 apiVersion: v1
 kind: Service
