@@ -581,6 +581,7 @@ impl Api {
     /// Whether there were any.
     fn take_notices(&mut self, now: Now, replicas: &mut ReplicaHandle) -> bool {
         let mut any = false;
+        self.take_replies(now, replicas);
         while let Some((from, message)) = replicas.next_transaction() {
             any = true;
             self.handle_transaction_message(now, from, message, replicas);

@@ -44,6 +44,8 @@ pub struct Written {
     pub max_timestamp: i64,
     /// False for a retry of what the log held already, which shows nothing about who leads now.
     pub is_new: bool,
+    /// Where the log started when the batch was taken, if that was [settled](crate::Replicas::settled_start).
+    pub log_start: Option<Offset>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

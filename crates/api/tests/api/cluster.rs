@@ -44,14 +44,37 @@ pub struct Cluster {
 
 pub struct Broker {
     pub api: Api,
-    pub replicas: Partitions,
+    pub replicas: OneDecider,
     pub disk: MemoryDisk,
+}
+
+/// Stands for the replicas of its only decider too.
+pub struct OneDecider(pub Partitions);
+
+impl OneDecider {
+    pub fn handle(&mut self) -> &mut shoal_partitions::ReplicaHandle {
+        self.0.handle()
+    }
+}
+
+impl std::ops::Deref for OneDecider {
+    type Target = Replicas;
+
+    fn deref(&self) -> &Replicas {
+        self.0.first()
+    }
+}
+
+impl std::ops::DerefMut for OneDecider {
+    fn deref_mut(&mut self) -> &mut Replicas {
+        self.0.first_mut(Now::default())
+    }
 }
 
 impl Broker {
     /// Of the requests that wait on either side.
     pub fn deadline(&self) -> Option<shoal_base::Moment> {
-        shoal_base::earliest([self.api.deadline(), self.replicas.requests_due()])
+        shoal_base::earliest([self.api.deadline(), self.replicas.0.requests_due()])
     }
 }
 
@@ -105,7 +128,7 @@ impl Cluster {
             replicas.handle_controller(Now::default(), Some(BrokerId(2)));
             Broker {
                 api: Api::new(me.id, 1, Policy::default()),
-                replicas: Partitions::new(replicas, 1),
+                replicas: OneDecider(Partitions::new(me, vec![replicas], 1)),
                 disk,
             }
         });
@@ -178,7 +201,7 @@ impl Cluster {
 
     pub fn show_image(&mut self, broker: usize, delta: &Delta) {
         let Broker { api, replicas, .. } = &mut self.brokers[broker];
-        replicas.handle_image(self.now, self.image.clone(), delta);
+        replicas.0.handle_image(self.now, self.image.clone(), delta);
         api.handle_image(self.now, replicas.image(), delta);
         self.settle();
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 
-use shoal_base::Moment;
+use shoal_base::{Decider, Moment};
 use shoal_disk::Disk;
 use shoal_node::DataInput;
 use shoal_node::storage::{Job, Lane};
@@ -66,11 +66,11 @@ impl DiskLanes {
         &*self.disk
     }
 
-    pub fn run(&mut self, job: Job) {
+    pub fn run(&mut self, decider: Decider, job: Job) {
         if matches!(job.lane(), Lane::Read | Lane::Transfer) {
             self.old_data_until = clock::moment() + AFTER_OLD_DATA;
         }
-        let (lane, work, done) = (job.lane(), self.prepare(job), self.done.clone());
+        let (lane, work, done) = (job.lane(), self.prepare(decider, job), self.done.clone());
         let workers = match lane {
             Lane::Wal => &self.wal,
             Lane::Background => &self.background,
@@ -97,7 +97,11 @@ impl DiskLanes {
     }
 
     /// For any thread to run. That must send the mail before it drops the baton, so that writes are reported in order.
-    pub fn prepare(&mut self, mut job: Job) -> impl FnOnce() -> (DataMail, Option<Baton>) + use<> {
+    pub fn prepare(
+        &mut self,
+        decider: Decider,
+        mut job: Job,
+    ) -> impl FnOnce() -> (DataMail, Option<Baton>) + use<> {
         let (baton, handed_on) = (job.lane() == Lane::Wal).then(|| mpsc::sync_channel(0)).unzip();
         let earlier = handed_on.and_then(|it| self.last_wal_write.replace(it)).filter(|_| job.is_queued());
         let disk = Arc::clone(&self.disk);
@@ -114,7 +118,7 @@ impl DiskLanes {
                     ((clock::moment() - began).as_micros() as u64, mean.load(Ordering::Relaxed));
                 mean.store((before * (RECENT_SYNCS - 1) + took) / RECENT_SYNCS, Ordering::Relaxed);
             }
-            (DataMail::Input(DataInput::Disk(done)), baton)
+            (DataMail::Input(DataInput::Disk(decider, done)), baton)
         }
     }
 }

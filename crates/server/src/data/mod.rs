@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{mem, thread};
 
-use shoal_base::{Moment, Now, earliest};
+use shoal_base::{Decider, Moment, Now, earliest};
 use shoal_disk::Disk;
 use shoal_node::storage::Job;
 use shoal_node::turn::{self, Host, Parts, Pause};
@@ -167,7 +167,7 @@ impl DataLoop {
                 Some(sync) if this.may_wait_for_syncs() && this.disk.is_quick(&sync) => {
                     this = this.wait_for(sync, &standby);
                 }
-                sync => sync.into_iter().for_each(|sync| this.disk.run(sync)),
+                sync => sync.into_iter().for_each(|sync| this.disk.run(Decider::ONLY, sync)),
             }
             if let ControlFlow::Break(outcome) = this.finish_turn() {
                 return outcome;
@@ -187,7 +187,7 @@ impl DataLoop {
             let mut this = standby.take_over();
             this.deadline = Some(Moment::START);
             while !standby.is_wanted_back() {
-                this.begin_turn().into_iter().for_each(|sync| this.disk.run(sync));
+                this.begin_turn().into_iter().for_each(|sync| this.disk.run(Decider::ONLY, sync));
                 if let ControlFlow::Break(outcome) = this.finish_turn() {
                     return this.control.send(ControlMail::DataEnded(outcome));
                 }
@@ -213,7 +213,7 @@ impl DataLoop {
     }
 
     fn wait_for(mut self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
-        let (sync, mailbox) = (self.disk.prepare(sync), self.reactor.mailbox());
+        let (sync, mailbox) = (self.disk.prepare(Decider::ONLY, sync), self.reactor.mailbox());
         standby.put_down(self, PATIENCE_WITH_A_SYNC);
         let (done, baton) = sync();
         let mut this = standby.pick_up(|| mailbox.send(done));
@@ -380,7 +380,7 @@ impl DataLoop {
         self.links.recall_all(&mut self.io_threads);
         self.clients.recall_all(clock::moment(), &mut self.io_threads);
         turn::flush(self, clock::moment());
-        if let Err(why) = self.plane.replicas().store().note_stop(self.disk.folder()) {
+        if let Err(why) = self.plane.replicas().first().store().note_stop(self.disk.folder()) {
             tracing::warn!("cannot note how far the write-ahead log reaches: {why}");
         }
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
@@ -421,7 +421,7 @@ impl Host for DataLoop {
     }
 
     fn take_late_inputs(&mut self, now: Now) {
-        self.reactor.take_mail(|it| matches!(it, DataMail::Input(DataInput::Disk(_))), &mut self.mail);
+        self.reactor.take_mail(|it| matches!(it, DataMail::Input(DataInput::Disk(..))), &mut self.mail);
         self.open_mail();
         self.handle_inputs(now);
     }
@@ -456,8 +456,10 @@ impl Host for DataLoop {
                 self.links.send(self.reactor.registry(), &mut self.io_threads, link, frame)
             }
             DataOutput::Hangup(link) => self.links.close(&mut self.io_threads, link),
-            DataOutput::Disk(job) => self.disk.run(job),
-            DataOutput::ObjectStore(job) => self.object_store.as_ref().expect("it was given one").run(job),
+            DataOutput::Disk(decider, job) => self.disk.run(decider, job),
+            DataOutput::ObjectStore(decider, job) => {
+                self.object_store.as_ref().expect("it was given one").run(decider, job)
+            }
             DataOutput::CheckPassword(check) => {
                 let done = self.reactor.mailbox();
                 self.passwords

@@ -305,7 +305,7 @@ impl World {
             broken!(Survival, "broker {broker} exited unasked: {outcome:?}");
         }
         let process = self.process(broker).expect("it runs");
-        _ = process.data.replicas().store().note_stop(&self.machine(broker).device(Drive::Logs).disk);
+        _ = process.data.replicas().first().store().note_stop(&self.machine(broker).device(Drive::Logs).disk);
         kill(self);
         // Its supervisor starts the binary that has been installed since.
         let active = self.checks.order.newest.version;

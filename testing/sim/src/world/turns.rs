@@ -4,7 +4,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Now, Offset, earliest, marks};
+use shoal_base::{BrokerId, Decider, Moment, Now, Offset, earliest, marks};
 use shoal_node::turn::{self, Host, Parts, Pause};
 use shoal_node::{
     ConnectionId, ControlInput, ControlOutput, DataInput, DataOutput, DataOutputs, FromData, ParseJob,
@@ -234,8 +234,8 @@ impl World {
             }
             DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
             DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
-            DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),
-            DataOutput::ObjectStore(job) => self.submit_to_store(broker, job),
+            DataOutput::Disk(decider, job) => self.submit_job(broker, Work::Logs(decider, job)),
+            DataOutput::ObjectStore(decider, job) => self.submit_to_store(broker, decider, job),
             DataOutput::Control(FromData::Ask(request)) if (self.machine(broker).loses_request)(&request) => {
             }
             DataOutput::Control(mut word) => {
@@ -254,7 +254,7 @@ impl World {
 
     fn start_sync(&mut self, broker: BrokerId, now: Now) {
         if let Some(sync) = self.process_mut(broker).and_then(|process| process.data.next_sync(now)) {
-            self.submit_job(broker, Work::Logs(sync));
+            self.submit_job(broker, Work::Logs(Decider::ONLY, sync));
         }
     }
 

@@ -1,0 +1,165 @@
+//! The partitions' side, as its driver holds it. Only the driver reaches the [`Replicas`], and with them the logs.
+
+use shoal_base::{Date, Decider, Moment, Now, PartitionId, Sender, earliest};
+use shoal_metadata::{Delta, Image};
+use shoal_replication::{Output, Replicas};
+use shoal_storage::Log;
+
+use crate::deciders::{Deciders, Order};
+use crate::{Deciding, Input, ReplicaHandle};
+
+pub struct Partitions {
+    handle: ReplicaHandle,
+    /// It is empty between calls.
+    outputs: Vec<Output>,
+}
+
+impl Partitions {
+    /// With the replicas of each decider, in order. They begin at home.
+    pub fn new(me: Sender, replicas: Vec<Replicas>, seed: u64) -> Self {
+        let (lookups, subscribers, image, timekeeper) = Default::default();
+        let deciders = Deciders::new(replicas, seed);
+        Self {
+            handle: ReplicaHandle { deciders, lookups, subscribers, me, image, timekeeper },
+            outputs: Vec::new(),
+        }
+    }
+
+    pub fn handle(&mut self) -> &mut ReplicaHandle {
+        &mut self.handle
+    }
+
+    pub fn image(&self) -> &Image {
+        &self.handle.image
+    }
+
+    pub fn count(&self) -> usize {
+        self.handle.deciders.count()
+    }
+
+    /// Those of the decider that has this partition. Like all that follow, it borrows one that is away, until [`Self::give_back`].
+    pub fn of(&self, id: PartitionId) -> &Replicas {
+        self.handle.deciders.of(id)
+    }
+
+    /// For what is true of the whole broker.
+    pub fn first(&self) -> &Replicas {
+        &self.handle.deciders.get(0).replicas
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Replicas> {
+        self.handle.deciders.all().map(|it| &it.replicas)
+    }
+
+    pub fn log(&self, id: PartitionId) -> Option<&Log> {
+        self.of(id).log(id)
+    }
+
+    pub fn logs(&self) -> impl Iterator<Item = (PartitionId, &Log)> {
+        self.all().flat_map(Replicas::logs)
+    }
+
+    pub fn first_mut(&mut self, now: Now) -> &mut Replicas {
+        &mut self.handle.deciders.caught_up(now, 0).replicas
+    }
+
+    /// For one step of all deciders, which comes after all earlier inputs and messages. With the time that they must be told.
+    pub fn all_mut(&mut self, now: Now) -> (Now, Vec<&mut Replicas>) {
+        let (now, portions) = self.handle.deciders.all_caught_up(now);
+        (now, portions.map(|it| &mut it.replicas).collect())
+    }
+
+    pub fn handle_input(&mut self, now: Now, decider: Decider, input: Input) {
+        self.handle.deciders.order(now, decider.index(), Order::Input(input));
+    }
+
+    /// No write that was let in under the last image is appended under this one. And the connections' side hears of every election
+    /// before it next polls, so no coordinator writes in another's epoch.
+    pub fn handle_image(&mut self, now: Now, image: Image, delta: &Delta) {
+        let deciders = &mut self.handle.deciders;
+        let (now, portions) = deciders.all_caught_up(now);
+        for portion in portions {
+            portion.replicas.handle_image(now, image.clone(), delta);
+            portion.writes.participant.permits.handle_image(now, &mut portion.replicas);
+        }
+        for index in 0..if deciders.are_away() { deciders.count() } else { 0 } {
+            let (portion, report) = deciders.heard_out(index);
+            portion.tell(now, report);
+        }
+        self.handle.image = image;
+    }
+
+    pub fn handle_date(&mut self, now: Now, date: &Date) {
+        self.all_mut(now).1.into_iter().for_each(|replicas| replicas.handle_date(date.clone()));
+        self.handle.timekeeper = self.first().timekeeper().clone();
+    }
+
+    /// To be called before the connections' side polls.
+    pub fn settle(&mut self, now: Now) {
+        let deciders = &mut self.handle.deciders;
+        deciders.send_orders();
+        deciders.take_reports();
+        for portion in deciders.at_home() {
+            let now = portion.advance(now);
+            portion.replicas.settle(now);
+        }
+    }
+
+    /// And this after it.
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<(Decider, Output)>) {
+        let deciders = &mut self.handle.deciders;
+        deciders.send_orders();
+        outputs.append(&mut deciders.report.outputs);
+        for (decider, portion) in Decider::all(deciders.count()).zip(deciders.at_home()) {
+            let now = portion.advance(now);
+            portion.replicas.poll(now, &mut self.outputs);
+            outputs.extend(self.outputs.drain(..).map(|output| (decider, output)));
+        }
+    }
+
+    /// When the connections' side must poll for the sake of reports, parked writes and look-ups.
+    pub fn requests_due(&self) -> Option<Moment> {
+        let ReplicaHandle { deciders, lookups, .. } = &self.handle;
+        let at_home = deciders.all().take(if deciders.are_away() { 0 } else { deciders.count() });
+        let parked = at_home.filter_map(|it| it.writes.participant.deadline()).min();
+        earliest([(!deciders.report.is_empty()).then_some(Moment::START), parked, lookups.deadline()])
+    }
+
+    /// That, or when the replicas at home must be polled.
+    pub fn deadline(&self) -> Option<Moment> {
+        let at_home = self.all().take(if self.are_away() { 0 } else { self.count() });
+        earliest([self.requests_due(), at_home.filter_map(Replicas::deadline).min()])
+    }
+
+    /// The ends that threads must drive while the deciders are away.
+    pub fn deciding(&self) -> Vec<Deciding> {
+        self.handle.deciders.deciding()
+    }
+
+    pub fn are_away(&self) -> bool {
+        self.handle.deciders.are_away()
+    }
+
+    /// It takes effect with the next poll.
+    pub fn set_away(&mut self, now: Now, are_away: bool) {
+        match (self.are_away(), are_away) {
+            (false, true) => {
+                self.handle.timekeeper = self.first().timekeeper().clone();
+                self.handle.deciders.send_away();
+            }
+            (true, false) => self.handle.deciders.bring_home(now),
+            _ => {}
+        }
+    }
+
+    /// Lets the threads go on with the deciders that have been borrowed.
+    #[inline]
+    pub fn give_back(&mut self) {
+        self.handle.deciders.give_back();
+    }
+
+    /// The same, and hands them what has been sent since the last poll.
+    pub fn send_orders(&mut self) {
+        self.handle.deciders.send_orders();
+    }
+}
