@@ -122,8 +122,11 @@ fn fetch_clients() -> Result<()> {
 }
 
 fn fetch_go_programs() -> Result<()> {
-    let wanted = [("crates/bucket/tests/s3/server.txt", "target/s3-server"), ("xtask/helm.txt", "target/helm")];
-    wanted.into_iter().try_for_each(|(list, folder)| fetch_unless_there(&root().join(list), &root().join(folder), go_install))
+    let wanted =
+        [("crates/bucket/tests/s3/server.txt", "target/s3-server"), ("xtask/helm.txt", "target/helm")];
+    wanted.into_iter().try_for_each(|(list, folder)| {
+        fetch_unless_there(&root().join(list), &root().join(folder), go_install)
+    })
 }
 
 pub fn fetch_python_client() -> Result<()> {

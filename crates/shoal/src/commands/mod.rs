@@ -3,6 +3,7 @@
 mod acl;
 mod adopt;
 mod agent;
+mod apply;
 mod backup;
 mod bench;
 mod broker;
@@ -78,6 +79,14 @@ pub enum Command {
     Quota(quota::Args),
     /// Show and change the cluster's settings
     Settings(settings::Args),
+    /// Print the settings, topics, configs, ACLs and quotas as TOML, for `shoal apply`
+    Export(apply::ExportArgs),
+    /// Show what `shoal apply` would change; exits with 3 if there is anything
+    #[command(after_help = apply::RULES)]
+    Diff(apply::DiffArgs),
+    /// Make the settings, topics, configs, ACLs and quotas what a file says
+    #[command(after_help = apply::RULES)]
+    Apply(apply::ApplyArgs),
     /// Show whose objects the object store has, and claim those from before a blackout or a move
     Store(store::Args),
     /// Take a broker out for a restart or a repair, and back
@@ -140,6 +149,9 @@ impl Command {
             Self::Acl(args) => acl::run(args),
             Self::Quota(args) => quota::run(args),
             Self::Settings(args) => settings::run(args),
+            Self::Export(args) => apply::export(args),
+            Self::Diff(args) => apply::diff(args),
+            Self::Apply(args) => apply::apply(args),
             Self::Store(args) => store::run(args),
             Self::Maintenance(args) => maintenance::run(args),
             Self::Drain(args) => drain::run(args),
