@@ -24,7 +24,9 @@ def keep_the_outsider_out():
 
 
 def publish(config, routes):
-    sections = [f"listen p{number}\n bind {outer}\n server it {inner}\n" for number, (outer, inner) in enumerate(routes)]
+    sections = [
+        f"listen p{number}\n bind {outer}\n server it {inner}\n" for number, (outer, inner) in enumerate(routes)
+    ]
     config.write_text("".join(["global\n maxconn 100\n", *sections]))
     subprocess.Popen(["haproxy", "-q", "-db", "-f", config])
 

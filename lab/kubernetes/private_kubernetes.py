@@ -27,7 +27,9 @@ class Kubernetes:
     def __init__(self, folder: Path, images: list[Path]) -> None:
         self.folder, self.config = folder, folder / "kubeconfig"
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
-        os.environ.update(KUBECONFIG=str(self.config), KUBECACHEDIR=f"{folder}/cache", HELM_CACHE_HOME=f"{folder}/cache")
+        os.environ.update(
+            KUBECONFIG=str(self.config), KUBECACHEDIR=f"{folder}/cache", HELM_CACHE_HOME=f"{folder}/cache"
+        )
         sh(f"ip link set lo up && ip address add {ROUTER}/32 dev lo && echo 1 > /proc/sys/net/ipv4/ip_forward")
         sh("mkdir -p /run/netns && mount -t tmpfs netns /run/netns")
         # Only pods, nodes and the router have a route. This counts what is sent toward a cloud's metadata address all the same.
@@ -142,7 +144,9 @@ cni = {{ bin_dir = "{Path(shutil.which("ptp") or "/usr/lib/cni/ptp").parent}", c
         """No packet says so, not even the router's. What the nodes had written without a sync survives."""
         chain = "chain in {{ type filter hook prerouting priority 0; ip daddr {0} drop; ip saddr {0} drop; }}"
         networks = {it: f"{{ 10.77.{number_of(it)}.0/24, 10.244.{number_of(it)}.0/24 }}" for it in nodes}
-        run("nft", "-f", "-", text="".join(f"table ip {it}-dark {{\n{chain.format(networks[it])}\n}}\n" for it in nodes))
+        run(
+            "nft", "-f", "-", text="".join(f"table ip {it}-dark {{\n{chain.format(networks[it])}\n}}\n" for it in nodes)
+        )
         for node in nodes:
             self.nodes[node].kill()
             self.nodes[node].wait()
