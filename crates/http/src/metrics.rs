@@ -117,7 +117,9 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     for (reason, count) in &sample.load.closed_connections {
         page.value(format!("shoal_client_connections_closed_total{{reason=\"{reason}\"}}"), count);
     }
-    page.gauge("shoal_unerased_seconds", "The age of the oldest deletion whose records its files may still hold, or 0.", sample.load.unerased_seconds);
+    if sample.has_recovered {
+        page.gauge("shoal_unerased_seconds", "The age of the oldest deletion whose records its files may still hold, or 0. Absent during a start.", sample.load.unerased_seconds);
+    }
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
     page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);
     page.counter("shoal_refused_after_eviction_total", "Batches refused because they may have been retries of those.", sample.load.refused_after_eviction);

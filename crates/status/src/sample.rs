@@ -27,6 +27,8 @@ pub struct Sample {
     /// How long ago it was last on record as slower than its peers, if it has served ever since.
     pub lagged_ago: Option<Duration>,
     pub load: Load,
+    /// Until its logs are recovered, `load` says nothing.
+    pub has_recovered: bool,
     /// What it has moved for their load as the controller, in its present term.
     pub leaders_moved_for_load: usize,
     pub copies_moved_for_load: usize,
