@@ -10,7 +10,7 @@ use shoal_base::{BrokerId, Decider, Frame, Moment, Now, PeerHealth, earliest, ma
 use shoal_disk::Disk;
 use shoal_metadata::{DiskMark, LogDisk};
 use shoal_partitions::{Deciding, Input, Partitions};
-use shoal_replication::{self as replication, LOOK_AHEAD, LinkId, Replicas};
+use shoal_replication::{self as replication, LOOK_AHEAD, LinkId, LinkOutput, Replicas};
 use shoal_status::Modes;
 use shoal_storage::{Done, Identity, Job, Limits, Store};
 
@@ -122,6 +122,7 @@ pub struct DataPlane {
     outputs: Vec<DataOutput>,
     from_api: Vec<api::Output>,
     from_replicas: Vec<(Decider, replication::Output)>,
+    for_links: Vec<LinkOutput>,
 }
 
 impl DataPlane {
@@ -140,7 +141,7 @@ impl DataPlane {
         Ok(Self {
             api: Api::new(config.registration.id, config.seed, config.policy.clone())
                 .supporting(config.versions),
-            replicas: Partitions::new(me, vec![Replicas::new(me, store)], config.seed),
+            replicas: Partitions::new(me, vec![store], config.seed),
             writes: Vec::new(),
             serving: false,
             me: config.registration.id,
@@ -153,6 +154,7 @@ impl DataPlane {
             outputs: vec![DataOutput::Control(FromData::Recovered { disk, heir_of, sealed_by })],
             from_api: Vec::new(),
             from_replicas: Vec::new(),
+            for_links: Vec::new(),
         })
     }
 
@@ -208,15 +210,23 @@ impl DataPlane {
             DataInput::ClientGone(connection) => api.handle_gone(now, connection, replicas.handle()),
             DataInput::Borrower(report) => api.handle_borrower(now, *report, replicas.handle()),
             DataInput::CheckedPassword(checked) => api.handle_checked_password(now, checked),
-            DataInput::LinkUp { link, dialed } => replicas.first_mut(now).handle_link_up(now, link, dialed),
-            DataInput::LinkFrame(link, frame) => replicas.first_mut(now).handle_frame(now, link, frame),
-            DataInput::LinkProgress(link) => replicas.first_mut(now).handle_link_progress(now, link),
-            DataInput::LinkDown(link) => replicas.first_mut(now).handle_link_down(now, link),
-            DataInput::DialFailed(address) => replicas.first_mut(now).handle_dial_failed(now, address),
-            DataInput::BulkDialed(address, link) => {
-                replicas.first_mut(now).handle_bulk_dialed(now, address, link)
+            DataInput::LinkUp { link, dialed } => {
+                replicas.tell_switchboard(now, |it| it.handle_link_up(link, dialed))
             }
-            DataInput::BulkFrame(frame) => replicas.first_mut(now).handle_bulk_frame(now, frame),
+            DataInput::LinkFrame(link, frame) => {
+                replicas.tell_switchboard(now, |it| it.handle_frame(now, link, frame))
+            }
+            DataInput::LinkProgress(link) => {
+                replicas.tell_switchboard(now, |it| it.handle_link_progress(now, link))
+            }
+            DataInput::LinkDown(link) => replicas.tell_switchboard(now, |it| it.handle_link_down(link)),
+            DataInput::DialFailed(address) => {
+                replicas.tell_switchboard(now, |it| it.handle_dial_failed(address))
+            }
+            DataInput::BulkDialed(address, link) => {
+                replicas.tell_switchboard(now, |it| it.handle_bulk_dialed(address, link))
+            }
+            DataInput::BulkFrame(frame) => replicas.tell_switchboard(now, |it| it.handle_bulk_frame(frame)),
             DataInput::Disk(decider, done) => replicas.handle_input(now, decider, Input::Disk(done)),
             DataInput::ObjectStore(decider, done) => {
                 replicas.handle_input(now, decider, Input::ObjectStore(Box::new(done)))
@@ -238,11 +248,11 @@ impl DataPlane {
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
             DataInput::Control(ToData::ReadIndex { number, index, issued }) => {
-                replicas.first_mut(now).handle_read_index(now, number, index, issued)
+                replicas.tell_switchboard(now, |it| it.handle_read_index(number, index, issued))
             }
             DataInput::Control(ToData::Date(date)) => replicas.handle_date(now, &date),
             DataInput::Control(ToData::Inquiry(from, inquiry)) => {
-                replicas.first_mut(now).handle_inquiry(now, from, inquiry)
+                replicas.tell_switchboard(now, |it| it.handle_inquiry(from, inquiry))
             }
             DataInput::Control(ToData::HealthCheck(troubles)) => self.check_health(now, troubles),
         }
@@ -250,30 +260,22 @@ impl DataPlane {
 
     fn check_health(&mut self, now: Now, troubles: api::Troubles) {
         let (now, mut all) = self.replicas.all_mut(now);
-        let replicas = &mut *all[0];
-        let lost = replicas.check_links(now);
+        let replication::Checkup { lost, requests, usage } = Replicas::check(now, &mut all);
         if !lost.is_empty() {
             let peers = PeerHealth { lost, ..PeerHealth::default() };
             self.outputs.push(DataOutput::Control(FromData::PeerHealth(peers)));
         }
-        replicas.report_owed_compactions();
-        let of_old_logs = replicas.review_strays(now);
         self.api.handle_troubles(troubles);
-        let health = replicas.disk_health(now);
+        let health = all[0].disk_health(now);
         let modes = all.iter().fold(self.modes, |modes, replicas| add_counts(modes, replicas));
         let load = Box::new(self.api.load(now, self.replicas.handle(), modes));
         self.outputs.push(DataOutput::Control(FromData::HealthCheck(health, load)));
-        let replicas = self.replicas.first_mut(now);
-        let reports = replicas.unreported_set_aside().into_iter().chain(replicas.unreported_damage());
-        let reports = reports.chain(replicas.unreported_cramped_log());
-        let reports = reports.chain(replicas.unreported_skips());
-        let reports = reports.chain(replicas.unreported_frames()).chain(of_old_logs);
-        self.outputs.extend(reports.map(FromData::Ask).map(DataOutput::Control));
+        self.outputs.extend(requests.into_iter().map(FromData::Ask).map(DataOutput::Control));
         if self.has_floating_ip {
             self.outputs
                 .extend(self.api.clients_if_changed().map(FromData::Clients).map(DataOutput::Control));
         }
-        self.outputs.extend(replicas.report_usage(now).map(FromData::Usage).map(DataOutput::Control));
+        self.outputs.extend(usage.map(FromData::Usage).map(DataOutput::Control));
         if !self.serving && *self.explain_at.get_or_insert(now.at + SLOW_START) <= now.at {
             self.outputs.push(DataOutput::Listen);
         }
@@ -283,7 +285,7 @@ impl DataPlane {
         self.handle_writes(now);
         self.replicas.settle(now);
         self.api.poll(now, self.replicas.handle(), &mut self.from_api);
-        self.replicas.poll(now, &mut self.from_replicas);
+        self.replicas.poll(now, &mut self.from_replicas, &mut self.for_links);
         let gathers = !self.pace(now.at).is_zero();
         mark!("node: a turn lets work gather for the next", if gathers);
         self.modes.gathering_turns += u64::from(gathers);
@@ -300,17 +302,21 @@ impl DataPlane {
         }
         work.append(&mut self.outputs);
         work.extend(self.from_replicas.drain(..).map(|(decider, output)| match output {
-            replication::Output::Dial(address) => DataOutput::Dial(address),
-            replication::Output::DialBulk(address) => DataOutput::DialBulk(address),
-            replication::Output::Send(link, frame) => DataOutput::LinkSend(link, frame),
-            replication::Output::Hangup(link) => DataOutput::Hangup(link),
+            replication::Output::Switchboard(_) => unreachable!("the switchboard has had its orders"),
             replication::Output::Disk(job) => DataOutput::Disk(decider, job),
             replication::Output::ObjectStore(job) => DataOutput::ObjectStore(decider, job),
             replication::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),
-            replication::Output::Suspect(broker) => DataOutput::Control(FromData::Suspect(broker)),
             replication::Output::Reverted => DataOutput::Control(FromData::Reverted),
             replication::Output::Inquiry(to, inquiry) => DataOutput::Control(FromData::Inquiry(to, inquiry)),
             replication::Output::Health(peers) => DataOutput::Control(FromData::PeerHealth(peers)),
+        }));
+        work.extend(self.for_links.drain(..).map(|output| match output {
+            LinkOutput::Dial(address) => DataOutput::Dial(address),
+            LinkOutput::DialBulk(address) => DataOutput::DialBulk(address),
+            LinkOutput::Send(link, frame) => DataOutput::LinkSend(link, frame),
+            LinkOutput::Hangup(link) => DataOutput::Hangup(link),
+            LinkOutput::Suspect(broker) => DataOutput::Control(FromData::Suspect(broker)),
+            LinkOutput::Ask(request) => DataOutput::Control(FromData::Ask(request)),
         }));
         for output in self.from_api.drain(..) {
             match output {

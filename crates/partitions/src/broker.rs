@@ -106,13 +106,12 @@ impl ReplicaHandle {
         let mut load =
             Load { unerased_seconds: unerased.map_or(0, |time| time.as_secs().max(1)), ..Load::default() };
         let (now, portions) = self.deciders.all_caught_up(now);
-        for (index, replicas) in portions.map(|it| &mut it.replicas).enumerate() {
+        let mut all = Vec::from_iter(portions.map(|it| &mut it.replicas));
+        load.slow_peers = Replicas::slow_peers_if_near(now, &mut all);
+        for replicas in all {
             let producers = replicas.producer_usage();
             load.producer_state_bytes += producers.bytes;
             load.evicted_producers += producers.evictions;
-            if index == 0 {
-                load.slow_peers = replicas.slow_peers_if_near(now);
-            }
             load.refuses_overdue_writes |= replicas.refuses_overdue_writes();
             load.has_long_write_stall |= replicas.has_long_write_stall(now);
         }

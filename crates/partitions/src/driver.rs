@@ -2,25 +2,30 @@
 
 use shoal_base::{Date, Decider, Moment, Now, PartitionId, Sender, earliest};
 use shoal_metadata::{Delta, Image};
-use shoal_replication::{Output, Replicas};
-use shoal_storage::Log;
+use shoal_replication::{LinkOutput, Output, Replicas, Switchboard};
+use shoal_storage::{Log, Store};
 
 use crate::deciders::{Deciders, Order};
 use crate::{Deciding, Input, ReplicaHandle};
 
 pub struct Partitions {
     handle: ReplicaHandle,
+    switchboard: Switchboard,
     /// It is empty between calls.
     outputs: Vec<Output>,
 }
 
 impl Partitions {
-    /// With the replicas of each decider, in order. They begin at home.
-    pub fn new(me: Sender, replicas: Vec<Replicas>, seed: u64) -> Self {
+    /// With the store of each decider, in order. They begin at home.
+    pub fn new(me: Sender, stores: Vec<Store>, seed: u64) -> Self {
         let (lookups, subscribers, image, timekeeper) = Default::default();
-        let deciders = Deciders::new(replicas, seed);
+        let switchboard = Switchboard::new(me, stores.len());
+        let seats = Decider::all(stores.len()).map(|decider| switchboard.seat(decider));
+        let replicas = stores.into_iter().zip(seats).map(|(store, seat)| Replicas::new(me, store, seat));
+        let deciders = Deciders::new(replicas.collect(), switchboard.rounds(), seed);
         Self {
             handle: ReplicaHandle { deciders, lookups, subscribers, me, image, timekeeper },
+            switchboard,
             outputs: Vec::new(),
         }
     }
@@ -73,11 +78,24 @@ impl Partitions {
         self.handle.deciders.order(now, decider.index(), Order::Input(input));
     }
 
+    /// For what comes from other brokers.
+    pub fn tell_switchboard(&mut self, now: Now, tell: impl FnOnce(&mut Switchboard)) {
+        tell(&mut self.switchboard);
+        self.deliver_mail(now);
+    }
+
+    fn deliver_mail(&mut self, now: Now) {
+        while let Some((to, mail)) = self.switchboard.next_mail() {
+            self.handle.deciders.order(now, to, Order::Input(Input::Mail(mail)));
+        }
+    }
+
     /// No write that was let in under the last image is appended under this one. And the connections' side hears of every election
     /// before it next polls, so no coordinator writes in another's epoch.
     pub fn handle_image(&mut self, now: Now, image: Image, delta: &Delta) {
         let deciders = &mut self.handle.deciders;
         let (now, portions) = deciders.all_caught_up(now);
+        self.switchboard.handle_image(&image, delta);
         for portion in portions {
             portion.replicas.handle_image(now, image.clone(), delta);
             portion.writes.participant.permits.handle_image(now, &mut portion.replicas);
@@ -96,6 +114,7 @@ impl Partitions {
 
     /// To be called before the connections' side polls.
     pub fn settle(&mut self, now: Now) {
+        self.deliver_mail(now);
         let deciders = &mut self.handle.deciders;
         deciders.send_orders();
         deciders.take_reports();
@@ -105,16 +124,21 @@ impl Partitions {
         }
     }
 
-    /// And this after it.
-    pub fn poll(&mut self, now: Now, outputs: &mut Vec<(Decider, Output)>) {
+    /// And this after it. No output is for the switchboard.
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<(Decider, Output)>, links: &mut Vec<LinkOutput>) {
         let deciders = &mut self.handle.deciders;
         deciders.send_orders();
-        outputs.append(&mut deciders.report.outputs);
+        let mut pass_on = |decider: Decider, output| match output {
+            Output::Switchboard(order) => self.switchboard.handle_order(now, decider.index(), order),
+            output => outputs.push((decider, output)),
+        };
+        deciders.report.outputs.drain(..).for_each(|(decider, output)| pass_on(decider, output));
         for (decider, portion) in Decider::all(deciders.count()).zip(deciders.at_home()) {
             let now = portion.advance(now);
             portion.replicas.poll(now, &mut self.outputs);
-            outputs.extend(self.outputs.drain(..).map(|output| (decider, output)));
+            self.outputs.drain(..).for_each(|output| pass_on(decider, output));
         }
+        self.switchboard.poll(now, links);
     }
 
     /// When the connections' side must poll for the sake of reports, parked writes and look-ups.
@@ -122,7 +146,11 @@ impl Partitions {
         let ReplicaHandle { deciders, lookups, .. } = &self.handle;
         let at_home = deciders.all().take(if deciders.are_away() { 0 } else { deciders.count() });
         let parked = at_home.filter_map(|it| it.writes.participant.deadline()).min();
-        earliest([(!deciders.report.is_empty()).then_some(Moment::START), parked, lookups.deadline()])
+        earliest([
+            (!deciders.report.is_empty() || self.switchboard.has_mail()).then_some(Moment::START),
+            parked,
+            lookups.deadline(),
+        ])
     }
 
     /// That, or when the replicas at home must be polled.

@@ -11,7 +11,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use shoal_base::{Decider, Now, PartitionId, mark};
-use shoal_replication::{Arrival, Notice, Replicas};
+use shoal_replication::{Arrival, Mail, Notice, Replicas, Rounds};
 
 use self::desk::Desk;
 pub use self::desk::{Deciding, Turn};
@@ -21,6 +21,7 @@ pub(crate) use self::portion::{Order, Portion, Report};
 pub enum Input {
     Disk(shoal_storage::Done),
     ObjectStore(Box<shoal_tier::Done>),
+    Mail(Mail),
 }
 
 impl Input {
@@ -28,6 +29,7 @@ impl Input {
         match self {
             Self::Disk(done) => replicas.handle_disk(now, done),
             Self::ObjectStore(done) => replicas.handle_object_store(now, *done),
+            Self::Mail(mail) => replicas.handle_mail(now, mail),
         }
     }
 }
@@ -35,6 +37,7 @@ impl Input {
 pub(crate) struct Deciders {
     seats: Box<[Seat]>,
     desks: Arc<[Desk]>,
+    rounds: Rounds,
     are_away: bool,
     /// At home, the one that gave the last notice.
     speaker: usize,
@@ -52,7 +55,7 @@ struct Seat {
 }
 
 impl Deciders {
-    pub fn new(replicas: Vec<Replicas>, seed: u64) -> Self {
+    pub fn new(replicas: Vec<Replicas>, rounds: Rounds, seed: u64) -> Self {
         let seat = |(decider, replicas)| Seat {
             portion: Box::new(Portion::new(decider, replicas, seed)).into(),
             is_stirred: false,
@@ -60,7 +63,7 @@ impl Deciders {
         };
         let seats = Box::from_iter(Decider::all(replicas.len()).zip(replicas).map(seat));
         let desks = seats.iter().map(|_| Desk::default()).collect();
-        Self { seats, desks, are_away: false, speaker: 0, report: Report::default() }
+        Self { seats, desks, rounds, are_away: false, speaker: 0, report: Report::default() }
     }
 
     #[inline]
@@ -117,8 +120,8 @@ impl Deciders {
         (portion.advance(now), &mut portion.replicas)
     }
 
-    pub fn note_arrival(&mut self) -> Arrival {
-        self.get_mut(0).replicas.note_arrival()
+    pub fn note_arrival(&self) -> Arrival {
+        self.rounds.note_arrival()
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Portion> {
