@@ -290,7 +290,7 @@ impl Cluster {
         busy
     }
 
-    fn tell(&mut self, broker: usize, tell: impl FnOnce(&mut replication::Switchboard, Now)) {
+    pub fn tell(&mut self, broker: usize, tell: impl FnOnce(&mut replication::Switchboard, Now)) {
         self.brokers[broker].replicas.0.tell_switchboard(self.now, |it| tell(it, self.now));
     }
 
