@@ -100,6 +100,41 @@ impl Checkpoint {
         self.seal_keys.add(log.segments());
     }
 
+    /// Takes in the logs of another store, as they were at the same place in the WAL.
+    pub fn absorb(&mut self, other: Self) {
+        let Self {
+            number: _,
+            replay_from: _,
+            next_file,
+            producer_budget,
+            uptime_ms,
+            logs,
+            further_damage,
+            provenances,
+            unerased_since_ms: _,
+            transactions,
+            tier_starts,
+            fingerprints,
+            untiered_starts,
+            skips,
+            seal_keys,
+            bundled: _,
+        } = other;
+        self.next_file = self.next_file.max(next_file);
+        self.producer_budget = self.producer_budget.max(producer_budget);
+        self.uptime_ms = self.uptime_ms.max(uptime_ms);
+        self.logs.extend(logs);
+        self.further_damage.extend(further_damage);
+        self.further_damage.truncate(MOST_FURTHER_DAMAGE);
+        self.provenances.extend(provenances);
+        self.transactions.extend(transactions);
+        self.tier_starts.extend(tier_starts);
+        self.fingerprints.extend(fingerprints);
+        self.untiered_starts.extend(untiered_starts);
+        self.skips.extend(skips);
+        self.seal_keys.absorb(seal_keys);
+    }
+
     /// A checksum, a length, and that many bytes: the format and the checkpoint.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![0; 8];

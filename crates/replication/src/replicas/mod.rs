@@ -163,6 +163,7 @@ impl Replicas {
     /// do this first, then read the notices, and `poll` last.
     pub fn settle(&mut self, now: Now) {
         self.set_time(now);
+        self.cx.disk.store.catch_up(now);
         self.read_storage_notices();
         self.release_synced();
         self.confirm_to_leaders();

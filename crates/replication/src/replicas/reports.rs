@@ -59,7 +59,7 @@ impl Replicas {
             unconfirmed_files: of(Certainty::Unconfirmed).count() as u32,
             newest_committed: of(Certainty::Committed)
                 .max_by_key(|file| file.number)
-                .map(ToString::to_string),
+                .map(|file| file.to_string()),
         };
         (self.own_registration()?.set_aside != files).then_some(Request::ReportSetAside(files))
     }

@@ -6,6 +6,7 @@ use shoal_base::{Moment, Offset, PartitionId, Recent, mark};
 
 use super::growth::Growth;
 use super::{Chunk, Key, MOST_IN_FLIGHT, Want};
+use crate::limits::Limits;
 use crate::segment::{FileId, Point};
 
 const MOST_CHUNKS: usize = 1024;
@@ -55,8 +56,8 @@ impl Buffer {
         self.unread_bytes
     }
 
-    pub(super) fn insert(&mut self, expiry: Moment, key: Key, chunk: Chunk, usual_bytes: usize) {
-        let most_bytes = usual_bytes + self.growth.note_load(key, chunk.bytes, usual_bytes);
+    pub(super) fn insert(&mut self, expiry: Moment, key: Key, chunk: Chunk, limits: &Limits) {
+        let most_bytes = limits.loaded as usize + self.growth.note_load(key, chunk.bytes, limits);
         if self.chunks.contains_key(&key) {
             self.remove_all(|it| it == key);
         }

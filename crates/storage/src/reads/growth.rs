@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 use shoal_base::{Moment, Offset, mark};
 
 use super::Key;
+use crate::limits::Limits;
 
-/// The buffer grows to this many times its usual size.
+/// The buffers of all stores together grow to this many times the usual size of one.
 const MOST_TIMES: usize = 16;
 /// The size holds steady when one byte is loaded again for so many that are new.
 const NEW_FOR_A_REPEAT: usize = 8;
@@ -28,11 +29,12 @@ pub(super) struct Growth {
 
 impl Growth {
     /// Returns how many bytes the buffer may have on top of its usual size.
-    pub fn note_load(&mut self, key @ (file, time, from): Key, bytes: usize, usual_bytes: usize) -> usize {
+    pub fn note_load(&mut self, key @ (file, time, from): Key, bytes: usize, limits: &Limits) -> usize {
         let last = self.evicted.range(..=key).next_back();
         if last.is_some_and(|(other, &until)| (other.0, other.1) == (file, time) && from < until) {
             mark!("storage: a cold read repeats one that was pushed out");
-            self.extra_bytes = (self.extra_bytes + bytes).min(usual_bytes * (MOST_TIMES - 1));
+            let most = limits.loaded as usize * (MOST_TIMES / limits.stores).saturating_sub(1);
+            self.extra_bytes = (self.extra_bytes + bytes).min(most);
         } else {
             self.extra_bytes = self.extra_bytes.saturating_sub(bytes / NEW_FOR_A_REPEAT);
         }

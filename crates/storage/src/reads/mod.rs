@@ -128,7 +128,7 @@ impl Reads {
         // A search by time passes over batches.
         let read = want.time.is_none().then_some(want.from..load.chunk.until);
         let sound = read.into_iter().chain(load.behind_damage).collect();
-        self.buffer.insert(now + limits.linger, want.key(), load.chunk, limits.loaded as usize);
+        self.buffer.insert(now + limits.linger, want.key(), load.chunk, limits);
         match load.error {
             Some(ScanError::Damaged(flaw)) => return Some(Findings { file, sound, flaw: Some(flaw) }),
             Some(ScanError::Passing(error)) => {

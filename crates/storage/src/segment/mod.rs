@@ -73,6 +73,10 @@ impl SealKeys {
         self.0.extend(segments.into_iter().filter_map(|it| Some((it.file.number, it.file.key?))));
     }
 
+    pub fn absorb(&mut self, mut other: Self) {
+        self.0.append(&mut other.0);
+    }
+
     pub fn restore(&self, segments: &mut [Segment]) {
         segments.iter_mut().for_each(|it| it.file.key = self.0.get(&it.file.number).copied());
     }

@@ -93,7 +93,7 @@ impl Writer {
         };
         let mut outcome = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, attempt);
         let (synced, mut has_taken_room) = (Reach(write.frame.mark.number), attempts > 1);
-        if write.frame.needs_commit_record && outcome.is_ok() {
+        if write.frame.payload.summary.needs_commit_record && outcome.is_ok() {
             mark!("storage: a frame gets a commit record");
             let attempt =
                 || self.commit_records.write(disk, &reserve, synced).inspect_err(|_| has_taken_room = true);
