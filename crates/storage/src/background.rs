@@ -160,11 +160,6 @@ impl Background {
         round <= self.last_whole_round
     }
 
-    /// The segments that the next checkpoint will sync for their pieces.
-    pub fn files_written(&self) -> usize {
-        self.written.len()
-    }
-
     pub fn reserve(&self) -> &Reserve {
         &self.reserve
     }
@@ -201,9 +196,9 @@ impl Background {
         self.steps.push_back(Step::Write(piece));
     }
 
-    /// Whether the next checkpoint would sync no more segments for a piece of this one, or else no more than so many.
-    pub fn would_sync_at_most(&self, most: usize, file: FileId) -> bool {
-        self.written.len() < most || self.written.contains(&file.number)
+    /// Whether the next checkpoint syncs this segment anyway.
+    pub fn has_written(&self, file: FileId) -> bool {
+        self.written.contains(&file.number)
     }
 
     pub fn current_bundle(&self) -> Bundle {

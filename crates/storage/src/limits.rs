@@ -15,7 +15,7 @@ pub struct Limits {
     pub(crate) unflushed_of_a_log: u64,
     /// Memory for batches that segments already hold, kept for readers who are just behind.
     pub(crate) cached: u64,
-    /// Memory for batches read back from segments. It grows up to 16 times while readers trail each other.
+    /// Memory for batches read back from segments, in each store. It grows up to 16 times while readers trail each other.
     pub(crate) loaded: u64,
     /// How long cached and loaded batches stay.
     pub(crate) linger: Duration,

@@ -6,7 +6,6 @@ use shoal_base::{Moment, Offset, PartitionId, Recent, mark};
 
 use super::growth::Growth;
 use super::{Chunk, Key, MOST_IN_FLIGHT, Want};
-use crate::limits::Limits;
 use crate::segment::{FileId, Point};
 
 const MOST_CHUNKS: usize = 1024;
@@ -52,12 +51,23 @@ impl Buffer {
         self.points.get(&(want.segment.file, want.from)).copied().filter(|_| want.time.is_none())
     }
 
+    pub fn extra_bytes(&self) -> usize {
+        self.growth.extra_bytes
+    }
+
     pub(super) fn unread_bytes(&self) -> usize {
         self.unread_bytes
     }
 
-    pub(super) fn insert(&mut self, expiry: Moment, key: Key, chunk: Chunk, limits: &Limits) {
-        let most_bytes = limits.loaded as usize + self.growth.note_load(key, chunk.bytes, limits);
+    pub(super) fn insert(
+        &mut self,
+        expiry: Moment,
+        key: Key,
+        chunk: Chunk,
+        usual_bytes: usize,
+        most_extra: usize,
+    ) {
+        let most_bytes = usual_bytes + self.growth.note_load(key, chunk.bytes, most_extra);
         if self.chunks.contains_key(&key) {
             self.remove_all(|it| it == key);
         }

@@ -4,6 +4,7 @@
 //! while little is bundled, and more as the limits come near. Only beyond them does each piece go to its own file again, which
 //! holds writers back.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shoal_base::{Moment, Threshold, mark, threshold};
@@ -71,17 +72,19 @@ impl Store {
     pub(super) fn hand_in(&mut self, piece: Piece) {
         let is_large = piece.len as u64 >= self.limits.large_piece;
         let most_files = FEW_FILES.get() * if is_large { WITH_LARGE_PIECES } else { 1 };
-        let most_files = most_files.saturating_sub(self.seat.others.files_written as usize);
+        let (is_new, files) = (!self.background.has_written(piece.file), &self.seat.common.files_written);
         // Until all stores have joined a checkpoint, it is not known whether that ends the current bundle.
         let may_bundle = piece.file.key.is_some() && !self.checkpoints.awaits_border();
-        if !may_bundle || self.background.would_sync_at_most(most_files, piece.file) {
-            self.background.write(piece);
-        } else if self.bundled_percent() >= 100 || self.is_full() {
+        if may_bundle && is_new && files.load(Relaxed) >= most_files {
+            if self.bundled_percent() < 100 && !self.is_full() {
+                return self.background.bundle(piece);
+            }
             mark!("storage: the bundles take no more");
-            self.background.write(piece);
-        } else {
-            self.background.bundle(piece);
         }
+        if is_new {
+            files.fetch_add(1, Relaxed);
+        }
+        self.background.write(piece);
     }
 
     /// Gives the next round a step of unbundling, if one is due. The keeper does it for all stores' files.

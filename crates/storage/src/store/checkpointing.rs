@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shoal_base::{Moment, Threshold, earliest, mark, threshold};
@@ -315,6 +316,9 @@ impl Store {
             own_news.push(News::Joined { bundle, open_from });
             own_news
         });
+        if !own_news.is_empty() {
+            self.seat.common.files_written.store(0, Relaxed);
+        }
         own_news.into_iter().for_each(|news| self.read_news(now, news));
     }
 

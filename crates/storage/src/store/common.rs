@@ -4,7 +4,7 @@
 //! says what it holds, and takes a copy of what it decides by. The first store is the *keeper*, and does what a folder needs only once.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use shoal_base::Moment;
@@ -14,7 +14,7 @@ use super::news::News;
 use super::room::Measures;
 use super::scrub::Progress;
 use super::setting_aside::Files;
-use super::sharing::{Claims, Holdings};
+use super::sharing::{Claims, Holdings, Majority};
 use super::timing::Timers;
 use crate::bundle::Table;
 use crate::log::TierBytes;
@@ -71,8 +71,8 @@ pub(super) struct Amounts {
     pub cached: u64,
     pub producers: TierBytes,
     pub producers_saved: u64,
-    /// Segments that the next checkpoint will sync.
-    pub files_written: u64,
+    /// What the buffers of loads have grown by.
+    pub for_repeated_loads: u64,
     /// Stores whose last round found no room.
     pub stuck: u64,
     pub ranges_unwritten: u64,
@@ -89,7 +89,7 @@ impl Amounts {
             cached: with(self.cached, other.cached),
             producers: self.producers.combine(other.producers, with),
             producers_saved: with(self.producers_saved, other.producers_saved),
-            files_written: with(self.files_written, other.files_written),
+            for_repeated_loads: with(self.for_repeated_loads, other.for_repeated_loads),
             stuck: with(self.stuck, other.stuck),
             ranges_unwritten: with(self.ranges_unwritten, other.ranges_unwritten),
             to_scrub: with(self.to_scrub, other.to_scrub),
@@ -122,6 +122,8 @@ pub(super) struct Common {
     state: Mutex<State>,
     /// The number of the last segment file that was begun.
     pub last_file: AtomicU64,
+    /// The segments that the next checkpoint will sync for their pieces.
+    pub files_written: AtomicUsize,
 }
 
 pub(super) struct State {
@@ -135,6 +137,7 @@ pub(super) struct State {
     /// Whether any store that has joined the checkpoint has used the current bundle.
     pub is_bundle_used: bool,
     pub shared_files: BTreeMap<SharedFile, Claims>,
+    majority: Majority,
     pub set_aside: Files,
     /// The keeper's word on the oldest deletion whose records some file may still hold.
     pub unerased_since_ms: Option<u64>,
@@ -180,6 +183,7 @@ impl Common {
             alarms: Alarms::default(),
             is_bundle_used: false,
             shared_files: BTreeMap::new(),
+            majority: Majority::default(),
             set_aside,
             unerased_since_ms: None,
             members: vec![Member::default()],
@@ -187,7 +191,11 @@ impl Common {
             queues: Default::default(),
             to_wake: Stores::default(),
         };
-        Arc::new(Self { state: Mutex::new(state), last_file: AtomicU64::new(0) })
+        Arc::new(Self {
+            state: Mutex::new(state),
+            last_file: AtomicU64::new(0),
+            files_written: AtomicUsize::new(0),
+        })
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
@@ -273,6 +281,7 @@ impl Store {
         let (own, deletions) = (self.amounts(), self.take_deletions());
         let mut state = self.seat.common.lock();
         self.wal.hand_in(&mut state.wal);
+        self.sharing.pool_votes(&mut state.majority, self.limits.shared_file);
         deletions.into_iter().for_each(|news| state.post(KEEPER, news));
         if self.seat.is_keeper() {
             state.unerased_since_ms = self.erasures.unerased_since_ms();
@@ -321,7 +330,7 @@ impl Store {
             cached: self.tails.cached_weight,
             producers: self.producers.used,
             producers_saved: self.producers.most_saved,
-            files_written: self.background.files_written() as u64,
+            for_repeated_loads: self.reads.buffer.extra_bytes() as u64,
             stuck: self.background.is_stuck().into(),
             ranges_unwritten: self.receiving.unwritten_bytes,
             to_scrub: self.scrub.bytes,

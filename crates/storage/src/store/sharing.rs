@@ -50,17 +50,25 @@ pub(super) struct Sharing {
     /// The same, of the newest checkpoint that is durable.
     pub replayed_from: SharedFile,
     pub bytes_written_once: u64,
-    pub majority: Majority,
+    /// Of all stores' batches; and of this one's since it last met the others.
+    majority: Majority,
+    untold: Majority,
 }
 
 impl Sharing {
+    pub fn pool_votes(&mut self, all: &mut Majority, longest_lead: u64) {
+        let Majority { lifetime, lead } = std::mem::take(&mut self.untold);
+        all.vote(lifetime, lead, longest_lead);
+        self.majority = *all;
+    }
+
     pub fn begin_at(&mut self, replayed_from: SharedFile) {
         (self.open_from, self.replayed_from) = (replayed_from, replayed_from);
     }
 }
 
 /// The lifetime that most recent bytes have, if any has most: Boyer and Moore's vote, with a lead that is bounded so that it can change.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Majority {
     lifetime: Duration,
     lead: u64,
@@ -99,8 +107,9 @@ impl Store {
             return self.wal.push(id, change);
         };
         if let Some(retention) = log.retention.as_ref().filter(|it| !it.compact) {
-            let majority = &mut self.sharing.majority;
+            let Sharing { majority, untold, .. } = &mut self.sharing;
             majority.vote(lifetime(retention), size, self.limits.shared_file);
+            untold.vote(lifetime(retention), size, self.limits.shared_file);
             if size < least && lifetime(retention) <= majority.lifetime {
                 mark!("storage: a medium batch may stay in a shared file");
                 least = size;

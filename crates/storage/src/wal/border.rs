@@ -70,6 +70,7 @@ impl Wal {
             self.cuts[other] = Cut { count: self.cuts[other].count + 1, size };
         }
         self.synced = self.synced.max(covered);
+        self.drop_overtaken_frames();
     }
 
     fn shrink_other_file(&mut self) -> u64 {

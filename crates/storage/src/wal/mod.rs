@@ -352,9 +352,8 @@ impl Wal {
         }
         self.close_frame();
         let mut first_offsets = BTreeMap::new();
-        let unsynced = self.waiting.iter().filter(|frame| frame.last > self.synced);
         let held = self.joining.iter().flat_map(|joining| &joining.held);
-        for part in unsynced.flat_map(|frame| &frame.payload.parts).chain(held) {
+        for part in self.waiting.iter().flat_map(|frame| &frame.payload.parts).chain(held) {
             note_first_offsets(&mut first_offsets, part);
         }
         self.unstored = Some((self.synced, first_offsets));
@@ -404,10 +403,6 @@ impl Wal {
         let is_queued = self.in_flight > 0;
         if is_queued && !self.has_frame_to_write() || self.retry_at.is_some_and(|at| now < at) {
             return None;
-        }
-        while let Some(covered) = self.waiting.pop_front_if(|frame| frame.last <= self.synced) {
-            mark!("storage: a checkpoint overtakes a frame");
-            self.take_off_weight(&covered.payload);
         }
         if self.waiting.is_empty() {
             self.close_frame();
@@ -492,7 +487,18 @@ impl Wal {
         self.last_write = (payload.summary.weight, now - began);
         self.saturation.note_write(began, now, size, &self.limits);
         self.synced = self.synced.max(last);
+        self.drop_overtaken_frames();
         Ok(Written::parts_of(payload, is_shared.then_some((mark.shared, size))).collect())
+    }
+
+    /// While a write is in flight they stay, so that no later frame is queued behind it.
+    fn drop_overtaken_frames(&mut self) {
+        while let Some(covered) =
+            self.waiting.pop_front_if(|frame| self.in_flight == 0 && frame.last <= self.synced)
+        {
+            mark!("storage: a checkpoint overtakes a frame");
+            self.take_off_weight(&covered.payload);
+        }
     }
 
     fn take_off_weight(&mut self, payload: &Payload) {
@@ -506,6 +512,7 @@ impl Wal {
         self.waiting.insert(place, frame);
         self.retry_at = Some(now + RETRY);
         if self.in_flight == 0 {
+            self.drop_overtaken_frames();
             self.note_unstored();
         }
     }

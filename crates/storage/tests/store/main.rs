@@ -9,6 +9,7 @@ mod deletion;
 mod erasure;
 mod failing_work;
 mod faults;
+mod folder;
 mod many_keys;
 mod marks;
 mod memos;
@@ -27,3 +28,6 @@ mod starts;
 mod transactions;
 mod transfers;
 mod twin;
+
+/// There is one store, and it has every log.
+const DEALS: &[(usize, usize)] = &[(1, 0)];
