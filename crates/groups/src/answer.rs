@@ -102,8 +102,10 @@ pub enum Refusal {
     InvalidGroupId,
     #[error("The group does not exist.")]
     UnknownGroup,
-    #[error("The group has members of the other rebalance protocol. Stop them all before changing it.")]
-    OtherKind,
+    #[error("{0} To change its rebalance protocol, stop all its members first.")]
+    OtherKind(&'static str),
+    #[error("The group changes its protocol once its classic members have ended their rebalance. Ask again.")]
+    Unsettled,
     #[error("The group still has members.")]
     NotEmpty,
     #[error("The group, or its coordinator, has no room for more.")]
@@ -134,6 +136,12 @@ pub enum Refusal {
     InvalidPattern,
     #[error("{0}")]
     Invalid(&'static str),
+}
+
+impl Refusal {
+    pub(crate) const OWN_ASSIGNOR: Self = Self::OtherKind(
+        "The group's classic members use an assignor that the coordinator cannot stand in for.",
+    );
 }
 
 #[derive(Debug, PartialEq)]
@@ -206,6 +214,7 @@ pub struct ConsumerMember {
     pub pattern: Option<String>,
     pub assigned: Partitions,
     pub target: Partitions,
+    pub is_classic: bool,
 }
 
 #[cfg(test)]

@@ -1,10 +1,12 @@
-//! One group: its offsets, and members of one protocol or the other. Only an empty group changes protocol.
+//! One group: its offsets, and its members, which are in a classic group or in a consumer group.
 
 use std::collections::BTreeSet;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, LeaderEpoch, Moment, PartitionId, TopicId, Undecodable, decode, or_default};
+use shoal_base::{
+    Account, LeaderEpoch, Moment, PartitionId, TopicId, Undecodable, Version, decode, mark, or_default,
+};
 use shoal_metadata::{Image, Topic};
 
 use crate::classic::Classic;
@@ -18,7 +20,7 @@ use crate::record::Key;
 use crate::silence::{Session, Silences};
 use crate::since::Since;
 use crate::{
-    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Summary,
+    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Step, Summary,
     Ticket, Transaction,
 };
 
@@ -117,6 +119,7 @@ impl Group {
         if let Some(outcome) = decided.transpose() {
             cx.answer(ticket, outcome);
         }
+        self.return_to_classic(cx);
         self.forget_ended_silences(cx);
     }
 
@@ -130,7 +133,12 @@ impl Group {
     ) -> Result<Option<Answer>, Refusal> {
         let answer = match question {
             Question::Join(_) | Question::Beat(_) if cx.group.is_empty() => Err(Refusal::InvalidGroupId),
-            Question::Join(_) if !self.consumer.is_empty() => Err(Refusal::NoCommonProtocol),
+            Question::Join(_) if !self.consumer.is_empty() && !may_mix(cx) => Err(Refusal::NoCommonProtocol),
+            Question::Join(join) if !self.consumer.is_empty() => {
+                self.classic.join_consumers(cx, &mut self.consumer, join)
+            }
+            Question::Sync(sync) if !self.consumer.is_empty() => self.consumer.sync(cx, sync),
+            Question::Heartbeat(caller) if !self.consumer.is_empty() => self.consumer.heartbeat(cx, &caller),
             Question::Join(join) => return self.classic.join(cx, ticket, join),
             Question::Sync(sync) => return self.classic.sync(cx, ticket, sync).map(|()| None),
             Question::Heartbeat(caller) => self.classic.heartbeat(cx, &caller),
@@ -139,8 +147,12 @@ impl Group {
             }
             Question::Leave(callers) if !self.consumer.is_empty() => Ok(self.consumer.remove(cx, &callers)),
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
-            Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
-            Question::Beat(beat) => self.consumer.beat(cx, beat),
+            Question::Beat(beat) => {
+                if beat.step == Step::Join && !self.classic.is_empty() {
+                    self.leave_classic(cx)?;
+                }
+                self.consumer.beat(cx, beat)
+            }
             Question::Copy(warrant, copies) => self.offsets.copy(cx, warrant, copies).map(|()| Answer::Done),
             Question::CopyTermless(copies) => self.offsets.copy_termless(cx, copies).map(|()| Answer::Done),
             // It was let in before a promotion closed the topic, which may since have had its last look at the offsets.
@@ -202,6 +214,37 @@ impl Group {
             }
         };
         answer.map(Some)
+    }
+
+    /// See [`crate::migration`] for the order of the records.
+    fn leave_classic(&mut self, cx: &mut Context) -> Result<(), Refusal> {
+        if !may_mix(cx) {
+            return Err(Refusal::OtherKind(
+                "The group has classic members, and the cluster's version is below 12.",
+            ));
+        }
+        let (generation, migrants) = self.classic.migrants(cx)?;
+        self.consumer.take_in(cx, generation, migrants)?;
+        mark!("groups: a classic group becomes a consumer group");
+        self.stand_as(cx, Kind::Consumer, None);
+        self.classic.clear(cx);
+        Ok(())
+    }
+
+    fn return_to_classic(&mut self, cx: &mut Context) {
+        if let Some((epoch, migrants)) = self.consumer.migrants() {
+            mark!("groups: a consumer group becomes a classic group");
+            self.classic.take_in(cx, epoch, migrants);
+            self.stand_as(cx, Kind::Classic, None);
+            self.consumer.clear(cx);
+        }
+    }
+
+    fn stand_as(&mut self, cx: &mut Context, kind: Kind, empty: Option<Since>) {
+        let standing = Standing { kind, empty, owner: self.owner };
+        if self.standing.replace(standing) != Some(standing) {
+            cx.save(Key::Group, &standing);
+        }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -282,18 +325,14 @@ impl Group {
     pub fn take_stock(&mut self, cx: &mut Context) {
         self.consumer.take_stock();
         self.member_bytes = self.classic.bytes() + self.consumer.bytes();
-        let occupied = |kind| Some(Standing { kind, empty: None, owner: self.owner });
-        let standing = match self.standing {
-            _ if !self.classic.is_empty() => occupied(Kind::Classic),
-            _ if !self.consumer.is_empty() => occupied(Kind::Consumer),
+        assert!(self.classic.is_empty() || self.consumer.is_empty(), "a group has members of one kind");
+        match self.standing {
+            _ if !self.classic.is_empty() => self.stand_as(cx, Kind::Classic, None),
+            _ if !self.consumer.is_empty() => self.stand_as(cx, Kind::Consumer, None),
             Some(Standing { kind, empty: None, .. }) => {
-                Some(Standing { kind, empty: Some(cx.clock.at(cx.world.time)), owner: self.owner })
+                self.stand_as(cx, kind, Some(cx.clock.at(cx.world.time)))
             }
-            unchanged => unchanged,
-        };
-        if let Some(standing) = standing.filter(|&standing| Some(standing) != self.standing) {
-            self.standing = Some(standing);
-            cx.save(Key::Group, &standing);
+            _ => {}
         }
     }
 
@@ -353,6 +392,13 @@ impl Group {
         self.offsets.delete_if(cx, |id, _| is_forgotten(id));
         let unknown = self.pending.partitions().into_iter().filter(|&id| is_forgotten(id));
         self.pending.drop_partitions(cx, &unknown.collect());
+        // A change of protocol was cut short.
+        if !self.classic.is_empty() && !self.consumer.is_empty() {
+            match self.kind() {
+                Kind::Classic => self.consumer.clear(cx),
+                Kind::Consumer => self.classic.clear(cx),
+            }
+        }
         self.classic.resume(cx);
         self.consumer.resume(cx);
         if !self.pending.is_empty() {
@@ -446,6 +492,10 @@ impl Group {
         }
         *self = Self { alarm: self.alarm, owner: self.owner, ..Self::default() };
     }
+}
+
+fn may_mix(cx: &Context) -> bool {
+    cx.world.image.version >= Version::V12
 }
 
 fn has_reused_offsets(cx: &Context, id: PartitionId) -> bool {

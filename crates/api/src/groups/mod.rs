@@ -92,11 +92,13 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
             Refusal::NotCoordinator => ErrorCode::NotCoordinator,
-            Refusal::Loading | Refusal::Busy | Refusal::Crossed => ErrorCode::CoordinatorLoadInProgress,
+            Refusal::Loading | Refusal::Busy | Refusal::Crossed | Refusal::Unsettled => {
+                ErrorCode::CoordinatorLoadInProgress
+            }
             Refusal::Displaced => ErrorCode::PolicyViolation,
             Refusal::LeftConnection => LEFT_CONNECTION,
             Refusal::InvalidGroupId => ErrorCode::InvalidGroupId,
-            Refusal::UnknownGroup | Refusal::OtherKind => ErrorCode::GroupIdNotFound,
+            Refusal::UnknownGroup | Refusal::OtherKind(_) => ErrorCode::GroupIdNotFound,
             Refusal::NotEmpty => ErrorCode::NonEmptyGroup,
             Refusal::Full => ErrorCode::GroupMaxSizeReached,
             Refusal::NoRoomForOffsets => ErrorCode::InvalidCommitOffsetSize,
