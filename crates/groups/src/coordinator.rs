@@ -41,16 +41,9 @@ pub struct Shared {
     pub effort: usize,
 }
 
-pub struct Coordinator {
-    runtime: Runtime<Hosted>,
-    shared: Shared,
-    /// Heartbeats that are refused, and when they will be told.
-    early_beats: VecDeque<(Moment, Ticket)>,
-}
-
-impl Coordinator {
+impl Shared {
     pub fn new(seed: u64) -> Self {
-        let shared = Shared {
+        Self {
             former_terms: BTreeMap::new(),
             long_silent: BTreeMap::new(),
             tick: Tick::default(),
@@ -62,8 +55,20 @@ impl Coordinator {
             room: Room::default(),
             wants_time_confirmed: false,
             effort: 0,
-        };
-        Self { runtime: Runtime::default(), shared, early_beats: VecDeque::new() }
+        }
+    }
+}
+
+pub struct Coordinator {
+    runtime: Runtime<Hosted>,
+    shared: Shared,
+    /// Heartbeats that are refused, and when they will be told.
+    early_beats: VecDeque<(Moment, Ticket)>,
+}
+
+impl Coordinator {
+    pub fn new(seed: u64) -> Self {
+        Self { runtime: Runtime::default(), shared: Shared::new(seed), early_beats: VecDeque::new() }
     }
 
     /// Exactly one answer follows. That to a join or a sync waits for the other members.

@@ -6,6 +6,9 @@
 //! Each step writes the members anew, then the group's kind, and then erases the old records. So a coordinator that finds
 //! members of both kinds keeps those of the kind on record.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use bytes::Bytes;
