@@ -41,6 +41,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [wal-pipeline](wal-pipeline.md): why a write is queued behind another and never overlaps it, and the interface for several deciders.
 - [flood](flood.md): a disk with two speeds, the copies on a write's way, and a broker past its limit.
+- [figures-after-the-new-store](figures-after-the-new-store.md): whole commits beside 0.4.0, in which the median fell and the tail rose.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [saturated-disks](saturated-disks.md): medium batches are written once, but only while the disk cannot afford twice.
 - [bundles](bundles.md): small pieces of many segments share one file, and a checkpoint saves its logs in parts.
@@ -61,6 +62,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
+- [group-migration](group-migration.md): a running group changes its rebalance protocol.
 - [transactions](transactions.md): a commit in two synced writes, numbered markers, and one runtime for both coordinators.
 - [transactions-in-the-log](transactions-in-the-log.md): open and aborted transactions follow from the batches, and how the simulator checks them.
 
@@ -201,6 +203,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
 - [check-of-the-standby-and-hang-ups](check-of-the-standby-and-hang-ups.md): an independent check of late syncs, of logins without a controller, and of hang-ups, which slow a producer that is over its quota.
+- [check-of-the-new-store](check-of-the-new-store.md): bundles and queued writes through power cuts.
 - [check-of-every-promise](check-of-every-promise.md): the last check before 0.3.0, every case, and telling starvation from faults.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
