@@ -31,6 +31,7 @@ So one rule still moves every partition (`Member::reconcile`), and there is no t
 ## The checks
 
 - A third of the seeds that have a group, on clusters of version 12, now have a mixed one. Each member draws its protocol, and half of the classic ones are cooperative. The check of one owner is unchanged.
-  The check that generations only grow is not made there, since each member has its own. The seeds found nothing in this code.
+  The check that generations only grow is not made there, since each member has its own. 800 seeds passed, but only 12 of them changed a group's protocol.
+  So `scripts/mixed_groups.rs` does little else, while coordinators lose power. It passed with 41 sets of dice.
 - `migration/tests.rs` loads every prefix of the log of a change and its return. Three planted bugs are caught there.
 - Java, librdkafka, franz-go, Sarama and KafkaJS each stay in a group through both changes. A whole rolling restart under load has not been timed.

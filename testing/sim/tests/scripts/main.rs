@@ -30,6 +30,7 @@ mod lent_sessions;
 mod load;
 mod lost_decisions;
 mod lost_leaders;
+mod mixed_groups;
 mod moves;
 mod namesakes;
 mod old_age;
