@@ -116,6 +116,7 @@ impl Context {
                 rounds: common.rounds.clone(),
                 barrier: Barrier::default(),
             },
+            tiering: Tiering::new(me, decider, common.tier_budgets.clone()),
             seat,
             disk: DiskContext {
                 store,
@@ -135,7 +136,6 @@ impl Context {
             parked: Vec::new(),
             owed_compactions: Vec::new(),
             expiries: Expiries::default(),
-            tiering: Tiering::new(me),
         }
     }
 

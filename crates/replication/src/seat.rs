@@ -1,10 +1,10 @@
 //! The little that a broker's deciders hold in common. All else reaches them through the [switchboard](crate::switchboard).
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Decider, Moment};
+use shoal_base::{BrokerId, Decider, Moment, Sharers};
 
 use crate::barrier::Arrival;
 use crate::catch_up::pace::Pace;
@@ -22,8 +22,9 @@ pub(crate) struct Common {
     /// Uploads have their own, so that no rebuild starves them until the disk is full.
     pub upload_pace: Arc<Mutex<Pace>>,
     partners: Mutex<Arc<[BrokerId]>>,
-    /// A bit for each decider that feeds a follower which is behind.
-    feeders: AtomicU32,
+    /// Those that feed a follower which is behind.
+    pub feeders: Sharers,
+    pub tier_budgets: shoal_tier::Budgets,
 }
 
 impl Common {
@@ -34,7 +35,8 @@ impl Common {
             pace: shared(Pace::default()),
             upload_pace: shared(Pace::for_uploads()),
             partners: Mutex::default(),
-            feeders: AtomicU32::new(0),
+            feeders: Sharers::default(),
+            tier_budgets: shoal_tier::Budgets::default(),
         }
     }
 
@@ -49,15 +51,6 @@ impl Common {
 }
 
 impl Seat {
-    /// Returns among how many deciders the budgets of catching up are divided now.
-    pub(crate) fn note_feeding(&self, is_feeding: bool) -> usize {
-        let (ours, feeders) = (1 << self.decider.index(), self.common.feeders.load(Ordering::Relaxed));
-        if (feeders & ours != 0) != is_feeding {
-            self.common.feeders.fetch_xor(ours, Ordering::Relaxed);
-        }
-        (feeders | ours).count_ones() as usize
-    }
-
     /// When a timer of this period is next due. Several deciders keep step, so that they share their wake-ups and packets.
     pub(crate) fn next_beat(&self, now: Moment, period: Duration) -> Moment {
         let past = (now - Moment::START).as_micros() % period.as_micros();

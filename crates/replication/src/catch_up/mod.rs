@@ -99,7 +99,7 @@ impl CatchUp {
         let is_behind =
             cx.broker.links.peers().filter(|it| it.has_backlog() || self.senders.contains_key(&it.who.id));
         let mut followers: Vec<_> = is_behind.map(|peer| peer.who.id).collect();
-        self.feeders = cx.seat.note_feeding(!followers.is_empty());
+        self.feeders = cx.seat.common.feeders.note(cx.seat.decider, !followers.is_empty());
         let (first, sent_before) = (self.turn % followers.len().max(1), cx.broker.pace.sent);
         followers.rotate_left(first);
         for to in followers {

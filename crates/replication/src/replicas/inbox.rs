@@ -42,6 +42,7 @@ impl Replicas {
             Mail::Inquiry(from, inquiry) => self.handle_inquiry(from, inquiry),
             Mail::ReadIndex { round, index, issued } => self.handle_read_index(now, round, index, issued),
             Mail::Timings(from, timings) => self.comparison.handle_timings(cx, from, timings),
+            Mail::OfTiering(word) => cx.tiering.handle_word(word),
             Mail::Reverted => {
                 cx.broker.is_reverted = true;
                 self.stop_leading();

@@ -228,6 +228,7 @@ impl Switchboard {
                 self.read_indexes.want(now.at, round, controller_since)
             }
             Order::Timings(timings) => self.mail.push_back((0, Mail::Timings(from, timings))),
+            Order::OfTiering(word) => self.tell_all(|| Mail::OfTiering(word.clone())),
             Order::Reverted => self.tell_all(|| Mail::Reverted),
         }
     }

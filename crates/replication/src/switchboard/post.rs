@@ -30,6 +30,7 @@ pub enum Mail {
     },
     /// For the first decider, from this other one.
     Timings(usize, Vec<(BrokerId, Timing)>),
+    OfTiering(shoal_tier::Word),
     /// Another decider has found that this run has forgotten records.
     Reverted,
 }
@@ -73,6 +74,7 @@ pub enum Order {
     /// With when the controller last changed.
     WantReadIndex(u64, Moment),
     Timings(Vec<(BrokerId, Timing)>),
+    OfTiering(shoal_tier::Word),
     Reverted,
 }
 
