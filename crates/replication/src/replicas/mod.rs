@@ -259,6 +259,11 @@ impl Replicas {
         self.cx.disk.store.log(id).into_iter().for_each(prefetch_value);
     }
 
+    #[cfg(test)]
+    pub(crate) fn reopen_session(&mut self, id: PartitionId) {
+        self.roles.follower(id).into_iter().for_each(|it| it.open_session(&mut self.cx));
+    }
+
     fn set_time(&mut self, now: Now) {
         self.cx.now = now;
         self.cx.clock.advance(now.at, self.review_at);
