@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 use std::task::Poll;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId};
+use shoal_base::{BrokerId, ClusterTime, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_replication::{Arrival, Claim, Leading, Offsets, Passage, Read, Refusal, Replicas, Waiter};
 use shoal_storage::{Log, Span};
@@ -141,6 +141,11 @@ impl ReplicaHandle {
     /// In bytes. It is zero where this broker has no replica.
     pub fn size_of(&self, id: PartitionId) -> u64 {
         self.deciders.of(id).log(id).map_or(0, Log::bytes)
+    }
+
+    /// When this broker's replica got its last batch.
+    pub fn last_arrival(&self, id: PartitionId) -> Option<ClusterTime> {
+        self.deciders.of(id).log(id)?.last_arrival()
     }
 
     /// The bytes of each of this broker's replicas.
