@@ -185,6 +185,11 @@ impl Quorum {
         self.member().map(Member::heard_witnesses).unwrap_or_default()
     }
 
+    /// While we lead: those of [`Image::unheard`] that have said what they know, even if they cannot register.
+    pub fn answered_witnesses(&self) -> Vec<BrokerId> {
+        self.member().map(Member::answered_witnesses).unwrap_or_default()
+    }
+
     pub fn lost_history(&self) -> Option<&crate::LostHistory> {
         self.member()?.lost_history.as_ref()
     }

@@ -271,8 +271,7 @@ impl World {
         let is_silent = |&broker: &BrokerId| {
             let unheard_at = self.checks.liveness.unheard_at[broker.0 as usize];
             unheard_at.is_some_and(|at| self.now - at <= NEW_LEADER_WITHIN)
-                // Only a registered run can speak, and one that is kept from its floating address does not register.
-                && (!self.is_steady(broker) || !self.could_serve(broker) && !self.is_registered(broker))
+                && !self.is_steady(broker)
                 && !self.is_excused(broker)
         };
         let silent = Vec::from_iter(self.brokers().filter(is_silent));
