@@ -129,6 +129,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
+- [steps-of-the-wall-clock](steps-of-the-wall-clock.md): three failures in one run of CI, and the age of a transaction at a new coordinator.
 - [hearing-every-broker](hearing-every-broker.md): what waits after a blackout for brokers that may know of lost decisions.
 - [deletions-kept-twice](deletions-kept-twice.md): floors, tiers' starts, promises and skips in both the metadata and the logs, and when history may be trimmed.
 - [join-list-names-another](join-list-names-another.md): why a broker that names only itself takes nobody in.
