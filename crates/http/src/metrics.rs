@@ -137,6 +137,8 @@ fn modes(page: &mut Page, modes: &Modes) {
     page.counter("shoal_stretched_gatherings_total", "Tenths of a second in which writes queued, so work could gather longer.", modes.stretched_gatherings);
     page.counter("shoal_congested_turns_total", "Turns that held producers back for the disk.", modes.congested_turns);
     page.counter("shoal_socket_jobs_total", "Lots of socket work that the data thread gave to others.", modes.socket_jobs);
+    page.gauge("shoal_deciders", "Among so many deciders its partitions are dealt.", modes.deciders);
+    page.counter("shoal_decider_thread_turns_total", "Turns in which the deciders had threads of their own.", modes.turns_with_deciders_away);
     page.counter("shoal_io_thread_fetches_total", "Fetches that an I/O thread answered without the data thread.", modes.io_thread_fetches);
     page.counter("shoal_transferred_bytes_total", "Bytes of segments that replicas here have been sent whole, to catch up.", modes.bytes_transferred);
     page.counter("shoal_written_once_bytes_total", "Bytes of large batches that need no second write.", modes.bytes_written_once);

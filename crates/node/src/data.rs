@@ -149,7 +149,7 @@ impl DataPlane {
             explain_at: None,
             congested: false,
             is_shedding: false,
-            modes: Modes::default(),
+            modes: Modes { deciders: config.deciders as u64, ..Modes::default() },
             outputs: vec![DataOutput::Control(FromData::Recovered { disk, heir_of, sealed_by })],
             from_api: Vec::new(),
             from_replicas: Vec::new(),
@@ -287,6 +287,7 @@ impl DataPlane {
         let gathers = !self.pace(now.at).is_zero();
         mark!("node: a turn lets work gather for the next", if gathers);
         self.modes.gathering_turns += u64::from(gathers);
+        self.modes.turns_with_deciders_away += u64::from(self.replicas.are_away());
         // Once the disk is overwhelmed, writes are read again in order to be refused.
         let health = self.replicas.first().disk_health(now);
         self.congested = health.congested && !health.overwhelmed;
@@ -375,6 +376,7 @@ impl DataPlane {
     /// See [`Api::review_pace`].
     pub fn review_pace(&mut self, now: Moment, times: impl FnOnce() -> api::ThreadTimes) {
         self.api.review_pace(now, self.replicas.handle(), times);
+        self.replicas.give_back();
     }
 
     /// While writes are shed, little is in flight, and letting it gather would leave the broker idle.
@@ -398,7 +400,9 @@ impl DataPlane {
 
     /// For how long the request must be held back, before this is asked again. See [`Api::delay`].
     pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &api::Request) -> Duration {
-        self.api.delay(now, connection, request, self.replicas.handle())
+        let delay = self.api.delay(now, connection, request, self.replicas.handle());
+        self.replicas.give_back();
+        delay
     }
 
     /// See [`Api::delay_of_unread`].

@@ -61,4 +61,6 @@ pub struct Config {
     pub leases_addresses: bool,
     pub policy: Policy,
     pub seed: u64,
+    /// A power of two, up to [`shoal_base::Decider::MAX_COUNT`].
+    pub deciders: usize,
 }

@@ -161,6 +161,10 @@ pub struct Modes {
     pub congested_turns: u64,
     /// How often the data thread gave socket work to another thread.
     pub socket_jobs: u64,
+    /// Among so many its partitions are dealt.
+    pub deciders: u64,
+    /// Turns of the data thread in which those had threads of their own.
+    pub turns_with_deciders_away: u64,
     /// Fetches that an I/O thread has answered from what was pushed to it.
     pub io_thread_fetches: u64,
     /// Of batches that were large enough to stay where the WAL put them.

@@ -109,6 +109,7 @@ impl<'a> Cluster<'a> {
             pinned: None,
             logs_of: None,
             take_over: None,
+            deciders: 1,
             client_port: 9092,
             leases_addresses: false,
             policy: Default::default(),

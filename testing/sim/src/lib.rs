@@ -53,6 +53,6 @@ pub use tally::Tally;
 pub use tasks::{Sim, Task};
 pub use trace::traced;
 pub use world::{
-    Backup, BadLink, Cut, Drive, Floating, HANG, HookFault, JobKind, ROUTER, Report, Setup, Starvation,
-    StoreWeather, Weather,
+    Backup, BadLink, Cut, Deciders, Drive, Floating, HANG, HookFault, JobKind, ROUTER, Report, Setup,
+    Starvation, StoreWeather, Weather,
 };

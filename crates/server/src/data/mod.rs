@@ -8,6 +8,7 @@
 mod bulk;
 mod clients;
 mod connection;
+mod deciders;
 mod disk;
 mod io_threads;
 mod links;
@@ -35,6 +36,8 @@ use self::bulk::BulkConnections;
 use self::clients::Clients;
 pub use self::clients::Limits;
 use self::connection::Connection;
+pub use self::deciders::DeciderOptions;
+use self::deciders::DeciderThreads;
 use self::disk::DiskLanes;
 use self::io_threads::IoThreads;
 pub use self::io_threads::Reports;
@@ -86,6 +89,7 @@ pub struct DataLoop {
     bulk: BulkConnections,
     scratch: Scratch,
     io_threads: IoThreads,
+    deciders: DeciderThreads,
     stop_by: Option<Moment>,
     /// Of the next turn.
     deadline: Option<Moment>,
@@ -108,6 +112,7 @@ impl DataLoop {
         limits: Limits,
     ) -> Self {
         Self {
+            deciders: DeciderThreads::new(plane.deciding(), reactor.mailbox()),
             plane,
             parsers: ParsePool::new(limits.clients.parsers, reactor.mailbox()),
             disk: DiskLanes::new(disk, reactor.mailbox()),
@@ -149,6 +154,11 @@ impl DataLoop {
         self
     }
 
+    pub fn with_deciders(mut self, options: DeciderOptions) -> Self {
+        self.deciders.are_always_away = options.are_always_away;
+        self
+    }
+
     pub fn only_in_an_open_cluster(self, needs_open_cluster: bool) -> Self {
         Self { needs_open_cluster, ..self }
     }
@@ -162,6 +172,12 @@ impl DataLoop {
         loop {
             let now = clock::moment();
             this.io_threads.review(now, this.clients.scheduler.backlog());
+            let are_away = this.deciders.review(now, this.io_threads.have_all_sockets());
+            if are_away != this.plane.replicas().are_away() {
+                tracing::debug!(are_away, "the deciders move");
+                this.plane.set_deciders_away(clock::now(), are_away);
+                this.deadline = Some(Moment::START);
+            }
             this.plane.review_pace(now, || account.times(this.io_threads.are_employed()));
             match this.begin_turn() {
                 Some(sync) if this.may_wait_for_syncs() && this.disk.is_quick(&sync) => {
@@ -179,7 +195,10 @@ impl DataLoop {
     fn may_wait_for_syncs(&self) -> bool {
         let hands_over =
             self.plane.hands_syncs_over(self.turn_began) && self.disk.mean_sync() > WORTH_HANDING_OVER;
-        self.mean_turn < SHORT_TURN && !self.io_threads.are_employed() && !hands_over
+        self.mean_turn < SHORT_TURN
+            && !self.io_threads.are_employed()
+            && !self.plane.replicas().are_away()
+            && !hands_over
     }
 
     fn stand_by(standby: &Standby<Box<Self>>) {
@@ -328,6 +347,7 @@ impl DataLoop {
                 let (now, threads) = (clock::moment(), &mut self.io_threads);
                 inputs.extend(self.clients.handle_reports(now, registry, reports.clients, threads));
             }
+            DataMail::Decided => {}
             DataMail::Stop { until } => self.stop_by = Some(until),
         }
     }
@@ -377,6 +397,7 @@ impl DataLoop {
 
     fn wind_down(&mut self, until: Moment) {
         self.listeners.clear();
+        self.plane.set_deciders_away(clock::now(), false);
         self.links.recall_all(&mut self.io_threads);
         self.clients.recall_all(clock::moment(), &mut self.io_threads);
         turn::flush(self, clock::moment());
@@ -480,6 +501,7 @@ impl Host for DataLoop {
     fn flush_others(&mut self, now: Moment) {
         let jobs = self.io_threads.send(self.plane.pace(now));
         self.plane.note_socket_jobs(jobs);
+        self.deciders.set_pace(io_threads::pace_of_helpers(self.plane.pace(now)));
         self.links.here.flush();
     }
 

@@ -47,7 +47,7 @@ use self::nemesis::Nemesis;
 use self::plan::{Plan, Story};
 use crate::check::TIME_TO_REPAIR;
 use crate::dice::micros;
-use crate::{Dice, Floating, Report, Setup, Sim, ms, secs};
+use crate::{Deciders, Dice, Floating, Report, Setup, Sim, ms, secs};
 
 pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let drawn = draw_setup(seed);
@@ -109,6 +109,9 @@ fn draw_setup(seed: u64) -> Setup {
         versions,
         io_threads: dice.pick(&[None, None, None, Some(1), Some(2)]),
         io_delay: dice.pick(&[ms(0), ms(1), ms(5), ms(20)]),
+        deciders: &[1],
+        place_of_deciders: dice.pick(&[Deciders::AtHome, Deciders::Away, Deciders::Wandering]),
+        decider_delay: dice.pick(&[ms(0), ms(1), ms(5), ms(20)]),
         costly_requests: 0.02,
     }
 }

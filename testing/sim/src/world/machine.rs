@@ -15,6 +15,7 @@ use tracing::info;
 
 use super::clients::{Clients, HONEST_USERS};
 use super::clock::Clock;
+use super::deciders::DeciderThread;
 use super::drives::{Device, Job};
 use super::network::{Cargo, address_of};
 use super::turns::Thread;
@@ -60,6 +61,7 @@ pub struct Process {
     pub data: DataPlane,
     pub control_thread: Thread,
     pub data_thread: Thread,
+    pub(super) decider_threads: Vec<DeciderThread>,
     pub serving: bool,
     pub terminating: bool,
     /// A sync may have failed under it, and then it may stay out of service until it is restarted.
@@ -160,6 +162,7 @@ impl World {
                     incarnation: config.registration.incarnation,
                     versions: config.versions,
                     control,
+                    decider_threads: DeciderThread::all_of(&data),
                     data,
                     control_thread: Thread::default(),
                     data_thread: Thread::default(),
@@ -224,6 +227,10 @@ impl World {
             leases_addresses: self.setup.floating == Some(Floating::Leased),
             policy: if self.setup.has_logins { self.policy_with_logins() } else { Policy::default() },
             seed: self.dice.seed(),
+            deciders: match self.setup.deciders {
+                &[only] => only,
+                counts => self.dice.pick(counts),
+            },
         }
     }
 

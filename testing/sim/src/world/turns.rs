@@ -23,7 +23,7 @@ use crate::promise::broken;
 use crate::trace::Stamp;
 
 /// How long a thread may take to wake, so that inputs pile up and the two threads race.
-const WAKING: Duration = micros(150);
+pub(super) const WAKING: Duration = micros(150);
 /// How often a paced turn leaves a socket unread, so that the server does not sleep after it.
 const UNREAD: f64 = 0.05;
 /// How often a sleeping thread wakes much too late, as on a machine that is short of CPU.
@@ -31,7 +31,7 @@ const OVERSLEEPING: f64 = 0.05;
 /// How long the data thread says that it has run between two reviews of its pace.
 const RUNNING_A_REVIEW: Duration = micros(10_000);
 /// Turns in a row that had no work and yet asked for another at once.
-const MOST_IDLE_TURNS: u32 = 1000;
+pub(super) const MOST_IDLE_TURNS: u32 = 1000;
 /// The only work that needs no input: a coordinator reads as much of its log as one turn allows.
 const LOADS_A_PIECE: &str = "coordinator: loading takes several polls";
 
@@ -197,6 +197,7 @@ impl World {
 
     fn data_turn(&mut self, broker: BrokerId) {
         let now = self.machine(broker).clock.read(self.now);
+        self.move_deciders(broker);
         self.review_pace(broker, now.at);
         let Some(process) = self.process_mut(broker) else { return };
         let had_input = !process.data_inbox.is_empty();
@@ -216,6 +217,7 @@ impl World {
         let deadline = earliest([deadline, host.process().clients.deadline()]);
         self.let_work_gather(broker, now.at, gathering);
         self.sleep_until(broker, Plane::Data, deadline, had_work);
+        self.wake_deciders(broker);
     }
 
     fn carry_out(&mut self, broker: BrokerId, output: DataOutput) {
