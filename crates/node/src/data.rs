@@ -9,7 +9,7 @@ use shoal_api::{self as api, Api, ConnectionId};
 use shoal_base::{BrokerId, Decider, Frame, Moment, Now, PeerHealth, earliest, mark};
 use shoal_disk::Disk;
 use shoal_metadata::{DiskMark, LogDisk};
-use shoal_partitions::{Deciding, Input, Partitions};
+use shoal_partitions::{Deciding, Partitions};
 use shoal_replication::{self as replication, LOOK_AHEAD, LinkId, LinkOutput, Replicas};
 use shoal_status::Modes;
 use shoal_storage::{Done, Identity, Job, Limits, Store};
@@ -138,10 +138,11 @@ impl DataPlane {
             Some(Identity::sealed_by(disk, mark.frames)?).filter(|runs| has_seals || !runs.is_empty());
         let disk = LogDisk { overtaken: Identity::overtaken(disk, mark.frames)?, ..LogDisk::new(mark) };
         let me = config.registration.sender();
+        let stores = store.split(config.deciders, |id| Decider::index_of(id, config.deciders));
         Ok(Self {
             api: Api::new(config.registration.id, config.seed, config.policy.clone())
                 .supporting(config.versions),
-            replicas: Partitions::new(me, vec![store], config.seed),
+            replicas: Partitions::new(me, stores, config.seed),
             writes: Vec::new(),
             serving: false,
             me: config.registration.id,
@@ -227,9 +228,9 @@ impl DataPlane {
                 replicas.tell_switchboard(now, |it| it.handle_bulk_dialed(address, link))
             }
             DataInput::BulkFrame(frame) => replicas.tell_switchboard(now, |it| it.handle_bulk_frame(frame)),
-            DataInput::Disk(decider, done) => replicas.handle_input(now, decider, Input::Disk(done)),
+            DataInput::Disk(decider, done) => replicas.handle_disk(now, decider, done),
             DataInput::ObjectStore(decider, done) => {
-                replicas.handle_input(now, decider, Input::ObjectStore(Box::new(done)))
+                replicas.handle_object_store(now, decider, done)
             }
             DataInput::Control(ToData::Image(image, delta)) => {
                 replicas.handle_image(now, *image, &delta);
@@ -291,7 +292,7 @@ impl DataPlane {
         self.modes.gathering_turns += u64::from(gathers);
         self.modes.turns_with_deciders_away += u64::from(self.replicas.are_away());
         // Once the disk is overwhelmed, writes are read again in order to be refused.
-        let health = self.replicas.first().disk_health(now);
+        let health = self.replicas.disk_health(now);
         self.congested = health.congested && !health.overwhelmed;
         self.modes.congested_turns += u64::from(self.congested);
 
@@ -342,12 +343,12 @@ impl DataPlane {
 
     /// No poll starts a sync. The driver calls [`Self::next_sync`] in every turn, and takes another turn while this says so.
     pub fn wants_sync(&self) -> bool {
-        self.replicas.first().store().wants_sync()
+        self.replicas.wants_sync()
     }
 
     /// Best called between a turn's links and its clients. The same turn can then confirm what the links have brought.
     pub fn next_sync(&mut self, now: Now) -> Option<Job> {
-        self.replicas.first_mut(now).next_sync(now)
+        self.replicas.next_sync(now)
     }
 
     /// See [`Api::expect`].
@@ -394,11 +395,11 @@ impl DataPlane {
     pub fn pressure(&self) -> Pressure {
         let image = self.replicas.image();
         let is_demoted = image.broker_state(self.me).is_some_and(|it| it.is_demoted());
-        let bearable_bytes = Some(self.replicas.first().store().bearable_backlog());
+        let bearable_bytes = Some(self.replicas.wal().bearable_backlog());
         Pressure {
             is_congested: self.congested,
             bearable_bytes,
-            useful_bytes: Some(self.replicas.first().store().useful_room()),
+            useful_bytes: Some(self.replicas.wal().useful_room()),
             may_shed: image.settings().shed_load,
             is_demoted,
         }

@@ -34,7 +34,7 @@ pub use shoal_api::{
 use shoal_base::{ClusterId, Versions};
 pub use shoal_membership::Knock;
 use shoal_metadata::Registration;
-pub use shoal_partitions::{Deciding, Turn as DecidersTurn};
+pub use shoal_partitions::{Deciding, Syncs};
 pub use shoal_quorum::{self as quorum, StartError};
 pub use shoal_replication::{Inquiry, LARGEST_FRAME, LinkId};
 pub use shoal_status::{Load, Traffic};

@@ -3,14 +3,16 @@
 use shoal_base::{Date, Decider, Moment, Now, PartitionId, Sender, earliest};
 use shoal_metadata::{Delta, Image};
 use shoal_replication::{LinkOutput, Output, Replicas, Switchboard};
-use shoal_storage::{Log, Store};
+use shoal_storage::{Done, Health, Job, Log, SharedWal, Store};
 
-use crate::deciders::{Deciders, Order};
-use crate::{Deciding, Input, ReplicaHandle};
+use crate::deciders::{Deciders, Input, Order};
+use crate::{Deciding, ReplicaHandle, Syncs};
 
 pub struct Partitions {
     handle: ReplicaHandle,
     switchboard: Switchboard,
+    /// At home, one decider has left news for another that has already had its turn.
+    needs_turn: bool,
     /// It is empty between calls.
     outputs: Vec<Output>,
 }
@@ -26,6 +28,7 @@ impl Partitions {
         Self {
             handle: ReplicaHandle { deciders, lookups, subscribers, me, image, timekeeper },
             switchboard,
+            needs_turn: false,
             outputs: Vec::new(),
         }
     }
@@ -74,8 +77,12 @@ impl Partitions {
         (now, portions.map(|it| &mut it.replicas).collect())
     }
 
-    pub fn handle_input(&mut self, now: Now, decider: Decider, input: Input) {
-        self.handle.deciders.order(now, decider.index(), Order::Input(input));
+    pub fn handle_disk(&mut self, now: Now, decider: Decider, done: Done) {
+        self.handle.deciders.handle_disk(now, decider.index(), done);
+    }
+
+    pub fn handle_object_store(&mut self, now: Now, decider: Decider, done: shoal_tier::Done) {
+        self.handle.deciders.order(now, decider.index(), Order::Input(Input::ObjectStore(Box::new(done))));
     }
 
     /// For what comes from other brokers.
@@ -120,8 +127,10 @@ impl Partitions {
         deciders.take_reports();
         for portion in deciders.at_home() {
             let now = portion.advance(now);
+            portion.replicas.take_wakes();
             portion.replicas.settle(now);
         }
+        self.needs_turn = false;
     }
 
     /// And this after it. No output is for the switchboard.
@@ -139,6 +148,47 @@ impl Partitions {
             self.outputs.drain(..).for_each(|output| pass_on(decider, output));
         }
         self.switchboard.poll(now, links);
+        self.note_wakes();
+    }
+
+    fn note_wakes(&mut self) {
+        self.handle.deciders.at_home().for_each(|it| self.needs_turn |= !it.replicas.take_wakes().is_empty());
+    }
+
+    /// Nothing that is away is among them, so none is borrowed.
+    fn at_home(&self) -> impl Iterator<Item = &Replicas> {
+        self.all().take(if self.are_away() { 0 } else { self.count() })
+    }
+
+    /// Whether [`Self::next_sync`] should be called. Deciders that are away start their own syncs.
+    pub fn wants_sync(&self) -> bool {
+        self.at_home().any(|it| it.store().wants_sync())
+    }
+
+    /// One frame has the changes of all deciders.
+    pub fn next_sync(&mut self, now: Now) -> Option<Job> {
+        let deciders = &mut self.handle.deciders;
+        deciders.at_home().skip(1).for_each(|it| it.replicas.hand_over());
+        let first = deciders.at_home().next()?;
+        let now = first.advance(now);
+        let sync = first.replicas.next_sync(now);
+        // Or they would go on wanting it.
+        deciders.at_home().skip(1).take_while(|_| sync.is_some()).for_each(|it| it.replicas.hand_over());
+        self.note_wakes();
+        sync
+    }
+
+    pub fn syncs(&self) -> Syncs {
+        self.handle.deciders.syncs.clone()
+    }
+
+    pub fn wal(&self) -> &SharedWal {
+        &self.handle.deciders.syncs.wal
+    }
+
+    /// As of the deciders' last turns.
+    pub fn disk_health(&self, now: Now) -> Health {
+        self.wal().health(now)
     }
 
     /// When the connections' side must poll for the sake of reports, parked writes and look-ups.
@@ -155,8 +205,8 @@ impl Partitions {
 
     /// That, or when the replicas at home must be polled.
     pub fn deadline(&self) -> Option<Moment> {
-        let at_home = self.all().take(if self.are_away() { 0 } else { self.count() });
-        earliest([self.requests_due(), at_home.filter_map(Replicas::deadline).min()])
+        let of_replicas = self.at_home().filter_map(Replicas::deadline).min();
+        earliest([self.requests_due(), self.needs_turn.then_some(Moment::START), of_replicas])
     }
 
     /// The ends that threads must drive while the deciders are away.

@@ -32,7 +32,7 @@ use crate::deciders::Deciders;
 use crate::feed::Subscribers;
 use crate::lookups::Lookups;
 
-pub use deciders::{Deciding, Input, Turn};
+pub use deciders::{Deciding, Syncs, Turn};
 pub use deletion::Deletion;
 pub use driver::Partitions;
 pub use feed::{Asks, Pushes, Subscriber, Ticket, Views, Woken};

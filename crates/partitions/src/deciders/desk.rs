@@ -9,7 +9,9 @@ use std::task::Waker;
 
 use shoal_base::{Decider, Moment, Now, mark};
 use shoal_replication::Output;
+use shoal_storage::Stores;
 
+use super::Syncs;
 use super::portion::{Order, Portion, Report};
 
 #[derive(Default)]
@@ -53,7 +55,7 @@ impl Desk {
         let mut top = self.top();
         top.is_stirred |= is_stirred || !orders.is_empty();
         top.portion = portion.or(top.portion.take());
-        if top.orders.is_empty() {
+        if top.orders.is_empty() && !orders.is_empty() {
             std::mem::swap(&mut top.orders, orders);
         }
         top.orders.append(orders);
@@ -72,10 +74,18 @@ impl Desk {
     }
 }
 
+/// Has the threads of these deciders take a turn.
+pub(super) fn stir(desks: &[Desk], deciders: Stores) {
+    deciders.iter().for_each(|index| desks[index].leave(None, &mut Vec::new(), true));
+}
+
 /// A decider's end of its desk, for the thread that takes its turns while it is away from the front.
 pub struct Deciding {
     decider: Decider,
     desks: Arc<[Desk]>,
+    syncs: Syncs,
+    /// Whether the disk was congested, overwhelmed, and had enough to write, after the last turn.
+    pressure: [bool; 3],
     /// These are empty between turns.
     orders: Vec<Order>,
     report: Report,
@@ -92,8 +102,9 @@ pub struct Turn {
 }
 
 impl Deciding {
-    pub(super) fn new(decider: Decider, desks: Arc<[Desk]>) -> Self {
-        Self { decider, desks, orders: Vec::new(), report: Report::default(), outputs: Vec::new() }
+    pub(super) fn new(decider: Decider, desks: Arc<[Desk]>, syncs: Syncs) -> Self {
+        let (pressure, orders, report, outputs) = Default::default();
+        Self { decider, desks, syncs, pressure, orders, report, outputs }
     }
 
     pub fn decider(&self) -> Decider {
@@ -135,7 +146,13 @@ impl Deciding {
             deadline = portion.deadline();
         }
 
-        let has_reported = !self.report.is_empty();
+        let (mut has_reported, woken) = (!self.report.is_empty(), portion.replicas.take_wakes());
+        // Writes may wait at the front for this to change. The first decider has a turn whenever it does.
+        if self.decider.is_first() {
+            let health = self.syncs.wal.health(now);
+            let pressure = [health.congested, health.overwhelmed, self.syncs.wal.useful_room() == 0];
+            has_reported |= std::mem::replace(&mut self.pressure, pressure) != pressure;
+        }
         let mut top = desk.top();
         top.report.append(&mut self.report);
         top.portion = Some(portion);
@@ -145,6 +162,7 @@ impl Deciding {
         if is_awaited {
             desk.put_down.notify_one();
         }
+        stir(&self.desks, woken);
         Turn { has_reported, deadline }
     }
 }

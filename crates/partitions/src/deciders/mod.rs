@@ -6,20 +6,23 @@
 
 mod desk;
 mod portion;
+mod syncs;
 
 use std::cell::OnceCell;
 use std::sync::Arc;
 
 use shoal_base::{Decider, Now, PartitionId, mark};
 use shoal_replication::{Arrival, Mail, Notice, Replicas, Rounds};
+use shoal_storage::{Done, Lane};
 
-use self::desk::Desk;
+use self::desk::{Desk, stir};
 pub use self::desk::{Deciding, Turn};
 pub(crate) use self::portion::{Order, Portion, Report};
+pub use self::syncs::Syncs;
 
 /// For the replicas of one decider.
-pub enum Input {
-    Disk(shoal_storage::Done),
+pub(crate) enum Input {
+    Disk(Done),
     ObjectStore(Box<shoal_tier::Done>),
     Mail(Mail),
 }
@@ -37,6 +40,7 @@ impl Input {
 pub(crate) struct Deciders {
     seats: Box<[Seat]>,
     desks: Arc<[Desk]>,
+    pub syncs: Syncs,
     rounds: Rounds,
     are_away: bool,
     /// At home, the one that gave the last notice.
@@ -56,14 +60,16 @@ struct Seat {
 
 impl Deciders {
     pub fn new(replicas: Vec<Replicas>, rounds: Rounds, seed: u64) -> Self {
+        let wal = replicas[0].store().shared_wal();
         let seat = |(decider, replicas)| Seat {
             portion: Box::new(Portion::new(decider, replicas, seed)).into(),
             is_stirred: false,
             orders: Vec::new(),
         };
         let seats = Box::from_iter(Decider::all(replicas.len()).zip(replicas).map(seat));
-        let desks = seats.iter().map(|_| Desk::default()).collect();
-        Self { seats, desks, rounds, are_away: false, speaker: 0, report: Report::default() }
+        let desks = Arc::from_iter(seats.iter().map(|_| Desk::default()));
+        let syncs = Syncs::new(wal, Arc::clone(&desks));
+        Self { seats, desks, syncs, rounds, are_away: false, speaker: 0, report: Report::default() }
     }
 
     #[inline]
@@ -82,7 +88,7 @@ impl Deciders {
     }
 
     pub fn deciding(&self) -> Vec<Deciding> {
-        Decider::all(self.count()).map(|it| Deciding::new(it, Arc::clone(&self.desks))).collect()
+        Decider::all(self.count()).map(|it| Deciding::new(it, Arc::clone(&self.desks), self.syncs.clone())).collect()
     }
 
     /// One that is away is borrowed until [`Self::give_back`].
@@ -179,6 +185,17 @@ impl Deciders {
         }
     }
 
+    pub fn handle_disk(&mut self, now: Now, index: usize, done: Done) {
+        let is_sync = done.lane() == Lane::Wal;
+        match is_sync && self.are_away {
+            true => stir(&self.desks, self.syncs.wal.handle_done(now, done)),
+            false => self.order(now, index, Order::Input(Input::Disk(done))),
+        }
+        if is_sync {
+            self.syncs.note_passed_on();
+        }
+    }
+
     #[inline]
     pub fn next_notice(&mut self, now: Now) -> Option<Notice> {
         if self.are_away || !self.report.notices.is_empty() {
@@ -238,10 +255,12 @@ impl Deciders {
 
     pub fn send_away(&mut self) {
         self.are_away = true;
+        self.syncs.set_away(true);
         self.seats.iter_mut().for_each(|seat| seat.is_stirred = true);
     }
 
     pub fn bring_home(&mut self, now: Now) {
+        self.syncs.set_away(false);
         for index in 0..self.count() {
             self.caught_up(now, index);
             let (portion, report) = self.heard_out(index);

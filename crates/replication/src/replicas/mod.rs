@@ -146,6 +146,16 @@ impl Replicas {
         self.cx.disk.store.next_sync(now)
     }
 
+    /// See [`Store::hand_over`].
+    pub fn hand_over(&mut self) {
+        self.cx.disk.store.hand_over();
+    }
+
+    /// See [`Store::take_wakes`].
+    pub fn take_wakes(&mut self) -> shoal_storage::Stores {
+        self.cx.disk.store.take_wakes()
+    }
+
     pub fn disk_health(&self, now: Now) -> Health {
         self.cx.disk.store.health(now)
     }

@@ -12,6 +12,7 @@ use std::{io, mem};
 use shoal_base::Moment;
 use shoal_node::Deciding;
 
+use super::disk::WalLane;
 use crate::clock;
 use crate::events::Mailbox;
 use crate::mail::DataMail;
@@ -43,6 +44,7 @@ impl DeciderOptions {
 pub struct DeciderThreads {
     /// Those whose threads have yet to be started.
     unstarted: Vec<Deciding>,
+    wal: Arc<WalLane>,
     data_thread: Mailbox<DataMail>,
     shared: Arc<Shared>,
     demand: Demand,
@@ -58,9 +60,9 @@ struct Shared {
 }
 
 impl DeciderThreads {
-    pub fn new(deciding: Vec<Deciding>, data_thread: Mailbox<DataMail>) -> Self {
+    pub fn new(deciding: Vec<Deciding>, wal: Arc<WalLane>, data_thread: Mailbox<DataMail>) -> Self {
         let (may_leave, shared, demand) = (deciding.len() > 1, Arc::default(), Demand::default());
-        Self { unstarted: deciding, data_thread, shared, demand, may_leave, are_always_away: false }
+        Self { unstarted: deciding, wal, data_thread, shared, demand, may_leave, are_always_away: false }
     }
 
     /// Whether the deciders should be away. To be called once a turn, and always by the same thread, whose CPU time it reads.
@@ -80,7 +82,8 @@ impl DeciderThreads {
     fn start(&mut self) -> io::Result<()> {
         while let Some(deciding) = self.unstarted.pop() {
             let (shared, data_thread) = (Arc::clone(&self.shared), self.data_thread.clone());
-            let run = move || run(deciding, &shared, &data_thread);
+            let wal = Arc::clone(&self.wal);
+            let run = move || run(deciding, &shared, &wal, &data_thread);
             if let Err(why) = thread::Builder::new().name("decider".into()).spawn(run) {
                 tracing::warn!("cannot start a thread, so one thread decides everything: {why}");
                 (self.may_leave, self.are_always_away) = (false, false);
@@ -104,7 +107,7 @@ impl Wake for Unpark {
 }
 
 /// While its decider is at home it sleeps, until the process ends.
-fn run(mut deciding: Deciding, shared: &Shared, data_thread: &Mailbox<DataMail>) {
+fn run(mut deciding: Deciding, shared: &Shared, wal: &Arc<WalLane>, data_thread: &Mailbox<DataMail>) {
     crate::recycling::begin_on_this_thread();
     deciding.wake_with(Waker::from(Arc::new(Unpark(thread::current()))));
     let (mut cpu, mut published_at) = (Duration::ZERO, Moment::START);
@@ -114,6 +117,7 @@ fn run(mut deciding: Deciding, shared: &Shared, data_thread: &Mailbox<DataMail>)
         if turn.has_reported {
             data_thread.send(DataMail::Decided);
         }
+        wal.start_next();
         if began - published_at >= PUBLISH_CPU_EVERY {
             let before = mem::replace(&mut cpu, clock::thread_cpu());
             shared.cpu_nanos.fetch_add((cpu - before).as_nanos() as u64, Ordering::Relaxed);

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{mem, thread};
 
-use shoal_base::{Decider, Moment, Now, earliest};
+use shoal_base::{Moment, Now, earliest};
 use shoal_disk::Disk;
 use shoal_node::storage::Job;
 use shoal_node::turn::{self, Host, Parts, Pause};
@@ -111,11 +111,12 @@ impl DataLoop {
         certificates: Option<Certificates>,
         limits: Limits,
     ) -> Self {
+        let disk = DiskLanes::new(disk, plane.replicas().syncs(), reactor.mailbox());
         Self {
-            deciders: DeciderThreads::new(plane.deciding(), reactor.mailbox()),
+            deciders: DeciderThreads::new(plane.deciding(), disk.wal.clone(), reactor.mailbox()),
             plane,
             parsers: ParsePool::new(limits.clients.parsers, reactor.mailbox()),
-            disk: DiskLanes::new(disk, reactor.mailbox()),
+            disk,
             object_store: None,
             passwords: Workers::new("passwords", 1),
             io_threads: IoThreads::for_spare_cores(reactor.mailbox()),
@@ -176,6 +177,7 @@ impl DataLoop {
             if are_away != this.plane.replicas().are_away() {
                 tracing::debug!(are_away, "the deciders move");
                 this.plane.set_deciders_away(clock::now(), are_away);
+                this.disk.wal.await_starters();
                 this.deadline = Some(Moment::START);
             }
             this.plane.review_pace(now, || account.times(this.io_threads.are_employed()));
@@ -183,7 +185,7 @@ impl DataLoop {
                 Some(sync) if this.may_wait_for_syncs() && this.disk.is_quick(&sync) => {
                     this = this.wait_for(sync, &standby);
                 }
-                sync => sync.into_iter().for_each(|sync| this.disk.run(Decider::ONLY, sync)),
+                sync => sync.into_iter().for_each(|sync| this.disk.wal.run(sync)),
             }
             if let ControlFlow::Break(outcome) = this.finish_turn() {
                 return outcome;
@@ -206,7 +208,7 @@ impl DataLoop {
             let mut this = standby.take_over();
             this.deadline = Some(Moment::START);
             while !standby.is_wanted_back() {
-                this.begin_turn().into_iter().for_each(|sync| this.disk.run(Decider::ONLY, sync));
+                this.begin_turn().into_iter().for_each(|sync| this.disk.wal.run(sync));
                 if let ControlFlow::Break(outcome) = this.finish_turn() {
                     return this.control.send(ControlMail::DataEnded(outcome));
                 }
@@ -232,10 +234,10 @@ impl DataLoop {
     }
 
     fn wait_for(mut self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
-        let (sync, mailbox) = (self.disk.prepare(Decider::ONLY, sync), self.reactor.mailbox());
+        let (sync, mailbox) = (self.disk.wal.prepare(sync), self.reactor.mailbox());
         standby.put_down(self, PATIENCE_WITH_A_SYNC);
         let (done, baton) = sync();
-        let mut this = standby.pick_up(|| mailbox.send(done));
+        let mut this = standby.pick_up(|| done.into_iter().for_each(|done| mailbox.send(done)));
         drop(baton);
         this.reactor.wait(Some(Moment::START), &mut this.mail);
         this.take_in();
@@ -401,7 +403,7 @@ impl DataLoop {
         self.links.recall_all(&mut self.io_threads);
         self.clients.recall_all(clock::moment(), &mut self.io_threads);
         turn::flush(self, clock::moment());
-        if let Err(why) = self.plane.replicas().first().store().note_stop(self.disk.folder()) {
+        if let Err(why) = self.plane.replicas().wal().note_stop(self.disk.folder()) {
             tracing::warn!("cannot note how far the write-ahead log reaches: {why}");
         }
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {

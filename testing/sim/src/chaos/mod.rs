@@ -109,7 +109,7 @@ fn draw_setup(seed: u64) -> Setup {
         versions,
         io_threads: dice.pick(&[None, None, None, Some(1), Some(2)]),
         io_delay: dice.pick(&[ms(0), ms(1), ms(5), ms(20)]),
-        deciders: &[1],
+        deciders: dice.pick(&[&[1][..], &[2], &[1, 2, 4], &[1, 2, 4, 8, 16]]),
         place_of_deciders: dice.pick(&[Deciders::AtHome, Deciders::Away, Deciders::Wandering]),
         decider_delay: dice.pick(&[ms(0), ms(1), ms(5), ms(20)]),
         costly_requests: 0.02,

@@ -3,10 +3,12 @@
 
 use std::time::Duration;
 
-use shoal_base::BrokerId;
-use shoal_node::{DataPlane, Deciding};
+use shoal_base::{BrokerId, Decider, Now};
+use shoal_node::{DataInput, DataPlane, Deciding};
+use shoal_storage::Done;
 
 use super::agenda::Alarm;
+use super::drives::Work;
 use super::turns::{MOST_IDLE_TURNS, WAKING};
 use super::{Event, Plane, World};
 use crate::dice::micros;
@@ -77,10 +79,23 @@ impl World {
         }
     }
 
-    /// For a script. That decider's thread takes no turn for so long, though the front may still borrow the decider.
-    pub fn hold_decider(&mut self, broker: BrokerId, index: usize, time: Duration) {
-        let until = self.now + time;
-        self.process_mut(broker).into_iter().for_each(|it| it.decider_threads[index].held_until = until);
+    /// A write of the WAL has ended. The threads of a process that is paused hear nothing.
+    pub(super) fn finish_sync(&mut self, broker: BrokerId, done: Done) {
+        let now = self.machine(broker).clock.read(self.now);
+        let Some(process) = self.process_mut(broker) else { return };
+        process.unreported_syncs.push(done);
+        if !process.data_thread.paused {
+            self.report_syncs(broker, now);
+            self.wake_deciders(broker);
+        }
+    }
+
+    pub(super) fn report_syncs(&mut self, broker: BrokerId, now: Now) {
+        let Some(process) = self.process_mut(broker).filter(|it| !it.unreported_syncs.is_empty()) else { return };
+        let (syncs, ended) = (process.data.replicas().syncs(), std::mem::take(&mut process.unreported_syncs));
+        for done in ended.into_iter().filter_map(|done| syncs.finish(now, done)) {
+            self.tell_data(broker, DataInput::Disk(Decider::ONLY, done));
+        }
     }
 
     fn decider_by(&mut self, broker: BrokerId, index: usize, at: Duration) {
@@ -120,6 +135,9 @@ impl World {
         thread.idle_turns = if is_idle { thread.idle_turns + 1 } else { 0 };
         if thread.idle_turns > MOST_IDLE_TURNS {
             broken!(Survival, "the thread of decider {index} of broker {broker} spins");
+        }
+        if let Some(sync) = process.data.replicas().syncs().next(now) {
+            self.submit_job(broker, Work::Logs(Decider::ONLY, sync));
         }
         if turn.has_reported {
             self.nudge(broker, Plane::Data);

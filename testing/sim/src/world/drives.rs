@@ -192,7 +192,10 @@ impl World {
                     Lane::Transfer => "storage: jobs of transfers",
                 };
                 self.tally.add(kind, 1);
-                self.tell_data(broker, DataInput::Disk(decider, job.run(&disk)));
+                match job.run(&disk) {
+                    done if done.lane() == Lane::Wal => self.finish_sync(broker, done),
+                    done => self.tell_data(broker, DataInput::Disk(decider, done)),
+                }
             }
         }
         self.start_jobs(broker);

@@ -62,6 +62,7 @@ pub struct Process {
     pub control_thread: Thread,
     pub data_thread: Thread,
     pub(super) decider_threads: Vec<DeciderThread>,
+    pub(super) unreported_syncs: Vec<shoal_storage::Done>,
     pub serving: bool,
     pub terminating: bool,
     /// A sync may have failed under it, and then it may stay out of service until it is restarted.
@@ -163,6 +164,7 @@ impl World {
                     versions: config.versions,
                     control,
                     decider_threads: DeciderThread::all_of(&data),
+                    unreported_syncs: Vec::new(),
                     data,
                     control_thread: Thread::default(),
                     data_thread: Thread::default(),

@@ -197,6 +197,7 @@ impl World {
 
     fn data_turn(&mut self, broker: BrokerId) {
         let now = self.machine(broker).clock.read(self.now);
+        self.report_syncs(broker, now);
         self.move_deciders(broker);
         self.review_pace(broker, now.at);
         let Some(process) = self.process_mut(broker) else { return };
