@@ -229,9 +229,7 @@ impl DataPlane {
             }
             DataInput::BulkFrame(frame) => replicas.tell_switchboard(now, |it| it.handle_bulk_frame(frame)),
             DataInput::Disk(decider, done) => replicas.handle_disk(now, decider, done),
-            DataInput::ObjectStore(decider, done) => {
-                replicas.handle_object_store(now, decider, done)
-            }
+            DataInput::ObjectStore(decider, done) => replicas.handle_object_store(now, decider, done),
             DataInput::Control(ToData::Image(image, delta)) => {
                 replicas.handle_image(now, *image, &delta);
                 api.handle_image(now, replicas.image(), &delta);

@@ -15,8 +15,8 @@ use shoal_base::{Decider, Now, PartitionId, mark};
 use shoal_replication::{Arrival, Mail, Notice, Replicas, Rounds};
 use shoal_storage::{Done, Lane};
 
-use self::desk::{Desk, stir};
 pub use self::desk::{Deciding, Turn};
+use self::desk::{Desk, stir};
 pub(crate) use self::portion::{Order, Portion, Report};
 pub use self::syncs::Syncs;
 
@@ -88,7 +88,9 @@ impl Deciders {
     }
 
     pub fn deciding(&self) -> Vec<Deciding> {
-        Decider::all(self.count()).map(|it| Deciding::new(it, Arc::clone(&self.desks), self.syncs.clone())).collect()
+        Decider::all(self.count())
+            .map(|it| Deciding::new(it, Arc::clone(&self.desks), self.syncs.clone()))
+            .collect()
     }
 
     /// One that is away is borrowed until [`Self::give_back`].

@@ -1,15 +1,15 @@
 //! Runs the log store's jobs, each lane on threads of its own, so that a sync waits for neither
 //! housekeeping nor a reader of old data.
 
-use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use shoal_base::{Decider, Moment};
 use shoal_disk::Disk;
-use shoal_node::{DataInput, Syncs};
 use shoal_node::storage::{Job, Lane};
+use shoal_node::{DataInput, Syncs};
 
 use crate::clock;
 use crate::events::Mailbox;

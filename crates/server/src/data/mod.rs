@@ -233,7 +233,7 @@ impl DataLoop {
         if is_put_off { None } else { self.plane.next_sync(clock::now()) }
     }
 
-    fn wait_for(mut self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
+    fn wait_for(self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
         let (sync, mailbox) = (self.disk.wal.prepare(sync), self.reactor.mailbox());
         standby.put_down(self, PATIENCE_WITH_A_SYNC);
         let (done, baton) = sync();

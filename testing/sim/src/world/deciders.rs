@@ -91,7 +91,9 @@ impl World {
     }
 
     pub(super) fn report_syncs(&mut self, broker: BrokerId, now: Now) {
-        let Some(process) = self.process_mut(broker).filter(|it| !it.unreported_syncs.is_empty()) else { return };
+        let Some(process) = self.process_mut(broker).filter(|it| !it.unreported_syncs.is_empty()) else {
+            return;
+        };
         let (syncs, ended) = (process.data.replicas().syncs(), std::mem::take(&mut process.unreported_syncs));
         for done in ended.into_iter().filter_map(|done| syncs.finish(now, done)) {
             self.tell_data(broker, DataInput::Disk(Decider::ONLY, done));
