@@ -258,6 +258,9 @@ impl Cluster {
         let (now, Broker { api, replicas, .. }) = (self.now, &mut self.brokers[me]);
         let (mut answers, mut work, mut links) = (Vec::new(), Vec::new(), Vec::new());
         replicas.handle_date(Date { agreed: true, ..Date::by_own_clock(now) });
+        replicas.0.give_back();
+        let threads = replicas.0.deciding().into_iter().filter(|_| replicas.0.are_away());
+        threads.for_each(|mut thread| _ = thread.take_turn(|| now, || false));
         replicas.0.settle(now);
         api.poll(now, replicas.handle(), &mut answers);
         replicas.0.poll(now, &mut work, &mut links);
