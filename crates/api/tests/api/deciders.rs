@@ -1,7 +1,7 @@
 //! The order between the front and a decider that has a thread of its own. Here each test takes that thread's turns itself.
 
 use shoal_kafka_codec::messages::ProduceRequest;
-use shoal_metadata::{Delta, EntityName, QuotaEntity, QuotaKey, Record};
+use shoal_metadata::{Delta, EntityName, QuotaEntity, Record};
 use shoal_partitions::{Deciding, Notice};
 
 use crate::cluster::{Broker, Client, Cluster, frame_of, partition};
@@ -84,7 +84,7 @@ fn a_write_is_charged_in_advance_and_refunded_if_nothing_is_stored() {
     for (broker, is_charged) in [(0, true), (2, false)] {
         let (mut cluster, _) = with_decider_away(broker);
         let anyone = QuotaEntity { user: EntityName::Default, client_id: EntityName::Absent };
-        cluster.commit([Record::QuotasChanged(Box::new(anyone), [(QuotaKey::ProducerByteRate, 20)].into())]);
+        cluster.commit([Record::QuotasChanged(Box::new(anyone), [std::num::NonZero::new(20), None])]);
         let client = cluster.connect(broker);
         let_in_a_write(&mut cluster, client);
         let is_in_debt = |cluster: &mut Cluster| {
