@@ -6,7 +6,7 @@ fn start_with_deciders(cluster: &mut Cluster, broker: Broker, count: u32) {
     cluster.start_with(broker, &["--deciders", &count.to_string(), "--pin-deciders"]);
 }
 
-fn await_deciders(cluster: &Cluster, counts: [u32; 3]) {
+fn await_deciders(cluster: &mut Cluster, counts: [u32; 3]) {
     cluster.await_whole();
     for (broker, count) in cluster.everyone().into_iter().zip(counts) {
         cluster.await_growth(&[broker], "shoal_decider_thread_turns_total", 100);
