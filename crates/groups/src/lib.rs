@@ -35,7 +35,7 @@ pub use answer::{
     Answer, ClassicMember, Committed, ConsumerMember, Description, Joined, Kind, Members, Outcome, Refusal,
     State, Summary,
 };
-pub use consumer::Assignor;
+pub use consumer::{Assignor, NamePattern};
 pub use context::TransactionNotice;
 pub use coordinator::Coordinator;
 pub use limits::LONGEST_NOTE;

@@ -36,7 +36,7 @@ pub use deciders::{Deciding, Input, Turn};
 pub use deletion::Deletion;
 pub use driver::Partitions;
 pub use feed::{Asks, Pushes, Subscriber, Ticket, Views, Woken};
-pub use lookups::{Answer, Found, Lookup, Producer, Question, Wanted};
+pub use lookups::{Answer, Found, Lookup, Producer, Question, Start, Wanted};
 pub use messages::{
     ConnectionId, Copies, Evidence, ExplicitFlow, Gap, Message, OwedKey, Reply, Transaction, Write,
 };

@@ -143,6 +143,11 @@ impl ReplicaHandle {
         self.deciders.of(id).log(id).map_or(0, Log::bytes)
     }
 
+    /// How many more bytes of batches the disk could take, as last measured.
+    pub fn usable_bytes(&self) -> u64 {
+        self.deciders.get(0).replicas.store().usable_bytes()
+    }
+
     /// The bytes of each of this broker's replicas.
     pub fn sizes(&self) -> impl Iterator<Item = (PartitionId, u64)> {
         self.deciders.all().flat_map(|it| it.replicas.logs()).map(|(id, log)| (id, log.bytes()))

@@ -17,6 +17,7 @@ use shoal_base::mark;
 pub use self::assignor::Assignor;
 pub(crate) use self::assignor::{Demand, Demands};
 use self::member::Member;
+pub use self::patterns::NamePattern;
 use self::patterns::Patterns;
 use crate::context::Context;
 use crate::fence::Fence;

@@ -21,7 +21,7 @@ use shoal_replication::{Arrival, Claim, Reader};
 pub use self::producers::Producer;
 use self::producers::producers_of;
 use self::question::NOTHING;
-pub use self::question::{Found, Question, Wanted};
+pub use self::question::{Found, Question, Start, Wanted};
 use self::search_time::SearchTime;
 use crate::deciders::Deciders;
 use crate::{ConnectionId, Replies, Reply};
@@ -175,8 +175,8 @@ impl Lookups {
                     lookup.alarm = until;
                     Ok(None)
                 }
-                (_, Wanted::Start { is_local }) => {
-                    question.start(is_local, now, replicas, lookup.arrived, &mut lookup.alarm)
+                (_, Wanted::Start(which)) => {
+                    question.start(which, now, replicas, lookup.arrived, &mut lookup.alarm)
                 }
                 (_, Wanted::Time(time, isolation)) => {
                     let is_paused = now.at < self.time.pause_ends(user);
