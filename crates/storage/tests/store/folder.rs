@@ -15,6 +15,9 @@ pub const MOST_STORES: usize = 4;
 
 thread_local! {
     pub static SEED: Cell<u64> = const { Cell::new(0) };
+    pub static DEALS: Cell<&'static [(usize, usize)]> = const { Cell::new(crate::DEALS) };
+    /// Whether a store may go without a turn for long, even if it has been called.
+    pub static NAPS: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Each store's place in its own changes.
@@ -53,6 +56,8 @@ pub struct Folder {
     is_called: [bool; MOST_STORES],
     is_woken: [bool; MOST_STORES],
     polls: u64,
+    /// It has no turn for now.
+    pub paused: Option<usize>,
 }
 
 macro_rules! by_partition {
@@ -73,15 +78,22 @@ macro_rules! to_all {
 }
 
 impl Folder {
-    /// The seed and the disk choose one of the crate's deals.
+    /// The seed and the disk choose one of the deals.
     pub fn of_recovered(mut store: Store) -> Self {
-        let (count, first) = crate::DEALS[(SEED.get() + store.frames()) as usize % crate::DEALS.len()];
+        let (count, first) = DEALS.get()[(SEED.get() + store.frames()) as usize % DEALS.get().len()];
         if count > 1 {
             store.sync_on_demand();
         }
         let deal = Deal { count, first };
         let stores = store.split(count, |id| deal.owner(id));
-        Self { stores, deal, is_called: [true; MOST_STORES], is_woken: [false; MOST_STORES], polls: 0 }
+        Self {
+            stores,
+            deal,
+            is_called: [true; MOST_STORES],
+            is_woken: [false; MOST_STORES],
+            polls: 0,
+            paused: None,
+        }
     }
 
     fn call(&mut self, store: usize) -> &mut Store {
@@ -186,6 +198,7 @@ impl Folder {
 
     pub fn awaits_turn(&self) -> bool {
         (0..self.stores.len())
+            .filter(|&store| self.paused != Some(store))
             .any(|store| self.is_woken[store] || self.is_called[store] && self.stores.len() > 1)
     }
 
@@ -195,7 +208,13 @@ impl Folder {
         let (count, dice) = (self.stores.len(), self.polls.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 40);
         for index in (0..count).map(|turn| (turn + (dice >> 8) as usize) % count) {
             let is_due = self.stores[index].deadline().is_some_and(|at| at <= now.at);
-            if count == 1 || is_due || self.is_called[index] || self.is_woken[index] && dice >> index & 1 == 0
+            let naps = NAPS.get() && (self.polls / 11 + SEED.get()) as usize % (count + 1) == index;
+            if naps || self.paused == Some(index) {
+                self.is_woken[index] |= is_due;
+            } else if count == 1
+                || is_due
+                || self.is_called[index]
+                || self.is_woken[index] && dice >> index & 1 == 0
             {
                 (self.is_called[index], self.is_woken[index]) = (false, false);
                 let (store, mut new) = (&mut self.stores[index], Vec::new());

@@ -25,6 +25,7 @@ mod seals;
 mod set_aside;
 mod sharing;
 mod starts;
+mod together;
 mod transactions;
 mod transfers;
 mod twin;
