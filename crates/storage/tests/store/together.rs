@@ -130,6 +130,24 @@ fn a_checkpoint_holds_no_change_of_a_version_with_which_the_folder_is_not_marked
 }
 
 #[test]
+fn an_erasure_ends_only_once_every_store_has_copied_its_segments() {
+    let mut rig = three_stores(Version::V12);
+    rig.store.set_erasure_deadline(Duration::from_secs(15));
+    for _ in 0..100 {
+        append(&mut rig, partition(1), 2000);
+        rig.settle();
+    }
+    rig.wait(5);
+    rig.store.remove(partition(0));
+    while rig.store.unerased_for().is_some() {
+        rig.tick(Duration::from_millis(100));
+        step(&mut rig, &LANES);
+    }
+    let pointing = rig.segment_files().into_iter().filter(|(_, size)| *size < 2000);
+    assert_eq!(pointing.count(), 0);
+}
+
+#[test]
 fn stores_set_records_aside_one_after_the_other() {
     let mut rig = three_stores(Version::V12);
     let logs = [1, 2].map(|index| {
