@@ -40,6 +40,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [wal-pipeline](wal-pipeline.md): why a write is queued behind another and never overlaps it, and the interface for several deciders.
+- [stores-on-one-wal](stores-on-one-wal.md): a store for each decider, behind one short lock; the border of a common checkpoint, and what had to be the folder's.
 - [flood](flood.md): a disk with two speeds, the copies on a write's way, and a broker past its limit.
 - [figures-after-the-new-store](figures-after-the-new-store.md): whole commits beside 0.4.0, in which the median fell and the tail rose.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
