@@ -14,4 +14,5 @@ At first the seeds' check was [widened to excuse that](../replaced-tests-0.5.0/r
 It stays unheard on record, so nothing expires. Striking it off would be unsound: once the alarm says that decisions are lost, any broker may hold a log that no replica on record has, and only a registered run reports its logs.
 Elections then wait for it as before.
 
-**The test.** `brokers_that_cannot_register_end_the_wait_unless_they_know_of_lost_decisions` was seen to fail without the fix. Its second half has a forgotten move to those brokers.
+**The test.** `brokers_that_cannot_register_end_the_wait_unless_they_know_of_lost_decisions` was seen to fail without the fix. Its second half has a forgotten move to those brokers, and catches the planted `unregistered-word-hides-lost-decisions`.
+It did not at first, since they had spoken before the controller registered. No script of lost decisions caught `election-ignores-the-alarm` either, so that has a new one.
