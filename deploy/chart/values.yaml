@@ -36,6 +36,10 @@ existingSecret: ""
 # A Secret with tls.crt, tls.key and ca.crt, for the names in docs/kubernetes.md. Otherwise the chart makes one.
 existingTlsSecret: ""
 
+# Gains port 9096, with TLS and a login, for clients inside. It is off because 9092 is the same. Turn it on while
+# env.SHOAL_LISTEN_PROTOCOL keeps 9092 open to older clients. See journal/helm-chart.md.
+secondListener: false
+
 outside:
   # Gains clients outside Kubernetes, with TLS and a login, at RELEASE-ID.DOMAIN:9095. It is off because it needs your
   # domain, and a load balancer for each broker. See journal/helm-chart.md.

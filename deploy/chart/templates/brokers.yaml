@@ -21,9 +21,14 @@
   "SHOAL_TLS_KEY" "/etc/shoal/tls/tls.key"
   "SSL_CERT_DIR" "/etc/ssl/certs:/etc/shoal/authority"
 }}
+{{- $listeners := list }}
 {{- with .Values.outside.domain }}
-{{- $_ := set $env "SHOAL_LISTENERS" (printf "outside=SASL_SSL://0.0.0.0:9095@$(POD).%s:9095" .) }}
+{{- $listeners = append $listeners (printf "outside=SASL_SSL://0.0.0.0:9095@$(POD).%s:9095" .) }}
 {{- end }}
+{{- if .Values.secondListener }}
+{{- $listeners = append $listeners (printf "second=SASL_SSL://0.0.0.0:9096@$(POD).%s.svc:9096" .Release.Namespace) }}
+{{- end }}
+{{- with $listeners }}{{ $_ := set $env "SHOAL_LISTENERS" (join "," .) }}{{ end }}
 {{- /* For `kubectl exec POD -- shoal ...`. */}}
 {{- $_ := set $env "SHOAL_BOOTSTRAP" $env.SHOAL_ADVERTISE }}
 {{- $protocol := .Values.env.SHOAL_LISTEN_PROTOCOL | default "SASL_SSL" | upper }}

@@ -27,6 +27,9 @@ spec:
   ports:
     - { name: kafka, port: 9092 }
     - { name: http, port: 9094 }
+    {{- if $.Values.secondListener }}
+    - { name: second, port: 9096 }
+    {{- end }}
 {{- if $.Values.outside.domain }}
 ---
 apiVersion: v1
