@@ -8,6 +8,11 @@
 {{- fail (printf "this would stop broker %d: run `shoal drain %d` first, and then list the id in `drained`" $id $id) }}
 {{- end }}
 {{- end }}
+{{- range .Values.drained }}
+{{- if lt (int .) (int $.Values.brokers) }}
+{{- fail (printf "broker %v is among the `drained`: lower `brokers`, or delete its old claim and take it off that list" .) }}
+{{- end }}
+{{- end }}
 {{- $env := dict
   "SHOAL_CONFIG" "/etc/shoal/rack/rack.env"
   "SHOAL_LISTEN" "0.0.0.0:9092"

@@ -157,7 +157,14 @@ def helm_values(cluster):
     version = subprocess.check_output([cluster.shoal, "--version"], text=True).split()[1]
     chart = yaml.safe_load((DEPLOY / "chart/Chart.yaml").read_text())
     assert chart["version"] == chart["appVersion"] == version, f"give deploy/chart/Chart.yaml the version {version}"
-    for wrong in ["brokers=2", "broker=6", "outside.domain=https://example.com", "outside.type=NodePort", "rackLabel="]:
+    for wrong in [
+        "brokers=2",
+        "drained={2}",
+        "broker=6",
+        "outside.domain=https://example.com",
+        "outside.type=NodePort",
+        "rackLabel=",
+    ]:
         try:
             render(f"--set={wrong}")
         except ValueError as refusal:
