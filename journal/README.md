@@ -62,6 +62,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
+- [connect-and-registries](connect-and-registries.md): what a test can hold of them, and a leader of each topic in every zone.
 - [group-migration](group-migration.md): a running group changes its rebalance protocol.
 - [transactions](transactions.md): a commit in two synced writes, numbered markers, and one runtime for both coordinators.
 - [transactions-in-the-log](transactions-in-the-log.md): open and aborted transactions follow from the batches, and how the simulator checks them.
