@@ -40,6 +40,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [wal-pipeline](wal-pipeline.md): why a write is queued behind another and never overlaps it, and the interface for several deciders.
+- [stores-on-one-wal](stores-on-one-wal.md): a store for each decider, behind one short lock; the border of a common checkpoint, and what had to be the folder's.
 - [flood](flood.md): a disk with two speeds, the copies on a write's way, and a broker past its limit.
 - [figures-after-the-new-store](figures-after-the-new-store.md): whole commits beside 0.4.0, in which the median fell and the tail rose.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
@@ -130,6 +131,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
+- [steps-of-the-wall-clock](steps-of-the-wall-clock.md): three failures in one run of CI, and the age of a transaction at a new coordinator.
 - [hearing-every-broker](hearing-every-broker.md): what waits after a blackout for brokers that may know of lost decisions.
 - [deletions-kept-twice](deletions-kept-twice.md): floors, tiers' starts, promises and skips in both the metadata and the logs, and when history may be trimmed.
 - [join-list-names-another](join-list-names-another.md): why a broker that names only itself takes nobody in.
