@@ -8,6 +8,7 @@ Its outside patch left an anonymous super user. Its budget and its rollout knew 
 ## The image
 
 `tar`, `gzip` and `sha256sum` make one layer from the static binary, with no base image and no shell. The archive is both an OCI layout and what `docker load` expects. skopeo read it as either, and containerd ran it with runc.
+That image was of a static debug build, by `cargo xtask image`. `cargo xtask package` shares that code, and has not run to its end since: its optimised link was called off after 16 minutes of CPU. Its `tar` of the chart was given by hand, and Helm rendered the result.
 The authorities come from Debian's copy of Mozilla's list. The obvious source, the bundle in `/etc/ssl`, would have shipped the two private authorities that the building machine trusted.
 
 ## A budget that follows `/can-stop`
@@ -49,7 +50,7 @@ But CoreDNS keeps an answer for 30 s as kubeadm sets it up, and leaders return t
 | The same, second run | 3.3, 1.4 | 2.5, 3.3 | 2.2, 0.9 |
 | The same, without the agent | | 30.0, 61.8 | 0.6, 0.5 |
 
-A zone of one broker is one machine, which is fenced after 2.4 s. With six brokers the two runs had 0.3, 0.8 and 0.9, 0.6. The second run's 3.3 s in an upgrade was not traced.
+A zone of one broker is one machine, which is fenced after 2.4 s. With six brokers the two runs had 0.3, 0.8 and 0.9, 0.6. Java's 3.3 s in the second run's upgrade was not traced, nor its 4.9 s when six brokers' zone returned amid an upgrade.
 
 The Service has a cost. The agent refuses new connections after the node has translated their address, where it no longer sees the Service's. So those are closed by its sweeps instead, which may be librdkafka's 0.3 s above.
 A rule before the translation would mend that. Peers still use the pods' names and addresses, since `shoal init` compares them.
@@ -59,7 +60,7 @@ A rule before the translation would mend that. Peers still use the pods' names a
 [The drill](../lab/kubernetes/README.md) has a real API server, controllers, scheduler, six kubelets, containerd, runc, kube-proxy and CoreDNS, with Helm 4.2. Its machine of 32 cores had a load of 50 to 95 from other work.
 The first run with Services stopped at its new install: the new Services had new addresses, and the drill's next command met the old ones in the DNS. It now waits for `shoal status` there.
 
-No single run has passed every step. That one passed all before the new install, and a short one passed the new install, with all 4,541 confirmed records, and the wiped disks. So confirmed records have not been compared after a zone's loss.
+No single run has had every step pass. That one passed all before the new install, a second passed the upgrades and both losses of a zone, and a short one passed the new install, with all 4,541 confirmed records, and the wiped disks. So confirmed records have not been compared after a zone's loss.
 
 Once each, by hand, on the same cluster:
 
