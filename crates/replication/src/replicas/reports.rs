@@ -7,6 +7,7 @@ use shoal_storage::Certainty;
 use std::time::Duration;
 
 use super::Replicas;
+use crate::asks::Asks;
 use crate::role::Role;
 use crate::usage::take_rates;
 
@@ -24,15 +25,16 @@ pub struct Checkup {
 impl Replicas {
     /// To be called about twice a second, with all of a broker's deciders in order. Each must be polled next.
     pub fn check(now: Now, deciders: &mut [&mut Self]) -> Checkup {
-        let (mut lost, mut requests) = (Vec::new(), Vec::new());
+        let (mut lost, mut asks) = (Vec::new(), Asks::default());
         for decider in deciders.iter_mut() {
             lost.extend(decider.check_links(now));
             decider.report_owed_compactions();
-            requests.extend(decider.strays.review(&mut decider.cx, &mut decider.inquiries));
-            requests.extend(decider.unreported_skips());
+            decider.strays.review(&mut decider.cx, &mut decider.inquiries, &mut asks);
+            decider.add_forgotten_skips(&mut asks);
         }
         lost.sort_unstable();
         lost.dedup();
+        let mut requests = Vec::from_iter(asks.into_requests(deciders[0].cx.image.version));
         requests.extend(deciders[0].unreported_set_aside());
         requests.extend(Self::unreported_damage(deciders));
         requests.extend(Self::unreported_cramped_log(deciders));
@@ -136,12 +138,11 @@ impl Replicas {
         (found != *reported).then_some(Request::ReportUnreadable { found, as_of })
     }
 
-    /// What to tell the controller, if a log that was late for its election remembers skips that the metadata lacks.
-    fn unreported_skips(&mut self) -> Option<Request> {
+    /// A log that was late for its election may remember skips that the metadata lacks.
+    fn add_forgotten_skips(&mut self, asks: &mut Asks) {
         let (cx, ids) = (&self.cx, &mut self.with_forgotten_skips);
         ids.retain(|&id| self.roles.contains_key(&id) && cx.forgotten_skips(id).next().is_some());
-        let skips = Vec::from_iter(ids.iter().flat_map(|&id| cx.forgotten_skips(id)));
-        (!skips.is_empty() && cx.image.version >= Version::V12)
-            .then_some(Request::ReportLogsAndDeletions { logs: Vec::new(), skips })
+        let ids = ids.iter().filter(|_| cx.image.version >= Version::V12);
+        asks.forgotten_skips.extend(ids.flat_map(|&id| cx.forgotten_skips(id)));
     }
 }

@@ -25,6 +25,7 @@ use shoal_metadata::{Delta, Image, Issued, Request};
 use self::line::Line;
 use self::post::{Greeting, LinkOutput, Mail, Order, Section};
 use self::read_indexes::ReadIndexes;
+use crate::asks::Asks;
 use crate::catch_up::partition_of_range;
 use crate::link::{FrameReader, FrameWriter};
 use crate::message::{Inquiry, Message};
@@ -47,6 +48,7 @@ pub struct Switchboard {
     bulk: FxHashMap<LinkId, usize>,
     read_indexes: ReadIndexes,
     suspects: Vec<BrokerId>,
+    asks: Option<Box<Asks>>,
     mail: VecDeque<(usize, Mail)>,
     outputs: Vec<LinkOutput>,
 }
@@ -72,6 +74,7 @@ impl Switchboard {
             bulk: FxHashMap::default(),
             read_indexes: ReadIndexes::default(),
             suspects: Vec::new(),
+            asks: None,
             mail: VecDeque::new(),
             outputs: Vec::new(),
         }
@@ -224,6 +227,7 @@ impl Switchboard {
             }
             Order::Suspect(peer) if self.suspects.contains(&peer) => {}
             Order::Suspect(peer) => self.suspects.push(peer),
+            Order::Ask(asks) => self.asks.get_or_insert_default().add(*asks),
             Order::WantReadIndex(round, controller_since) => {
                 self.read_indexes.want(now.at, round, controller_since)
             }
@@ -248,6 +252,9 @@ impl Switchboard {
         for link in self.to_flush.drain(..) {
             let frames = self.lines.get_mut(&link).into_iter().flat_map(|line| line.outbox.drain(..));
             outputs.extend(frames.map(|frame| LinkOutput::Send(link, frame)));
+        }
+        if let Some(asks) = self.asks.take() {
+            outputs.extend(asks.into_requests(self.image.version).map(LinkOutput::Ask));
         }
         outputs.extend(self.suspects.drain(..).map(LinkOutput::Suspect));
         outputs.extend(self.read_indexes.ask(now.at).map(Request::UrgentReadIndex).map(LinkOutput::Ask));

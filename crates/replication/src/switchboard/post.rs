@@ -8,6 +8,7 @@ use shoal_base::{BrokerId, ClusterId, Frame, Incarnation, Moment, Sender};
 use shoal_metadata::{Issued, Request};
 
 use super::sections::Address;
+use crate::asks::Asks;
 use crate::link::Timing;
 use crate::message::{Inquiry, Message};
 use crate::notice::{LinkId, Output};
@@ -71,6 +72,7 @@ pub enum Order {
     /// The link is of no more use. It ends once every decider has said its last words, and this.
     Leave(LinkId),
     Suspect(BrokerId),
+    Ask(Box<Asks>),
     /// With when the controller last changed.
     WantReadIndex(u64, Moment),
     Timings(Vec<(BrokerId, Timing)>),

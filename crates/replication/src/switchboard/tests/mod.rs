@@ -136,6 +136,19 @@ fn a_broker_has_one_question_before_the_controller_and_every_decider_gets_the_an
 }
 
 #[test]
+fn what_all_deciders_ask_of_the_controller_in_one_turn_is_one_request() {
+    let mut world = World::new([8, 1, 1], Version::V12, 0);
+    let leaderless = Vec::from_iter(partitions().map(|id| {
+        let before = world.image.partition(id).unwrap().clone();
+        Record::PartitionChanged(id, Partition { leader: None, epoch: before.epoch.next(), ..before })
+    }));
+    world.commit(&[0, 1, 2], leaderless);
+    world.wait(100);
+    assert_eq!(world.brokers[0].asked.len(), 1);
+    assert!(format!("{:?}", world.brokers[0].asked).matches("partition:").count() == PARTITIONS as usize);
+}
+
+#[test]
 fn an_idle_broker_sends_no_more_frames_for_having_several_deciders() {
     let frames = |counts, version| {
         let mut world = World::new(counts, version, 0);
