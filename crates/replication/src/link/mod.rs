@@ -28,7 +28,7 @@ use crate::switchboard::post::{Greeting, Order};
 use crate::switchboard::sections::Address;
 use crate::timeouts::Stopwatch;
 
-pub(crate) struct Links {
+pub struct Links {
     decider: Decider,
     peers: BTreeMap<BrokerId, Peer>,
     ends: FxHashMap<LinkId, BrokerId>,
