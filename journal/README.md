@@ -186,6 +186,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
 - [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
+- [lanes](lanes.md): several deciders share one link to each peer, and what a broker still does only once.
 - [fetch-sessions](fetch-sessions.md): I/O threads answer tailing consumers from pushed views, and how a view passes the read barrier.
 - [connection-owner](connection-owner.md): one close, one profile of the client, and one table of delayed requests.
 - [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
