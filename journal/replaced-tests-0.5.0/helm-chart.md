@@ -1,6 +1,6 @@
 # Tests that the Helm chart and the operator's commands changed
 
-No second reader has checked these yet. None is a fault test.
+None is a fault test. A second reader compared the two cases, and found `helm-chart` stricter but for the roll to TLS, which the chart no longer offers.
 
 | Test | What became of it |
 |---|---|
