@@ -39,6 +39,10 @@ pub enum Answer {
     Described(Description),
     /// The groups of this partition of the topic.
     Listed(u32, Vec<(String, Summary)>),
+    ShareBeat(shoal_shares::Membership),
+    ShareProgress(BTreeMap<PartitionId, shoal_shares::Progress>),
+    /// The topics in which the share group had any progress.
+    Forgotten(BTreeSet<shoal_base::TopicId>),
 }
 
 impl Answer {
@@ -64,7 +68,9 @@ impl Answer {
                 + PARTITION * (member.assigned.len() + member.target.len())
         };
         match self {
-            Self::Done | Self::Named(_) | Self::Left(_) | Self::DeletedExcept(_) => 0,
+            Self::Done | Self::Named(_) | Self::Left(_) | Self::DeletedExcept(_) | Self::Forgotten(_) => 0,
+            Self::ShareBeat(it) => PARTITION * it.assignment.as_ref().map_or(0, Partitions::len),
+            Self::ShareProgress(all) => all.values().map(|it| ENTRY + it.bytes()).sum(),
             Self::Joined(joined) => joined.members.iter().map(classic).sum(),
             Self::Synced { assignment, .. } => assignment.len(),
             Self::Beat { assignment, .. } => PARTITION * assignment.as_ref().map_or(0, Partitions::len),
@@ -75,6 +81,10 @@ impl Answer {
             Self::Described(description) => match &description.members {
                 Members::Classic { members, .. } => members.iter().map(classic).sum(),
                 Members::Consumer { members, .. } => members.iter().map(consumer).sum(),
+                Members::Share { members, .. } => members
+                    .iter()
+                    .map(|it| ENTRY * (2 + it.topics.len()) + PARTITION * it.assigned.len())
+                    .sum(),
             },
             Self::Listed(_, groups) => {
                 groups.iter().map(|(id, summary)| ENTRY + id.len() + summary.protocol_type.len()).sum()
@@ -104,6 +114,8 @@ pub enum Refusal {
     UnknownGroup,
     #[error("The group has members of the other rebalance protocol. Stop them all before changing it.")]
     OtherKind,
+    #[error("A share group and a consumer group cannot have the same name.")]
+    OtherType,
     #[error("The group still has members.")]
     NotEmpty,
     #[error("The group, or its coordinator, has no room for more.")]
@@ -154,6 +166,8 @@ pub enum Kind {
     #[default]
     Classic,
     Consumer,
+    /// Since cluster version 12.
+    Share,
 }
 
 /// Under Kafka's names, which tools show and filter by.
@@ -183,6 +197,7 @@ pub struct Description {
 pub enum Members {
     Classic { protocol: String, members: Vec<ClassicMember> },
     Consumer { epoch: i32, assignor: Assignor, members: Vec<ConsumerMember> },
+    Share { epoch: i32, members: Vec<shoal_shares::Described> },
 }
 
 #[derive(Debug, PartialEq)]

@@ -15,6 +15,7 @@ use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::{Entry, Offsets};
 use crate::pending::{Pending, PendingOffset, TransactionKey};
 use crate::record::Key;
+use crate::share;
 use crate::silence::{Session, Silences};
 use crate::since::Since;
 use crate::{
@@ -42,6 +43,7 @@ pub struct Group {
     standing: Option<Standing>,
     classic: Classic,
     consumer: Consumer,
+    pub share: shoal_shares::Group,
     pub offsets: Offsets,
     pending: Pending,
     pub silences: Silences,
@@ -56,7 +58,10 @@ impl Group {
     }
 
     pub fn exists(&self) -> bool {
-        self.standing.is_some() || !self.offsets.is_empty() || !self.pending.is_empty()
+        self.standing.is_some()
+            || !self.offsets.is_empty()
+            || !self.pending.is_empty()
+            || !self.share.is_blank()
     }
 
     /// Roughly what it takes in memory.
@@ -64,7 +69,11 @@ impl Group {
         if self.is_blank() {
             0
         } else {
-            2 * LONGEST_ID + self.member_bytes + self.offsets.bytes() + self.pending.bytes()
+            2 * LONGEST_ID
+                + self.member_bytes
+                + self.offsets.bytes()
+                + self.pending.bytes()
+                + self.share.bytes()
         }
     }
 
@@ -130,6 +139,15 @@ impl Group {
     ) -> Result<Option<Answer>, Refusal> {
         let answer = match question {
             Question::Join(_) | Question::Beat(_) if cx.group.is_empty() => Err(Refusal::InvalidGroupId),
+            Question::Share(question)
+                if question.founds_group() && !self.has_consumers() || self.kind() == Kind::Share =>
+            {
+                share::decide(cx, &mut self.share, question)
+            }
+            Question::Share(_) if self.exists() => Err(Refusal::OtherType),
+            Question::Share(_) => Err(Refusal::UnknownGroup),
+            Question::Join(_) if !self.share.is_blank() => Err(Refusal::NoCommonProtocol),
+            _ if question.founds_groups() && !self.share.is_blank() => Err(Refusal::OtherType),
             Question::Join(_) if !self.consumer.is_empty() => Err(Refusal::NoCommonProtocol),
             Question::Join(join) => return self.classic.join(cx, ticket, join),
             Question::Sync(sync) => return self.classic.sync(cx, ticket, sync).map(|()| None),
@@ -208,6 +226,7 @@ impl Group {
         self.classic.tick(cx);
         self.consumer.tick(cx);
         self.pending.tick(cx);
+        share::host(cx, &mut self.share, shoal_shares::Group::tick);
         self.forget_ended_silences(cx);
         self.silences.note(cx, self.classic.sessions().chain(self.consumer.sessions()));
     }
@@ -262,7 +281,8 @@ impl Group {
             is_expired || image.topic(id.topic).is_none()
         });
         cx.world.shared.wants_time_confirmed |= is_any_spared;
-        let has_offsets = !self.offsets.is_empty() || !self.pending.is_empty();
+        share::host(cx, &mut self.share, shoal_shares::Group::sweep);
+        let has_offsets = !self.offsets.is_empty() || !self.pending.is_empty() || !self.share.is_blank();
         if !has_offsets && !self.has_members() && !self.classic.expects_newcomers() {
             self.delete(cx);
         }
@@ -286,6 +306,7 @@ impl Group {
         let standing = match self.standing {
             _ if !self.classic.is_empty() => occupied(Kind::Classic),
             _ if !self.consumer.is_empty() => occupied(Kind::Consumer),
+            _ if !self.share.is_blank() => occupied(Kind::Share),
             Some(Standing { kind, empty: None, .. }) => {
                 Some(Standing { kind, empty: Some(cx.clock.at(cx.world.time)), owner: self.owner })
             }
@@ -330,6 +351,7 @@ impl Group {
             Key::Consumer => self.consumer.restore(read(value)?),
             Key::ConsumerMember(id) => self.consumer.restore_member(id, read(value)?, fence),
             Key::Silence(id) => self.silences.restore(id, read(value)?),
+            Key::Share(key) => self.share.restore(written_in, key, value)?,
             Key::Clock => unreachable!("the shard keeps the clock"),
         }
         Ok(())
@@ -355,6 +377,7 @@ impl Group {
         self.pending.drop_partitions(cx, &unknown.collect());
         self.classic.resume(cx);
         self.consumer.resume(cx);
+        share::host(cx, &mut self.share, shoal_shares::Group::resume);
         if !self.pending.is_empty() {
             self.pending.resume(cx);
         }
@@ -371,6 +394,7 @@ impl Group {
         match self.kind() {
             Kind::Classic => self.classic.summary(),
             Kind::Consumer => self.consumer.summary(),
+            Kind::Share => share::summary(&self.share),
         }
     }
 
@@ -378,16 +402,33 @@ impl Group {
         let members = match self.kind() {
             Kind::Classic => self.classic.describe(),
             Kind::Consumer => self.consumer.describe(),
+            Kind::Share => {
+                let (epoch, members) = self.share.describe();
+                crate::Members::Share { epoch, members }
+            }
         };
         Description { summary: self.summary(), members }
     }
 
     fn kind(&self) -> Kind {
-        self.standing.map(|standing| standing.kind).unwrap_or_default()
+        match self.standing.map(|standing| standing.kind) {
+            _ if !self.share.is_blank() => Kind::Share,
+            // An outsider's commit takes a name that a share group has left.
+            Some(Kind::Share) if self.has_consumers() => Kind::Classic,
+            kind => kind.unwrap_or_default(),
+        }
     }
 
     fn has_members(&self) -> bool {
-        !self.classic.is_empty() || !self.consumer.is_empty()
+        !self.classic.is_empty() || !self.consumer.is_empty() || self.share.has_members()
+    }
+
+    /// Whether it has anything of a consumer group's, which keeps its name from a share group.
+    fn has_consumers(&self) -> bool {
+        !(self.classic.is_empty()
+            && self.consumer.is_empty()
+            && self.offsets.is_empty()
+            && self.pending.is_empty())
     }
 
     /// An outsider may commit only while the group is empty.
@@ -401,6 +442,7 @@ impl Group {
             _ if caller.epoch.is_none() && !self.has_members() => Ok(()),
             Kind::Classic => self.classic.check_committer(cx, caller),
             Kind::Consumer => self.consumer.check_committer(caller, partitions),
+            Kind::Share => Err(Refusal::OtherType),
         }
     }
 
@@ -426,6 +468,7 @@ impl Group {
         let in_use: BTreeSet<TopicId> = match self.kind() {
             Kind::Classic => self.classic.topics(image)?,
             Kind::Consumer => self.consumer.topics(image)?,
+            Kind::Share => BTreeSet::new(),
         };
         Some(partitions.iter().partition(|id| in_use.contains(&id.topic)))
     }
@@ -441,6 +484,7 @@ impl Group {
     fn delete(&mut self, cx: &mut Context) {
         self.offsets.delete_if(cx, |_, _| true);
         self.pending.drop_partitions(cx, &self.pending.partitions());
+        share::host(cx, &mut self.share, |it, host| it.forget(host, None)).expect("it has no members");
         if self.standing.is_some() {
             [Key::Classic, Key::Consumer, Key::Group].into_iter().for_each(|key| cx.erase(key));
         }

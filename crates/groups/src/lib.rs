@@ -25,6 +25,7 @@ mod question;
 mod record;
 mod roster;
 mod shard;
+mod share;
 mod silence;
 mod since;
 mod topic;
@@ -36,10 +37,11 @@ pub use answer::{
 pub use consumer::Assignor;
 pub use context::TransactionNotice;
 pub use coordinator::Coordinator;
-pub use limits::LONGEST_NOTE;
+pub use limits::{LONGEST_ID, LONGEST_NOTE};
 pub use question::{
     Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Transaction,
 };
+pub use share::ShareQuestion;
 pub use shoal_coordinator::{Doubt, Sender, Tick};
 pub use shoal_coordinator::{PARTITIONS, Ticket};
 pub use topic::{TOPIC, creation, home_of};

@@ -146,6 +146,12 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::UnreadableDated(broker, Duration::from_secs(46)),
         Record::Copying(shoal_metadata::CopyRecord::LastTerm(shoal_metadata::Term(46)).into()),
         Record::MaintenanceChanged(broker, true),
+        Record::GroupConfigured(
+            "queue".into(),
+            shoal_metadata::GroupConfig::parse([("share.delivery.count.limit".into(), "7".into())].into())
+                .unwrap()
+                .into(),
+        ),
     ]
 }
 

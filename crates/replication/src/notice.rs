@@ -32,6 +32,8 @@ pub enum Owner {
     LogEnds,
     GroupCoordinator,
     TransactionCoordinator,
+    /// A share group's dead letters.
+    DeadLetters,
 }
 
 impl Waiter {
