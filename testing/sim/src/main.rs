@@ -10,7 +10,8 @@ use std::time::Instant;
 use clap::Parser;
 use mimalloc::MiMalloc;
 use shoal_sim::{
-    has_transactions, run_calm_seed, run_disaster_seed, run_seed_with, run_seeds, run_standby_seed, traced,
+    has_queues, has_transactions, run_calm_seed, run_disaster_seed, run_seed_with, run_seeds,
+    run_standby_seed, traced,
 };
 use tracing::Level;
 
@@ -51,6 +52,9 @@ struct Args {
     /// Only those of the seeds that have transactions.
     #[arg(long)]
     transactions: bool,
+    /// Only those that have share groups.
+    #[arg(long)]
+    queues: bool,
     /// Begin no more seeds once one has failed.
     #[arg(long)]
     fail_fast: bool,
@@ -80,7 +84,9 @@ fn main() -> ExitCode {
     };
     let run_seed = |seed| run_seed(seed, args.brokers.map(NonZero::get));
     let (mut count, has_failed) = (0, AtomicBool::new(false));
-    let seeds = args.seeds.filter(|&seed| !args.transactions || has_transactions(seed));
+    let seeds = args
+        .seeds
+        .filter(|&seed| (!args.transactions || has_transactions(seed)) && (!args.queues || has_queues(seed)));
     let seeds = seeds.take_while(|_| !(args.fail_fast && has_failed.load(Relaxed)));
     let seeds = seeds.inspect(|_| count += 1);
     let fingerprint = AtomicU64::new(0);

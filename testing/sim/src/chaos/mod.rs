@@ -27,6 +27,7 @@ mod mishaps;
 mod nemesis;
 mod outage;
 mod plan;
+mod queues;
 mod rebalances;
 mod rot;
 mod second_lives;
@@ -76,6 +77,11 @@ pub fn run_disaster(seed: u64, brokers: Option<usize>) -> Report {
 pub fn has_transactions(seed: u64) -> bool {
     let plan = Plan::draw(seed);
     plan.has_transactions && plan.story == Story::Storm
+}
+
+pub fn has_queues(seed: u64) -> bool {
+    let plan = Plan::draw(seed);
+    plan.has_queues && plan.story == Story::Storm
 }
 
 fn draw_setup(seed: u64) -> Setup {
