@@ -19,6 +19,7 @@ mod operator;
 pub mod position;
 mod records;
 mod security;
+mod shares;
 mod transactions;
 
 use std::time::Duration;

@@ -9,7 +9,7 @@ use shoal_metadata::words::count;
 
 use crate::cluster::Cluster;
 
-const SHARE: &str = "not copied, since Shoal has no share groups; let it finish its records at the source";
+const SHARE: &str = "neither its progress nor its configs are copied; let it finish its records at the source";
 const STREAMS: &str = "its commits are copied, but Shoal lacks its protocol; start the application here with group.protocol=classic";
 
 impl Cluster {

@@ -99,7 +99,7 @@ impl Handler for ShareFetchRequest {
         };
         let fetches = fetch.max_records > 0 && !self.is_renew_ack && self.share_session_epoch >= 0;
         if let Some(throttle) = api.connections.throttle(call.to.connection, QuotaKey::ConsumerByteRate) {
-            fetch.max_bytes = fetch.max_bytes.min(throttle.bytes_a_second() as usize);
+            fetch.max_bytes = fetch.max_bytes.min(throttle.bytes_a_second() as usize / 4);
             let debt = api.connections.throttles.debt(call.now.at, &throttle);
             if !debt.is_zero() {
                 (fetch.max_records, fetch.max_wait) = (0, fetch.max_wait.min(debt));

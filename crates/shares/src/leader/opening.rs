@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use shoal_base::{Batch, LeaderEpoch, Now, Offset, PartitionId, mark};
 use shoal_metadata::{GroupConfig, OffsetReset};
-use shoal_partitions::{FetchPosition, Pick, Read, ReplicaHandle};
+use shoal_partitions::{Arrival, FetchPosition, Pick, Read, ReplicaHandle};
 use shoal_records::Records;
 
 use super::isolation;
@@ -16,6 +16,8 @@ pub enum Opening {
     Asking(Option<Offset>),
     FindingStart {
         is_added: bool,
+        /// A start is for good, so it waits for a read index. The group's configs may have been set a moment ago.
+        arrival: Option<Arrival>,
     },
     Checking {
         tenure: u64,
@@ -37,7 +39,7 @@ pub fn find_start(
         OffsetReset::Earliest => Some(0),
         OffsetReset::Latest => latest,
         OffsetReset::Age(age) => {
-            let time = now.unix_ms.saturating_sub(age.as_millis().try_into().unwrap_or(i64::MAX)).max(0);
+            let time = replicas.timekeeper().time(now).unix_ms.saturating_sub(age.as_millis().try_into().unwrap_or(i64::MAX)).max(0);
             let latest = latest?;
             let found =
                 first_batch(replicas, Read { pick: Pick::AsLateAs(time), ..Read::by_broker(id, 0, 0) })?;

@@ -21,6 +21,7 @@ use crate::{Message, Post, ToCoordinator, ToLeader};
 
 /// It doubles with each question in a row that goes unanswered, three times at most.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
+const LOOK_AGAIN: Duration = Duration::from_millis(20);
 /// Further changes gather, and go in one.
 const MOST_SAVES_UNDER_WAY: u32 = 4;
 /// A tenure that hands out nothing would not learn that an operator has ended it.
@@ -135,7 +136,7 @@ impl Queue {
             (Stage::Opening(it @ Opening::Asking(None)), ToLeader::New { serial, is_added })
                 if serial == self.serial =>
             {
-                *it = Opening::FindingStart { is_added };
+                *it = Opening::FindingStart { is_added, arrival: None };
             }
             (Stage::Opening(it @ Opening::Asking(_)), ToLeader::Opened { serial, tenure, progress })
                 if serial == self.serial =>
@@ -169,8 +170,11 @@ impl Queue {
         let (now, id) = (voice.now, voice.key.0);
         match &mut self.stage {
             Stage::Opening(Opening::Asking(_)) => {}
-            &mut Stage::Opening(Opening::FindingStart { is_added }) => {
-                if let start @ Some(_) = find_start(now, voice.replicas, id, voice.config, is_added) {
+            Stage::Opening(Opening::FindingStart { is_added, arrival }) => {
+                let arrival = *arrival.get_or_insert_with(|| voice.replicas.note_arrival());
+                if voice.replicas.read_index_for(arrival).is_none() {
+                    voice.replicas.ask_for_read_index(arrival);
+                } else if let start @ Some(_) = find_start(now, voice.replicas, id, voice.config, *is_added) {
                     self.stage = Stage::Opening(Opening::Asking(start));
                 }
             }
@@ -259,6 +263,8 @@ impl Queue {
         let idle = Some(self.used_at + IDLE_FOR.get()).filter(|&at| now < at);
         let (locks, letters, can_serve) = match &self.stage {
             Stage::Open(it) => (it.window.deadline(), it.letters_due, self.supply == Supply::Perhaps),
+            // No notice tells of a read index.
+            Stage::Opening(Opening::FindingStart { .. }) => return Some(now + LOOK_AGAIN),
             Stage::Opening(_) => (None, None, false),
         };
         let serving = (can_serve && !self.hungry.is_empty()).then_some(now);

@@ -197,7 +197,7 @@ impl Window {
                 self.overlapping(it.offsets.clone()).fold((0, true), |(count, all_own), (part, run)| {
                     (count + length(&part), all_own && is_own(run))
                 });
-            all_own && (count == length(&it.offsets) || it.verdict == Verdict::Gap)
+            all_own && count == length(&it.offsets)
         };
         if !all.iter().all(is_valid) {
             return false;

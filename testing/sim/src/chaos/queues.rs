@@ -3,10 +3,10 @@
 //! One topic keeps everything, one is compacted, and one soon deletes. A group may also read what transactions write.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use shoal_base::{Batch, Version};
+use shoal_base::{Batch, Offset, Version};
 use shoal_records::Records;
 
 use super::settings::keeping_all;
@@ -176,20 +176,30 @@ async fn audit(sim: &Sim, group: &ShareGroup, has_letters: bool) {
     let topic = TopicPartition { topic: DEAD_LETTERS.into(), index: 0 };
     let letters = BTreeSet::from_iter(sim.scan(&topic).await.iter().flat_map(jobs_of_letters));
     for partition in &group.partitions {
-        for batch in sim.scan(partition).await.iter().filter(|it| !it.header().is_control()) {
-            let (mut records, world) = (Records::of(batch).expect("it is as it was sent"), &mut *sim.world());
-            let may_have_lost =
-                [partition, &topic].into_iter().any(|it| world.checks.excuses.may_have_lost(it));
-            while let Some(record) =
-                records.next_record().expect("it is as it was sent").filter(|_| !may_have_lost)
-            {
-                let job =
-                    Job { group: group.name.clone(), partition: partition.clone(), offset: record.offset };
-                world.checks.queues.check_done(&job, group.most_deliveries, has_letters.then_some(&letters));
-                world.tally.add("shares: records that were not skipped", 1);
-            }
+        let (batches, start) = (sim.scan(partition).await, sim.committed_reader(partition).start().await);
+        let world = &mut *sim.world();
+        if [partition, &topic].into_iter().any(|it| world.checks.excuses.may_have_lost(it)) {
+            continue;
+        }
+        for offset in lasting(&batches, world.checks.ledger.was_ever_compacted(partition)).filter(|&it| start <= it) {
+            let job = Job { group: group.name.clone(), partition: partition.clone(), offset };
+            world.checks.queues.check_done(&job, group.most_deliveries, has_letters.then_some(&letters));
+            world.tally.add("shares: records that were not skipped", 1);
         }
     }
+}
+
+/// The offsets of the records that no replica may have compacted away.
+fn lasting(batches: &[Batch], is_compacted: bool) -> impl Iterator<Item = Offset> {
+    let (mut all, mut last_values) = (Vec::new(), BTreeMap::new());
+    for batch in batches.iter().filter(|it| !it.header().is_control()) {
+        let mut records = Records::of(batch).expect("it is as it was sent");
+        while let Some(record) = records.next_record().expect("it is as it was sent") {
+            all.push(record.offset);
+            last_values.insert(record.key.map(<[u8]>::to_vec), record.value.map(|_| record.offset));
+        }
+    }
+    if is_compacted { last_values.into_values().flatten().collect() } else { all }.into_iter()
 }
 
 fn jobs_of_letters(batch: &Batch) -> Vec<Job> {

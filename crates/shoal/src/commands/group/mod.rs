@@ -1,4 +1,4 @@
-//! `shoal group`: consumer groups, and how far behind they are.
+//! `shoal group`: consumer groups and share groups, and how far behind they are.
 
 mod seek;
 mod why;

@@ -32,7 +32,8 @@ pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Ar
         chosen == 1 || !matches!(to, Position::At(_)),
         "each partition has its own offsets; name one with -p"
     );
-    let is_new = super::find(client, &group).await?.as_ref().map(super::is_stopped).transpose()?.is_none();
+    let found = super::find(client, &group).await?;
+    let is_new = found.as_ref().map(super::is_stopped).transpose()?.is_none();
 
     let starts = client.offsets(&topics, Edge::Start).await.remove(&name).unwrap_or_default();
     // Before the time is looked up, or a record that came between the two would be skipped.
@@ -62,7 +63,11 @@ pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Ar
         };
         offsets.insert(at, offset);
     }
-    client.commit_offsets(&group, &[(name.clone(), offsets)].into()).await?;
+    let offsets = [(name.clone(), offsets)].into();
+    match found.is_some_and(|it| it.is_share()) {
+        true => client.reset_share_group(&group, &offsets).await?,
+        false => client.commit_offsets(&group, &offsets).await?,
+    }
     if is_new {
         let group = print::visible(&group);
         eprintln!(
