@@ -43,12 +43,16 @@ impl Client {
     async fn describe_some_shares(&self, groups: &mut [&mut Group]) -> Result<()> {
         let there = Target::Broker(BrokerId(groups[0].coordinator));
         let ids = Vec::from_iter(groups.iter().map(|it| group_id(&it.name)));
-        let described = self.call_once(there, &ShareGroupDescribeRequest::default().with_group_ids(ids.clone())).await?;
-        let everything = |id| DescribeShareGroupOffsetsRequestGroup::default().with_group_id(id).with_topics(None);
-        let request = DescribeShareGroupOffsetsRequest::default().with_groups(ids.into_iter().map(everything).collect());
+        let described =
+            self.call_once(there, &ShareGroupDescribeRequest::default().with_group_ids(ids.clone())).await?;
+        let everything =
+            |id| DescribeShareGroupOffsetsRequestGroup::default().with_group_id(id).with_topics(None);
+        let request = DescribeShareGroupOffsetsRequest::default()
+            .with_groups(ids.into_iter().map(everything).collect());
         let offsets = self.call_once(there, &request).await?;
         for group in groups {
-            let members = described.groups.iter().filter(|it| **it.group_id == *group.name).flat_map(|it| &it.members);
+            let members =
+                described.groups.iter().filter(|it| **it.group_id == *group.name).flat_map(|it| &it.members);
             group.members = Vec::from_iter(members.map(|it| {
                 let topics = it.assignment.topic_partitions.iter();
                 Member {
@@ -58,13 +62,17 @@ impl Client {
                     assigned: topics.map(|it| (it.topic_name.to_string(), it.partitions.clone())).collect(),
                 }
             }));
-            for topic in offsets.groups.iter().filter(|it| **it.group_id == *group.name).flat_map(|it| &it.topics) {
-                group.positions.extend(topic.partitions.iter().filter(|it| it.start_offset >= 0).map(|it| Position {
-                    topic: topic.topic_name.to_string(),
-                    partition: it.partition_index,
-                    committed: it.start_offset,
-                    lag: Some(it.lag).filter(|&lag| lag >= 0),
-                    ..Position::default()
+            for topic in
+                offsets.groups.iter().filter(|it| **it.group_id == *group.name).flat_map(|it| &it.topics)
+            {
+                group.positions.extend(topic.partitions.iter().filter(|it| it.start_offset >= 0).map(|it| {
+                    Position {
+                        topic: topic.topic_name.to_string(),
+                        partition: it.partition_index,
+                        committed: it.start_offset,
+                        lag: Some(it.lag).filter(|&lag| lag >= 0),
+                        ..Position::default()
+                    }
                 }));
             }
         }
@@ -75,14 +83,24 @@ impl Client {
     pub async fn reset_share_group(&self, group: &str, offsets: &Offsets) -> Result<()> {
         let topics = offsets.iter().map(|(topic, offsets)| {
             let partitions = offsets.iter().map(|(&index, &offset)| {
-                AlterShareGroupOffsetsRequestPartition::default().with_partition_index(index).with_start_offset(offset)
+                AlterShareGroupOffsetsRequestPartition::default()
+                    .with_partition_index(index)
+                    .with_start_offset(offset)
             });
-            AlterShareGroupOffsetsRequestTopic::default().with_topic_name(topic_name(topic)).with_partitions(partitions.collect())
+            AlterShareGroupOffsetsRequestTopic::default()
+                .with_topic_name(topic_name(topic))
+                .with_partitions(partitions.collect())
         });
-        let request = AlterShareGroupOffsetsRequest::default().with_group_id(group_id(group)).with_topics(topics.collect());
+        let request = AlterShareGroupOffsetsRequest::default()
+            .with_group_id(group_id(group))
+            .with_topics(topics.collect());
         self.change_at_most_once(self.coordinator(group).await?, &request, |response| {
             check(response.error_code, response.error_message.as_deref())?;
-            response.responses.iter().flat_map(|it| &it.partitions).try_for_each(|it| check(it.error_code, None))
+            response
+                .responses
+                .iter()
+                .flat_map(|it| &it.partitions)
+                .try_for_each(|it| check(it.error_code, None))
         })
         .await
     }

@@ -39,7 +39,12 @@ pub fn find_start(
         OffsetReset::Earliest => Some(0),
         OffsetReset::Latest => latest,
         OffsetReset::Age(age) => {
-            let time = replicas.timekeeper().time(now).unix_ms.saturating_sub(age.as_millis().try_into().unwrap_or(i64::MAX)).max(0);
+            let time = replicas
+                .timekeeper()
+                .time(now)
+                .unix_ms
+                .saturating_sub(age.as_millis().try_into().unwrap_or(i64::MAX))
+                .max(0);
             let latest = latest?;
             let found =
                 first_batch(replicas, Read { pick: Pick::AsLateAs(time), ..Read::by_broker(id, 0, 0) })?;

@@ -307,3 +307,79 @@ impl Run {
 pub fn length(offsets: &Range<Offset>) -> u64 {
     offsets.end.abs_diff(offsets.start)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// One record, in a window that keeps each by itself.
+    #[derive(Clone, Copy, Debug, Default, PartialEq)]
+    struct Plain {
+        lock: Option<(SessionId, Moment)>,
+        deliveries: u16,
+        is_settled: bool,
+    }
+
+    impl Plain {
+        fn end_delivery(&mut self, config: &GroupConfig) {
+            (self.lock, self.deliveries) = (None, self.deliveries + 1);
+            self.is_settled = self.deliveries == config.most_deliveries;
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn runs_behave_as_single_records_do(steps in prop::collection::vec((0..9u8, 0..2u64, 0..40i64, 1..8i64), 1..300)) {
+            let given = [("share.delivery.count.limit".to_owned(), "3".to_owned())];
+            let config = &GroupConfig::parse(given.into()).unwrap();
+            let (mut window, mut plain, mut now) = (Window::of(Progress::at(0)), vec![Plain::default(); 3000], Moment::START);
+            for (step, session, skip, count) in steps {
+                let start = plain.iter().position(|it| !it.is_settled).unwrap() as i64;
+                let named = start + skip % 12..start + skip % 12 + count;
+                let verdict = [Verdict::Accept, Verdict::Release, Verdict::Reject, Verdict::Renew].get(usize::from(step));
+                if let Some(&verdict) = verdict {
+                    let records = &mut plain[named.start as usize..named.end as usize];
+                    let is_valid = records.iter().all(|it| it.lock.is_some_and(|it| it.0 == session && now < it.1));
+                    let all = [Acknowledgement { offsets: named, verdict }];
+                    prop_assert_eq!(window.acknowledge(now, session, &all, config), is_valid);
+                    for it in records.iter_mut().filter(|_| is_valid) {
+                        match verdict {
+                            Verdict::Renew => it.lock = Some((session, now + config.lock)),
+                            Verdict::Release => it.end_delivery(config),
+                            _ => (it.lock, it.is_settled) = (None, true),
+                        }
+                    }
+                } else if step < 7 {
+                    let Offer { offsets, deliveries, .. } = window.offer(0, config);
+                    let first = plain.iter().position(|it| !it.is_settled && it.lock.is_none()).unwrap();
+                    prop_assert_eq!(offsets.start, first as i64);
+                    let taken = offsets.start..offsets.end.min(offsets.start + count);
+                    window.promise(taken.clone(), session);
+                    window.keep_promise(taken.clone(), session, Some(now + config.lock));
+                    for it in &mut plain[first..taken.end as usize] {
+                        prop_assert_eq!(*it, Plain { deliveries, ..Plain::default() });
+                        it.lock = Some((session, now + config.lock));
+                    }
+                } else {
+                    let closed = (skip < 5).then_some(session);
+                    now = now + Duration::from_millis(250 * skip as u64);
+                    closed.into_iter().for_each(|it| window.end_locks_of(it, config));
+                    window.end_lapsed_locks(now, config);
+                    let ended = plain.iter_mut().filter(|it| it.lock.is_some_and(|it| Some(it.0) == closed || it.1 <= now));
+                    ended.for_each(|it| it.end_delivery(config));
+                }
+                let progress = window.progress(LeaderEpoch(0));
+                for (offset, it) in (0..).zip(&plain).take(window.end as usize + 1) {
+                    let unsettled = progress.unsettled.iter().find(|it| it.offsets.contains(&offset));
+                    let deliveries = unsettled.map(|it| it.deliveries).or((progress.end <= offset).then_some(0));
+                    prop_assert_eq!(deliveries, (!it.is_settled).then_some(it.deliveries));
+                }
+                prop_assert_eq!(window.unsettled() as usize, plain[..window.end as usize].iter().filter(|it| !it.is_settled).count());
+            }
+        }
+    }
+}

@@ -22,7 +22,8 @@ pub fn prelude(shape: &Shape) -> Option<Bytes> {
 
 /// `None` if the shape's version cannot say it.
 pub fn build(shape: &Shape) -> Option<Bytes> {
-    let built = [data, groups, shares, transactions, admin, access].into_iter().find_map(|family| family(shape));
+    let built =
+        [data, groups, shares, transactions, admin, access].into_iter().find_map(|family| family(shape));
     built.unwrap_or_else(|| panic!("give {:?} a shape here", shape.key))
 }
 
@@ -161,7 +162,8 @@ fn shares(s: &Shape) -> Built {
         ApiKey::DescribeShareGroupOffsets => {
             use describe_share_group_offsets_request::*;
             let topic = |name| with!(DescribeShareGroupOffsetsRequestTopic, topic_name: name, partitions: s.indexes(|index| index));
-            let one = with!(DescribeShareGroupOffsetsRequestGroup, group_id: group(), topics: Some(s.names(topic)));
+            let one =
+                with!(DescribeShareGroupOffsetsRequestGroup, group_id: group(), topics: Some(s.names(topic)));
             let whole = |id| with!(DescribeShareGroupOffsetsRequestGroup, group_id: id, topics: None);
             request!(s, DescribeShareGroupOffsetsRequest, groups: if s.switch { s.names(whole) } else { vec![one] })
         }

@@ -181,7 +181,9 @@ async fn audit(sim: &Sim, group: &ShareGroup, has_letters: bool) {
         if [partition, &topic].into_iter().any(|it| world.checks.excuses.may_have_lost(it)) {
             continue;
         }
-        for offset in lasting(&batches, world.checks.ledger.was_ever_compacted(partition)).filter(|&it| start <= it) {
+        for offset in
+            lasting(&batches, world.checks.ledger.was_ever_compacted(partition)).filter(|&it| start <= it)
+        {
             let job = Job { group: group.name.clone(), partition: partition.clone(), offset };
             world.checks.queues.check_done(&job, group.most_deliveries, has_letters.then_some(&letters));
             world.tally.add("shares: records that were not skipped", 1);
