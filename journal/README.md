@@ -170,6 +170,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [daily-work](daily-work.md): units, Kafka's flags, a stuck group, and two small faults of stock consumers.
 - [maintenance](maintenance.md): the controller's leave to stop, and a third replica by a move.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
+- [share-groups](share-groups.md): a leader keeps the locks, the group's coordinator the progress, and a tenure fences the two.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.
 - [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.

@@ -417,7 +417,7 @@ impl Group {
         // A change of protocol was cut short.
         if !self.classic.is_empty() && !self.consumer.is_empty() {
             match self.kind() {
-                Kind::Classic => self.consumer.clear(cx),
+                Kind::Classic | Kind::Share => self.consumer.clear(cx),
                 Kind::Consumer => self.classic.clear(cx),
             }
         }

@@ -224,6 +224,7 @@ fn records_and_images_keep_their_bytes() {
         kind 55: ab19753e
         kind 56: 45162ad8
         kind 57: b9bc3ab2
+        kind 58: 6ab11693
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);

@@ -23,7 +23,12 @@ static ALLOCATOR: MiMalloc = MiMalloc;
 const RARE: u64 = 125;
 
 /// About one seed in 2,000 reaches these, so a test asserts that it does.
-const LEFT_TO_TESTS: &[&str] = &["api: a permit comes after its transaction's marker"];
+const LEFT_TO_TESTS: &[&str] = &[
+    "api: a permit comes after its transaction's marker",
+    "shares: a leader is fenced",
+    "shares: a request gives up waiting for its coordinator",
+    "shares: progress lies beyond the end of its log",
+];
 
 /// Runs simulated clusters through faults, and checks every promise.
 #[derive(Parser)]

@@ -34,7 +34,7 @@ impl Handler for AlterShareGroupOffsetsRequest {
 
 fn reset(request: AlterShareGroupOffsetsRequest, api: &mut Api, call: Call<'_>, logged: Result<(), Failure>) {
     let (image, mut starts) = (call.replicas.image(), BTreeMap::new());
-    let topics = Vec::from_iter(request.topics.into_iter().map(|asked| {
+    let mut topics = Vec::from_iter(request.topics.into_iter().map(|asked| {
         let topic = call.to.rights.topic(image, Operation::Read, &asked.topic_name);
         let partitions = asked.partitions.iter().map(|it| {
             let id = topic.and_then(|topic| topics::partition_of(topic, it.partition_index));
@@ -51,11 +51,11 @@ fn reset(request: AlterShareGroupOffsetsRequest, api: &mut Api, call: Call<'_>, 
     }));
     let (group, question) = (request.group_id.as_str(), Question::Share(ShareQuestion::Reset(starts)));
     let part = logged.and(check_group(image, group)).map(|()| (group, question));
-    api.groups.ask_one(call, part, |_, answer| {
+    api.groups.ask_one(call, part, move |_, answer| {
+        let partitions = topics.iter_mut().flat_map(|it| &mut it.partitions);
+        partitions.filter(|it| it.error_code == 0).for_each(|it| it.error_code = answer.code());
         let response = AlterShareGroupOffsetsResponse::default().with_error_code(answer.code());
-        response
-            .with_error_message(answer.message())
-            .with_responses(answer.map(|_| topics).unwrap_or_default())
+        response.with_error_message(answer.message()).with_responses(topics)
     });
 }
 
@@ -79,16 +79,17 @@ fn forget(
     let doomed = BTreeSet::from_iter(topics.iter().filter_map(|it| Some(it.0.ok()?.0)));
     let part = logged.map(|()| (request.group_id.as_str(), Question::Share(ShareQuestion::Forget(doomed))));
     api.groups.ask_one(call, part, |_, answer| {
-        let response = DeleteShareGroupOffsetsResponse::default();
-        let Ok(Answer::Forgotten(forgotten)) = answer else {
-            return response.with_error_code(answer.code()).with_error_message(answer.message());
-        };
+        let response = DeleteShareGroupOffsetsResponse::default().with_error_code(answer.code());
+        let response = response.with_error_message(answer.message());
         let topics = topics.into_iter().map(|(found, name)| {
-            let unread = || {
-                Failure::new(ErrorCode::UnknownTopicOrPartition, "The group has no offsets in this topic.")
-            };
-            let outcome =
-                found.map_err(Failure::from).and_then(|(id, _)| forgotten.get(&id).ok_or_else(unread));
+            let outcome = found.map_err(Failure::from).and_then(|(id, _)| match &answer {
+                Ok(Answer::Forgotten(forgotten)) if forgotten.contains(&id) => Ok(()),
+                Ok(_) => Err(Failure::new(
+                    ErrorCode::UnknownTopicOrPartition,
+                    "The group has no offsets in this topic.",
+                )),
+                Err(failure) => Err(failure.clone()),
+            });
             DeleteShareGroupOffsetsResponseTopic::default()
                 .with_topic_name(name)
                 .with_topic_id(found.map(|it| it.1).unwrap_or_default())

@@ -157,6 +157,7 @@ impl Rig {
             panic!("no group")
         };
         let ids = match members {
+            Members::Share { .. } => unreachable!("no share group migrates"),
             Members::Classic { members, .. } => members.into_iter().map(|it| it.id).collect(),
             Members::Consumer { members, .. } => members.into_iter().map(|it| it.id).collect(),
         };

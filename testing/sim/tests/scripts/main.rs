@@ -39,6 +39,7 @@ mod open_bugs;
 mod operators;
 mod order;
 mod own_word;
+mod queues;
 mod quotas;
 mod reading;
 mod refusals;
