@@ -40,6 +40,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [wal-pipeline](wal-pipeline.md): why a write is queued behind another and never overlaps it, and the interface for several deciders.
+- [stores-on-one-wal](stores-on-one-wal.md): a store for each decider, behind one short lock; the border of a common checkpoint, and what had to be the folder's.
 - [flood](flood.md): a disk with two speeds, the copies on a write's way, and a broker past its limit.
 - [figures-after-the-new-store](figures-after-the-new-store.md): whole commits beside 0.4.0, in which the median fell and the tail rose.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
@@ -129,6 +130,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
+- [steps-of-the-wall-clock](steps-of-the-wall-clock.md): three failures in one run of CI, and the age of a transaction at a new coordinator.
 - [hearing-every-broker](hearing-every-broker.md): what waits after a blackout for brokers that may know of lost decisions.
 - [deletions-kept-twice](deletions-kept-twice.md): floors, tiers' starts, promises and skips in both the metadata and the logs, and when history may be trimmed.
 - [join-list-names-another](join-list-names-another.md): why a broker that names only itself takes nobody in.
@@ -202,6 +204,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [fuzzing](fuzzing.md): getting bad bytes past the checksums.
 - [one-rig](one-rig.md): five Python rigs on one cluster, network and codec, with their checkers apart.
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
+- [helm-chart](helm-chart.md): the image, the guard, and a Service for each broker, tried on a real Kubernetes.
+- [operator-commands](operator-commands.md): moving replicas, a cluster in a file, and Kafka's properties.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
 - [check-of-the-standby-and-hang-ups](check-of-the-standby-and-hang-ups.md): an independent check of late syncs, of logins without a controller, and of hang-ups, which slow a producer that is over its quota.
 - [check-of-the-new-store](check-of-the-new-store.md): bundles and queued writes through power cuts.
