@@ -40,7 +40,10 @@ impl Handler for Signed<ShareGroupHeartbeatRequest> {
                     .with_assignment(assignment)
             }
             Ok(_left) => response.with_member_epoch(-1),
-            refused => response.with_error_code(refused.code()).with_error_message(refused.message()),
+            refused => response
+                .with_member_id(None)
+                .with_error_code(refused.code())
+                .with_error_message(refused.message()),
         });
     }
 }

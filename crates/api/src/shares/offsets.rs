@@ -25,6 +25,11 @@ fn line(call: &Call<'_>, operation: Operation, group: &str, verb: &str) -> Optio
     may.then(|| format!("asks to {verb} offsets of the share group {group:?}"))
 }
 
+/// Then nothing is said of its topics.
+fn is_forbidden(answer: &Result<Answer, Failure>) -> bool {
+    answer.code() == ErrorCode::GroupAuthorizationFailed.code()
+}
+
 impl Handler for AlterShareGroupOffsetsRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let line = line(&call, Operation::Read, &self.group_id, "reset");
@@ -52,6 +57,7 @@ fn reset(request: AlterShareGroupOffsetsRequest, api: &mut Api, call: Call<'_>, 
     let (group, question) = (request.group_id.as_str(), Question::Share(ShareQuestion::Reset(starts)));
     let part = logged.and(check_group(image, group)).map(|()| (group, question));
     api.groups.ask_one(call, part, move |_, answer| {
+        topics.retain(|_| !is_forbidden(&answer));
         let partitions = topics.iter_mut().flat_map(|it| &mut it.partitions);
         partitions.filter(|it| it.error_code == 0).for_each(|it| it.error_code = answer.code());
         let response = AlterShareGroupOffsetsResponse::default().with_error_code(answer.code());
@@ -81,7 +87,7 @@ fn forget(
     api.groups.ask_one(call, part, |_, answer| {
         let response = DeleteShareGroupOffsetsResponse::default().with_error_code(answer.code());
         let response = response.with_error_message(answer.message());
-        let topics = topics.into_iter().map(|(found, name)| {
+        let topics = topics.into_iter().filter(|_| !is_forbidden(&answer)).map(|(found, name)| {
             let outcome = found.map_err(Failure::from).and_then(|(id, _)| match &answer {
                 Ok(Answer::Forgotten(forgotten)) if forgotten.contains(&id) => Ok(()),
                 Ok(_) => Err(Failure::new(
