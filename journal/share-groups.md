@@ -49,4 +49,6 @@ The simulator's members (`testing/sim/src/clients/worker.rs`) overrun locks, for
 - Nine were one wrong guess: a gap was accepted for offsets that were already settled, to be lenient with clients. So a member whose lock had passed to another was told that its acknowledgement had worked. No client needs that.
 - Three were the checker's. It took records below the log's start for skipped, which come along in their batch, and one that only another replica had yet to compact.
 
+A later seed found that `by_duration` never began on records that had left memory. Each attempt searched for a later time, and so missed what the disk had loaded for the one before.
+
 The record of stock clients (`share-group-through-faults`) first showed 41 records as skipped. They were the last that a killed member had got, and accepted before it could print so.

@@ -17,7 +17,8 @@ pub enum Opening {
     FindingStart {
         is_added: bool,
         /// A start is for good, so it waits for a read index. The group's configs may have been set a moment ago.
-        arrival: Option<Arrival>,
+        /// With the date at that time, since a search for another time would not find what the disk has loaded for the last.
+        began: Option<(Arrival, i64)>,
     },
     Checking {
         tenure: u64,
@@ -32,6 +33,7 @@ pub fn find_start(
     id: PartitionId,
     config: &GroupConfig,
     is_added: bool,
+    unix_ms: i64,
 ) -> Option<Offset> {
     let offsets = replicas.offsets_for(now, FetchPosition { id, offset: 0, epoch: -1, may_follow: false })?;
     let latest = replicas.leading(id).ok()?.is_settled.then(|| offsets.end_for(isolation(config)));
@@ -39,12 +41,7 @@ pub fn find_start(
         OffsetReset::Earliest => Some(0),
         OffsetReset::Latest => latest,
         OffsetReset::Age(age) => {
-            let time = replicas
-                .timekeeper()
-                .time(now)
-                .unix_ms
-                .saturating_sub(age.as_millis().try_into().unwrap_or(i64::MAX))
-                .max(0);
+            let time = unix_ms.saturating_sub(age.as_millis().try_into().unwrap_or(i64::MAX)).max(0);
             let latest = latest?;
             let found =
                 first_batch(replicas, Read { pick: Pick::AsLateAs(time), ..Read::by_broker(id, 0, 0) })?;

@@ -136,7 +136,7 @@ impl Queue {
             (Stage::Opening(it @ Opening::Asking(None)), ToLeader::New { serial, is_added })
                 if serial == self.serial =>
             {
-                *it = Opening::FindingStart { is_added, arrival: None };
+                *it = Opening::FindingStart { is_added, began: None };
             }
             (Stage::Opening(it @ Opening::Asking(_)), ToLeader::Opened { serial, tenure, progress })
                 if serial == self.serial =>
@@ -170,11 +170,14 @@ impl Queue {
         let (now, id) = (voice.now, voice.key.0);
         match &mut self.stage {
             Stage::Opening(Opening::Asking(_)) => {}
-            Stage::Opening(Opening::FindingStart { is_added, arrival }) => {
-                let arrival = *arrival.get_or_insert_with(|| voice.replicas.note_arrival());
+            Stage::Opening(Opening::FindingStart { is_added, began }) => {
+                let begin = || (voice.replicas.note_arrival(), voice.replicas.timekeeper().time(now).unix_ms);
+                let (arrival, unix_ms) = *began.get_or_insert_with(begin);
                 if voice.replicas.read_index_for(arrival).is_none() {
                     voice.replicas.ask_for_read_index(arrival);
-                } else if let start @ Some(_) = find_start(now, voice.replicas, id, voice.config, *is_added) {
+                } else if let start @ Some(_) =
+                    find_start(now, voice.replicas, id, voice.config, *is_added, unix_ms)
+                {
                     self.stage = Stage::Opening(Opening::Asking(start));
                 }
             }
