@@ -89,7 +89,7 @@ impl ReplicaHandle {
 
     pub fn next_transaction(&mut self) -> Option<(BrokerId, TransactionMessage)> {
         let reported = self.deciders.report.transactions.pop_front();
-        reported.or_else(|| self.deciders.at_home().find_map(|it| it.replicas.next_transaction()))
+        reported.or_else(|| self.deciders.stirred_at_home().find_map(|it| it.replicas.next_transaction()))
     }
 
     fn order_transaction(&mut self, now: Now, to: BrokerId, message: TransactionMessage, is_around: bool) {

@@ -11,8 +11,6 @@ use crate::{Deciding, ReplicaHandle, Syncs};
 pub struct Partitions {
     handle: ReplicaHandle,
     switchboard: Switchboard,
-    /// At home, one decider has left news for another that has already had its turn.
-    needs_turn: bool,
     /// It is empty between calls.
     outputs: Vec<Output>,
 }
@@ -28,7 +26,6 @@ impl Partitions {
         Self {
             handle: ReplicaHandle { deciders, lookups, subscribers, me, image, timekeeper },
             switchboard,
-            needs_turn: false,
             outputs: Vec::new(),
         }
     }
@@ -125,12 +122,11 @@ impl Partitions {
         let deciders = &mut self.handle.deciders;
         deciders.send_orders();
         deciders.take_reports();
-        for portion in deciders.at_home() {
+        deciders.stir_due(now.at);
+        for portion in deciders.stirred_at_home() {
             let now = portion.advance(now);
-            portion.replicas.take_wakes();
             portion.replicas.settle(now);
         }
-        self.needs_turn = false;
     }
 
     /// And this after it. No output is for the switchboard.
@@ -142,40 +138,20 @@ impl Partitions {
             output => outputs.push((decider, output)),
         };
         deciders.report.outputs.drain(..).for_each(|(decider, output)| pass_on(decider, output));
-        for (decider, portion) in Decider::all(deciders.count()).zip(deciders.at_home()) {
-            let now = portion.advance(now);
-            portion.replicas.poll(now, &mut self.outputs);
+        deciders.end_turns(now, |decider, now, replicas| {
+            replicas.poll(now, &mut self.outputs);
             self.outputs.drain(..).for_each(|output| pass_on(decider, output));
-        }
+        });
         self.switchboard.poll(now, links);
-        self.note_wakes();
-    }
-
-    fn note_wakes(&mut self) {
-        self.handle.deciders.at_home().for_each(|it| self.needs_turn |= !it.replicas.take_wakes().is_empty());
-    }
-
-    /// Nothing that is away is among them, so none is borrowed.
-    fn at_home(&self) -> impl Iterator<Item = &Replicas> {
-        self.all().take(if self.are_away() { 0 } else { self.count() })
     }
 
     /// Whether [`Self::next_sync`] should be called. Deciders that are away start their own syncs.
     pub fn wants_sync(&self) -> bool {
-        self.at_home().any(|it| it.store().wants_sync())
+        self.handle.deciders.wants_sync()
     }
 
-    /// One frame has the changes of all deciders.
     pub fn next_sync(&mut self, now: Now) -> Option<Job> {
-        let deciders = &mut self.handle.deciders;
-        deciders.at_home().skip(1).for_each(|it| it.replicas.hand_over());
-        let first = deciders.at_home().next()?;
-        let now = first.advance(now);
-        let sync = first.replicas.next_sync(now);
-        // Or they would go on wanting it.
-        deciders.at_home().skip(1).take_while(|_| sync.is_some()).for_each(|it| it.replicas.hand_over());
-        self.note_wakes();
-        sync
+        self.handle.deciders.next_sync(now)
     }
 
     pub fn syncs(&self) -> Syncs {
@@ -191,11 +167,11 @@ impl Partitions {
         self.wal().health(now)
     }
 
-    /// When the connections' side must poll for the sake of reports, parked writes and look-ups.
+    /// When the connections' side must poll for the sake of reports, look-ups, and a lone decider's parked writes.
     pub fn requests_due(&self) -> Option<Moment> {
         let ReplicaHandle { deciders, lookups, .. } = &self.handle;
-        let at_home = deciders.all().take(if deciders.are_away() { 0 } else { deciders.count() });
-        let parked = at_home.filter_map(|it| it.writes.participant.deadline()).min();
+        let has_one_at_home = deciders.count() == 1 && !deciders.are_away();
+        let parked = has_one_at_home.then(|| deciders.get(0).writes.participant.deadline()).flatten();
         earliest([
             (!deciders.report.is_empty() || self.switchboard.has_mail()).then_some(Moment::START),
             parked,
@@ -205,8 +181,7 @@ impl Partitions {
 
     /// That, or when the replicas at home must be polled.
     pub fn deadline(&self) -> Option<Moment> {
-        let of_replicas = self.at_home().filter_map(Replicas::deadline).min();
-        earliest([self.requests_due(), self.needs_turn.then_some(Moment::START), of_replicas])
+        earliest([self.requests_due(), self.handle.deciders.deadline()])
     }
 
     /// The ends that threads must drive while the deciders are away.

@@ -11,9 +11,9 @@ mod syncs;
 use std::cell::OnceCell;
 use std::sync::Arc;
 
-use shoal_base::{Decider, Now, PartitionId, mark};
+use shoal_base::{Decider, Moment, Now, PartitionId, mark};
 use shoal_replication::{Arrival, Mail, Notice, Replicas, Rounds};
-use shoal_storage::{Done, Lane};
+use shoal_storage::{Done, Job, Lane, Stores};
 
 pub use self::desk::{Deciding, Turn};
 use self::desk::{Desk, stir};
@@ -53,8 +53,10 @@ pub(crate) struct Deciders {
 struct Seat {
     /// While it is at home or borrowed.
     portion: OnceCell<Box<Portion>>,
-    /// It is borrowed, and may have been given work.
+    /// The front may have given it work since its last turn. At home only these have one, so an idle decider costs nothing.
     is_stirred: bool,
+    /// At home, as of its last turn.
+    deadline: Option<Moment>,
     orders: Vec<Order>,
 }
 
@@ -63,7 +65,8 @@ impl Deciders {
         let wal = replicas[0].store().shared_wal();
         let seat = |(decider, replicas)| Seat {
             portion: Box::new(Portion::new(decider, replicas, seed)).into(),
-            is_stirred: false,
+            is_stirred: true,
+            deadline: None,
             orders: Vec::new(),
         };
         let seats = Box::from_iter(Decider::all(replicas.len()).zip(replicas).map(seat));
@@ -136,11 +139,72 @@ impl Deciders {
         (0..self.count()).map(|index| self.get(index))
     }
 
-    /// Nothing while they are away.
+    /// Whether it is at home, and is to have a turn.
     #[inline]
-    pub fn at_home(&mut self) -> impl Iterator<Item = &mut Portion> {
-        let count = if self.are_away { 0 } else { self.count() };
-        self.seats[..count].iter_mut().filter_map(|seat| Some(&mut **seat.portion.get_mut()?))
+    pub fn is_stirred_at_home(&self, index: usize) -> bool {
+        !self.are_away && self.seats[index].is_stirred
+    }
+
+    /// All those.
+    #[inline]
+    pub fn stirred_at_home(&mut self) -> impl Iterator<Item = &mut Portion> {
+        let stirred = self.seats.iter_mut().filter(|seat| seat.is_stirred && !self.are_away);
+        stirred.filter_map(|seat| Some(&mut **seat.portion.get_mut()?))
+    }
+
+    /// At home, stirs those whose time has come, or for which others have left news.
+    pub fn stir_due(&mut self, now: Moment) {
+        let mut woken = Stores::default();
+        self.stirred_at_home().for_each(|it| woken |= it.replicas.take_wakes());
+        for (index, seat) in self.seats.iter_mut().enumerate().take_while(|_| !self.are_away) {
+            seat.is_stirred |= woken.has(index) || seat.deadline.is_some_and(|at| at <= now);
+        }
+    }
+
+    /// Ends the turns of those at home. `poll` is the last step of each.
+    pub fn end_turns(&mut self, now: Now, mut poll: impl FnMut(Decider, Now, &mut Replicas)) {
+        let (mut woken, count) = (Stores::default(), self.count());
+        for (decider, seat) in Decider::all(count).zip(&mut self.seats).take_while(|_| !self.are_away) {
+            let Some(portion) = seat.portion.get_mut().filter(|_| seat.is_stirred) else { continue };
+            poll(decider, portion.advance(now), &mut portion.replicas);
+            // A lone decider has every turn.
+            if count > 1 {
+                woken |= portion.replicas.take_wakes();
+                (seat.is_stirred, seat.deadline) = (false, portion.deadline());
+            }
+        }
+        woken.iter().for_each(|index| self.seats[index].is_stirred = true);
+    }
+
+    /// Of those at home.
+    pub fn deadline(&self) -> Option<Moment> {
+        match &*self.seats {
+            _ if self.are_away => None,
+            [_] => self.get(0).deadline(),
+            seats => seats
+                .iter()
+                .filter_map(|it| if it.is_stirred { Some(Moment::START) } else { it.deadline })
+                .min(),
+        }
+    }
+
+    /// At home. One frame has the changes of all.
+    pub fn next_sync(&mut self, now: Now) -> Option<Job> {
+        if self.count() == 1 {
+            let only = self.stirred_at_home().next()?;
+            let now = only.advance(now);
+            return only.replicas.next_sync(now);
+        }
+        self.stirred_at_home().for_each(|it| it.replicas.hand_over());
+        let sync = (!self.are_away).then(|| self.syncs.wal.next_sync(now))??;
+        // Or they would go on wanting it.
+        self.stirred_at_home().for_each(|it| it.replicas.hand_over());
+        Some(sync)
+    }
+
+    pub fn wants_sync(&self) -> bool {
+        let wants = |index| self.is_stirred_at_home(index) && self.get(index).replicas.store().wants_sync();
+        (0..self.count()).any(wants) || self.count() > 1 && !self.are_away && self.syncs.wal.wants_sync()
     }
 
     /// The decider, once it has carried out every order, and with all its reports in [`Self::report`].
@@ -178,6 +242,7 @@ impl Deciders {
         let seat = &mut self.seats[index];
         match seat.portion.get_mut().filter(|_| !self.are_away) {
             Some(portion) => {
+                seat.is_stirred = true;
                 portion.carry_out(now, order);
                 if !portion.writes.replies.is_empty() {
                     self.report.replies.append(&mut portion.writes.replies);
@@ -204,8 +269,10 @@ impl Deciders {
             return self.report.notices.pop_front();
         }
         for _ in 0..self.count() {
-            let portion = self.seats[self.speaker].portion.get_mut()?;
-            if let Some(notice) = portion.next_notice(now) {
+            let seat = &mut self.seats[self.speaker];
+            if let Some(portion) = seat.portion.get_mut().filter(|_| seat.is_stirred)
+                && let Some(notice) = portion.next_notice(now)
+            {
                 if !portion.writes.replies.is_empty() {
                     self.report.replies.append(&mut portion.writes.replies);
                 }
@@ -223,7 +290,7 @@ impl Deciders {
 
     /// Those that are away do this themselves.
     pub fn poll_writes(&mut self, now: Now) {
-        for seat in self.seats.iter_mut().take_while(|_| !self.are_away) {
+        for seat in self.seats.iter_mut().filter(|seat| seat.is_stirred && !self.are_away) {
             let portion = seat.portion.get_mut().expect("it is at home");
             let now = portion.advance(now);
             portion.writes.poll(now, &mut portion.replicas);

@@ -68,7 +68,7 @@ impl ReplicaHandle {
         // A session that came to its thread before its first view would be sent back, so for that a decider is borrowed.
         let mut fresh = Vec::new();
         for index in 0..self.deciders.count() {
-            if !self.deciders.are_away() || awaited >> index & 1 == 1 {
+            if self.deciders.is_stirred_at_home(index) || awaited >> index & 1 == 1 {
                 let (portion, _) = self.deciders.heard_out(index);
                 let now = portion.advance(now);
                 let pushes = portion.feed.take_pushes(now, subscriber, &mut portion.replicas);

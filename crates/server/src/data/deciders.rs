@@ -36,8 +36,13 @@ pub struct DeciderOptions {
 
 impl DeciderOptions {
     pub fn count(self) -> usize {
-        self.count.unwrap_or(1)
+        self.count.unwrap_or_else(|| count_for(thread::available_parallelism().map_or(1, Into::into)))
     }
+}
+
+/// Sockets take at least half of a busy broker's cores. Beyond eight deciders the front is the limit.
+fn count_for(cores: usize) -> usize {
+    1 << (cores / 2).clamp(1, 8).ilog2()
 }
 
 /// The data thread's end.
@@ -158,6 +163,11 @@ impl Demand {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_count_follows_the_cores() {
+        assert_eq!([1, 2, 3, 4, 7, 8, 15, 16, 192].map(count_for), [1, 1, 1, 2, 2, 4, 4, 8, 8]);
+    }
 
     #[test]
     fn deciders_leave_a_thread_that_is_full_without_its_sockets_and_return_once_it_is_calm() {

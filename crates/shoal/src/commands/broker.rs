@@ -121,9 +121,8 @@ pub struct Args {
     /// that only they held. The broker's log names the term to give.
     #[arg(long, env = "SHOAL_TAKE_OVER", value_name = "TERM")]
     take_over: Option<u64>,
-    // Gains throughput on a broker whose data thread is full. It is off until the fault tests have passed with it. See
-    // journal/deciders.md.
     /// Among how many deciders it deals its partitions: 1, 2, 4, 8 or 16. Each gets a thread while the broker is busy.
+    /// Without this, one for two cores, up to 8.
     #[arg(long, env = "SHOAL_DECIDERS", value_name = "COUNT", value_parser = decider_count)]
     deciders: Option<usize>,
     // Gains nothing at a light load, where each hand-over costs CPU and time. Turn it on to test those threads without a
