@@ -187,6 +187,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
+- [deciders](deciders.md): several threads decide for a busy broker, and its front borrows one when it must ask at once.
 - [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
 - [fetch-sessions](fetch-sessions.md): I/O threads answer tailing consumers from pushed views, and how a view passes the read barrier.
 - [connection-owner](connection-owner.md): one close, one profile of the client, and one table of delayed requests.
