@@ -42,6 +42,7 @@ What the front finds in a borrowed decider may be ahead of the notices that it h
 - **A lent session needs its first view in the same message,** so the front borrows the decider for that one push.
 - **A sync that has ended may not overtake one** that is on its way to the front from before the deciders left.
 - **A decider's time never goes back,** though two threads read the clock. No test shows this, since the simulator has one clock.
+- **A decider stalls when the front does.** It hears its peers only through the front, and would blame them. We found that by reading, and only a unit test has it.
 - A response to a write names the log's start. Asking for that would have borrowed a decider for every write, so it now comes with the outcome.
 
 **A wrong guess:** that the controller takes two requests as it takes one. Each decider reports its own logs, all in step. With the inbox's limit lowered, the first request filled it every time, and the other

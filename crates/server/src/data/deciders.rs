@@ -23,6 +23,10 @@ const BUSY: f64 = 0.8;
 /// They come home once they and the data thread together have taken less than this. Without the hand-overs it needs less still.
 const FITS_ONE_THREAD: f64 = 0.7;
 const CALM_FOR: Duration = Duration::from_secs(1);
+/// Peers are heard only through the data thread. If a decider went on while that stalls, it would blame them for their silence.
+/// So it stalls too, and then makes the allowance that it makes for any stall of its own.
+const STALLED_FRONT: Duration = Duration::from_millis(50);
+const LOOK_AGAIN: Duration = Duration::from_millis(1);
 const PUBLISH_CPU_EVERY: Duration = Duration::from_millis(5);
 
 /// How many deciders a broker has, and when they have threads.
@@ -62,6 +66,20 @@ struct Shared {
     cpu_nanos: AtomicU64,
     /// For how long a thread may let work gather.
     pace_micros: AtomicU64,
+    /// When the data thread's present turn began, or zero between its turns.
+    front_began_micros: AtomicU64,
+}
+
+impl Shared {
+    fn note_front(&self, began: Option<Moment>) {
+        let micros = began.map_or(0, |began| (began - Moment::START).as_micros() as u64);
+        self.front_began_micros.store(micros, Ordering::Relaxed);
+    }
+
+    fn has_front_stalled(&self, now: Moment) -> bool {
+        let began = Duration::from_micros(self.front_began_micros.load(Ordering::Relaxed));
+        !began.is_zero() && now - (Moment::START + began) > STALLED_FRONT
+    }
 }
 
 impl DeciderThreads {
@@ -77,6 +95,11 @@ impl DeciderThreads {
         let are_wanted =
             self.are_always_away || self.may_leave && self.demand.review(now, has_given_sockets, cpu);
         are_wanted && self.start().is_ok()
+    }
+
+    /// `None` once the data thread's turn has ended.
+    pub fn note_turn(&self, began: Option<Moment>) {
+        self.shared.note_front(began);
     }
 
     pub fn set_pace(&self, pace: Duration) {
@@ -118,6 +141,10 @@ fn run(mut deciding: Deciding, shared: &Shared, wal: &Arc<WalLane>, data_thread:
     let (mut cpu, mut published_at) = (Duration::ZERO, Moment::START);
     loop {
         let began = clock::moment();
+        if shared.has_front_stalled(began) {
+            thread::sleep(LOOK_AGAIN);
+            continue;
+        }
         let turn = deciding.take_turn(clock::now, || false);
         if turn.has_reported {
             data_thread.send(DataMail::Decided);
@@ -167,6 +194,15 @@ mod tests {
     #[test]
     fn the_count_follows_the_cores() {
         assert_eq!([1, 2, 3, 4, 7, 8, 15, 16, 192].map(count_for), [1, 1, 1, 2, 2, 4, 4, 8, 8]);
+    }
+
+    #[test]
+    fn only_a_long_turn_of_the_front_is_a_stall() {
+        let (shared, at) = (Shared::default(), |ms| Moment::START + Duration::from_millis(ms));
+        shared.note_front(Some(at(1000)));
+        assert_eq!([999, 1050, 1051].map(|ms| shared.has_front_stalled(at(ms))), [false, false, true]);
+        shared.note_front(None);
+        assert!(!shared.has_front_stalled(at(9000)));
     }
 
     #[test]

@@ -220,8 +220,10 @@ impl DataLoop {
     /// Returns the turn's sync, if it has one.
     fn begin_turn(&mut self) -> Option<Job> {
         let is_left_over = self.plane.wants_sync();
+        self.deciders.note_turn(None);
         self.reactor.wait(self.deadline, &mut self.mail);
         self.turn_began = clock::moment();
+        self.deciders.note_turn(Some(self.turn_began));
         self.take_in();
         // A sync that the thread would wait for is left to the next turn if that follows at once. What has just come in is
         // then passed on before the sync, and not after it.
