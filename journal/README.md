@@ -63,6 +63,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
+- [connect-and-registries](connect-and-registries.md): what a test can hold of them, and a leader of each topic in every zone.
 - [group-migration](group-migration.md): a running group changes its rebalance protocol.
 - [transactions](transactions.md): a commit in two synced writes, numbered markers, and one runtime for both coordinators.
 - [transactions-in-the-log](transactions-in-the-log.md): open and aborted transactions follow from the batches, and how the simulator checks them.
@@ -189,6 +190,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
 - [deciders](deciders.md): several threads decide for a busy broker, and its front borrows one when it must ask at once.
 - [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
+- [lanes](lanes.md): several deciders share one link to each peer, and what a broker still does only once.
 - [fetch-sessions](fetch-sessions.md): I/O threads answer tailing consumers from pushed views, and how a view passes the read barrier.
 - [connection-owner](connection-owner.md): one close, one profile of the client, and one table of delayed requests.
 - [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
