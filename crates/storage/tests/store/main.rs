@@ -27,3 +27,4 @@ mod starts;
 mod transactions;
 mod transfers;
 mod twin;
+mod volume;
