@@ -9,6 +9,7 @@ mod deletion;
 mod erasure;
 mod failing_work;
 mod faults;
+mod folder;
 mod many_keys;
 mod marks;
 mod memos;
@@ -27,4 +28,7 @@ mod starts;
 mod transactions;
 mod transfers;
 mod twin;
+
+/// There is one store, and it has every log.
+const DEALS: &[(usize, usize)] = &[(1, 0)];
 mod volume;
