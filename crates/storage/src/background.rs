@@ -20,7 +20,7 @@ use crate::bookmark::Bookmark;
 use crate::bundle::{self, Bundle, Unbundling, View};
 use crate::checkpoint::{self, Checkpoint};
 use crate::memo::Memo;
-use crate::segment::{FileId, Piece, Segment, WriteBack, blames_the_file, make_holes};
+use crate::segment::{FileId, Piece, Segment, Slices, WriteBack, blames_the_file, make_holes};
 use crate::trouble::Trouble;
 use crate::wal::{Border, Wipe};
 
@@ -296,7 +296,7 @@ impl Background {
         self.in_flight.then(|| {
             Box::new(Round {
                 began: now,
-                writes_back: false,
+                slice: None,
                 steps,
                 unbundling: self.unbundling.take().map(|step| (step, false)),
                 unneeded: Vec::new(),
@@ -333,8 +333,8 @@ impl Background {
 
 pub(crate) struct Round {
     pub began: Moment,
-    /// Whether each piece goes to the device now, or is left for the next checkpoint.
-    pub writes_back: bool,
+    /// How much it gives the device at once. Without it, that is left to the next checkpoint.
+    pub slice: Option<usize>,
     /// Those not done yet.
     steps: VecDeque<Step>,
     /// With whether it went well.
@@ -352,10 +352,11 @@ pub(crate) struct Round {
 
 impl Round {
     pub fn run(&mut self, disk: &View<'_>) {
-        let mut buffer = Vec::new();
+        let (mut buffer, slices) = (Vec::new(), self.slice.map(Slices::of));
+        let when = slices.as_ref().map_or(WriteBack::Later, WriteBack::InSlices);
         while let Some(step) = self.steps.front_mut() {
             let keep = if matches!(step, Step::Write(_) | Step::Bundle(..)) { self.last_resort } else { 0 };
-            let run = || step.run(disk, &mut buffer, self.writes_back);
+            let run = || step.run(disk, &mut buffer, when);
             self.trouble = self.reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, run).err();
             if self.trouble.is_some() {
                 break;
@@ -390,7 +391,7 @@ impl Step {
         }
     }
 
-    fn run(&mut self, disk: &View<'_>, buffer: &mut Vec<u8>, writes_back: bool) -> Result<(), Trouble> {
+    fn run(&mut self, disk: &View<'_>, buffer: &mut Vec<u8>, when: WriteBack<'_>) -> Result<(), Trouble> {
         let unless_gone = |error: io::Error| match error.kind() {
             ErrorKind::NotFound => Ok(()),
             _ => Err(Trouble::Passing(error)),
@@ -403,7 +404,6 @@ impl Step {
             }
             unless_gone(error)
         };
-        let when = if writes_back { WriteBack::AtOnce } else { WriteBack::Later };
         match self {
             Self::Write(piece) => piece.write(disk, buffer, when),
             Self::Bundle(bundle, pieces) => bundle::write(disk, *bundle, pieces, buffer, when),
@@ -455,7 +455,7 @@ impl Step {
                     if *is_padded {
                         checkpoint::pad_for_copy(disk, copy, bytes).map_err(Trouble::Passing)?;
                     }
-                    checkpoint::write_copy(disk, copy, bytes)?;
+                    checkpoint::write_copy(disk, copy, bytes, when)?;
                     copies.pop();
                 }
                 Ok(())

@@ -12,7 +12,7 @@ use shoal_disk::{Disk, File};
 use crate::bundle;
 use crate::log::{Fingerprint, Log, Provenance, SavedLog, SharedTransactions};
 use crate::lost;
-use crate::segment::SealKeys;
+use crate::segment::{SealKeys, WriteBack};
 use crate::trouble::{OtherVersion, Trouble};
 use crate::wal::Mark;
 
@@ -177,7 +177,7 @@ impl Checkpoint {
         let best = usize::from(number(1) > number(0));
         let Some((checkpoint, bytes)) = copies.into_iter().nth(best).flatten() else { return Ok((None, 0)) };
         for copy in [best, 1 - best] {
-            write_copy(disk, copy, &bytes).or_else(Trouble::unless_full)?;
+            write_copy(disk, copy, &bytes, WriteBack::Later).or_else(Trouble::unless_full)?;
         }
         Ok((Some(checkpoint), 1 - best))
     }
@@ -199,9 +199,9 @@ pub(crate) fn pad_for_copy(disk: &dyn Disk, copy: usize, bytes: &mut Vec<u8>) ->
     Ok(())
 }
 
-pub(crate) fn write_copy(disk: &dyn Disk, copy: usize, bytes: &[u8]) -> Result<(), Trouble> {
+pub(crate) fn write_copy(disk: &dyn Disk, copy: usize, bytes: &[u8], when: WriteBack<'_>) -> Result<(), Trouble> {
     let file = disk.open(COPIES[copy]).map_err(Trouble::Passing)?;
-    file.write_at(0, bytes).map_err(Trouble::of_write)?;
+    when.write(&*file, 0, bytes)?;
     file.sync().map_err(Trouble::Fatal)
 }
 

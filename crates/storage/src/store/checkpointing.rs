@@ -222,7 +222,9 @@ impl Store {
     }
 
     fn own_most_carried(&self) -> u64 {
-        self.share_of(self.limits.carried, self.seat.others.unflushed)
+        // A batch that is carried loses its spot, and is written three times more.
+        let most = self.limits.carried / if self.wal.is_sharing() { 8 } else { 1 };
+        self.share_of(most, self.seat.others.unflushed)
     }
 
     /// Flushing all tails at once would keep the writers waiting, so each round takes a part.
@@ -277,6 +279,7 @@ impl Store {
     /// The other stores' changes wait for this, so it does not wait for a round, nor for room.
     pub(super) fn join_checkpoint(&mut self, now: Moment, erases: bool) {
         self.flush_at_once_down_to(self.own_most_carried());
+        self.sharing.review_scattering(self.wal.length(), &self.limits);
         if erases {
             self.flush_cut_batches();
         }

@@ -225,7 +225,7 @@ impl Store {
     /// Only the copy of a segment cuts a batch.
     pub(super) fn flush_cut_batches(&mut self) {
         let cut = self.logs.iter().filter(|(_, log)| log.starts_within_unflushed_batch());
-        Vec::from_iter(cut.map(|(&id, _)| id)).into_iter().for_each(|id| self.flush(id, true));
+        Vec::from_iter(cut.map(|(&id, _)| id)).into_iter().for_each(|id| _ = self.flush(id, true));
     }
 
     /// The checkpoint that has just begun wipes the file that it frees.

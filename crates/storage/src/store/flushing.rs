@@ -106,18 +106,19 @@ impl Store {
     }
 
     pub(super) fn go_on_flushing(&mut self) {
-        let mut flushed = 0;
+        let (mut flushed, mut bytes) = (0, 0);
         while self.tails.to_free > 0
             && let Some(&id) = self.tails.planned.front()
         {
-            if flushed == LOGS_A_POLL.get() {
+            // Memory is freed only at the end of a round, and writers are paced by that.
+            if flushed == LOGS_A_POLL.get() || bytes >= self.limits.unflushed / 4 {
                 mark!("storage: a flush goes on in the next round");
                 return;
             }
             self.tails.planned.pop_front();
             let before = self.tails.unflushed;
             if self.logs.get(&id).is_some_and(|log| !self.awaits_spot(log)) {
-                self.flush(id, false);
+                bytes += self.flush(id, false);
             }
             let freed = before - self.tails.unflushed;
             self.tails.to_free = self.tails.to_free.saturating_sub(freed);
@@ -142,20 +143,24 @@ impl Store {
         tails.into_iter().map(|(_, id)| id).collect()
     }
 
-    pub(super) fn flush(&mut self, id: PartitionId, all: bool) {
+    /// Returns how many bytes that will write.
+    pub(super) fn flush(&mut self, id: PartitionId, all: bool) -> u64 {
         let (tails, log) = (&mut self.tails, self.logs.get_mut(&id).expect("only open logs are flushed"));
         let flushed_end = |log: &Log| log.segments().last().map_or(log.start(), |last| last.end);
         let (from, before) = (flushed_end(log), log.tail.weight());
         let pieces =
             log.flush(all, self.sharing.open_from, self.limits.index_interval, || self.upkeep.new_file(id));
         let weight = before - log.tail.weight();
+        self.sharing.note_flush(weight, &self.limits);
         if weight > 0 {
             log.flushed_before_checkpoint = self.checkpoints.begun + 1;
         }
         self.sweep.touched = true;
         tails.unflushed -= weight;
         tails.note_flush(Flushed { id, from, end: flushed_end(log), weight });
+        let bytes = pieces.iter().map(|piece| piece.len as u64).sum();
         pieces.into_iter().for_each(|piece| self.hand_in(piece));
+        bytes
     }
 
     /// Leaves the reading of what a log has flushed before this offset to its segments. Returns `false` if some is still on its way.

@@ -410,8 +410,12 @@ impl Store {
     /// It ends by handing this store's changes to the WAL.
     pub fn poll(&mut self, now: Now, jobs: &mut Vec<Job>) {
         self.hand_out_jobs(now, jobs);
-        let is_congested = self.is_congested();
-        self.meet(|state| state.timers.note_congestion(now.at, is_congested));
+        let (is_congested, debt) = (self.is_congested(), self.debt());
+        self.meet(|state| {
+            state.timers.note_congestion(now.at, is_congested);
+            state.wal.pace.debt = if state.timers.has_background_job() { debt } else { 0.0 };
+            state.wal.pace.review_rest(now.at);
+        });
     }
 
     fn hand_out_jobs(&mut self, now: Now, jobs: &mut Vec<Job>) {

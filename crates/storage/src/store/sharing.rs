@@ -15,6 +15,7 @@ use super::common::{State, Stores};
 use super::news::News;
 use crate::background::Garbage;
 use crate::change::{Change, Stored};
+use crate::limits::Limits;
 use crate::log::Log;
 use crate::segment::{FileId, Segment};
 use crate::wal::{Lsn, SharedFile, Written};
@@ -53,9 +54,25 @@ pub(super) struct Sharing {
     /// Of all stores' batches; and of this one's since it last met the others.
     majority: Majority,
     untold: Majority,
+    /// The weight that has been flushed since the last checkpoint, and the part of it that made small pieces.
+    flushed: (u64, u64),
+    /// Before the last checkpoint, much was written, and mostly so thinly spread over the logs that it would all pass through bundles.
+    is_scattered: bool,
 }
 
 impl Sharing {
+    pub fn note_flush(&mut self, weight: u64, limits: &Limits) {
+        self.flushed.0 += weight;
+        self.flushed.1 += if weight < limits.large_piece { weight } else { 0 };
+    }
+
+    /// At a checkpoint, which frees a WAL of this length.
+    pub fn review_scattering(&mut self, length: u64, limits: &Limits) {
+        let (all, small) = std::mem::take(&mut self.flushed);
+        self.is_scattered = length >= limits.long_wal && small > all / 2;
+        mark!("storage: a heavy load is scattered over many logs", if self.is_scattered);
+    }
+
     pub fn pool_votes(&mut self, all: &mut Majority, longest_lead: u64) {
         let Majority { lifetime, lead } = std::mem::take(&mut self.untold);
         all.vote(lifetime, lead, longest_lead);
@@ -97,12 +114,12 @@ impl Store {
     }
 
     /// A large batch may always stay in a shared file. A medium one makes a cold replay of its log slow, so it stays only while the disk
-    /// is saturated. Even then it must not outlive most of its file, or freeing that file would cost the disk a read as well.
+    /// is saturated, or while it would be written three times. Even then it must not outlive most of its file, or freeing that file would cost the disk a read as well.
     fn push_sharably(&mut self, id: PartitionId, change: &Change) {
         let size =
             if let Change::Append { batch: Stored(batch), .. } = change { batch.len() as u64 } else { 0 };
         let mut least = self.limits.large_batch;
-        let is_candidate = size >= least || size >= self.limits.medium_batch && self.wal.is_saturated();
+        let is_candidate = size >= least || size >= self.limits.medium_batch && (self.wal.is_saturated() || self.sharing.is_scattered);
         let Some(log) = is_candidate.then(|| self.logs.get_mut(&id)).flatten() else {
             return self.wal.push(id, change);
         };

@@ -84,6 +84,10 @@ impl Timers {
         }
     }
 
+    pub fn has_background_job(&self) -> bool {
+        self.background.busy_since().is_some()
+    }
+
     pub fn background_needs_probe(&self) -> bool {
         (self.background_in_doubt || self.background_late_since.is_some())
             && self.background.busy_since().is_none()

@@ -21,6 +21,8 @@ use crate::wal::Lsn;
 const MEASURE_DELAY: Duration = Duration::from_secs(1);
 /// Freeing a file's blocks can take milliseconds, and flushes wait behind it.
 const REMOVALS_A_ROUND: Threshold<usize> = threshold!("storage: removals in a round", 16, 1);
+/// A sync of the WAL waits behind one such slice of a flush or a checkpoint. They grow to 32 times this with the [debt](Store::debt).
+const SLICE: Threshold<usize> = threshold!("storage: bytes that a round gives the device at once", 256 << 10, 256);
 
 pub(super) struct Upkeep {
     /// Files that can go once the WAL is synced this far.
@@ -74,10 +76,26 @@ impl Upkeep {
 
 impl Store {
     pub(super) fn is_congested(&self) -> bool {
-        let for_many_logs = self.most_unflushed() - self.limits.unflushed;
-        let without_segment = self.without_segment().saturating_sub(for_many_logs);
-        without_segment.max(self.wal.unsynced_weight()) > self.limits.backlog
-            || self.wal.length() > self.limits.long_wal.max(self.limits.backlog) * 3 / 2
+        self.backlog().max(self.wal.unsynced_weight()) > self.limits.backlog || self.wal.length() > self.longest_wal()
+    }
+
+    /// The weight that no segment holds, less what a broker with many logs keeps for their sake.
+    fn backlog(&self) -> u64 {
+        self.without_segment().saturating_sub(self.most_unflushed() - self.limits.unflushed)
+    }
+
+    fn longest_wal(&self) -> u64 {
+        self.limits.long_wal.max(self.limits.backlog) * 3 / 2
+    }
+
+    /// How far flushes or checkpoints have fallen behind: from 0 while they keep up, to 1 where the store is congested.
+    pub(super) fn debt(&self) -> f64 {
+        let part = |amount: u64, usual: u64, most: u64| {
+            (amount.saturating_sub(usual) as f64 / most.saturating_sub(usual).max(1) as f64).min(1.0)
+        };
+        let usual = self.limits.unflushed / 4 * 5 + self.wal.unsynced_weight();
+        let of_wal = part(self.wal.length(), self.limits.long_wal / 16 * 17, self.longest_wal());
+        part(self.backlog(), usual, self.limits.backlog).max(of_wal)
     }
 
     pub(super) fn upkeep_deadline(&self) -> Option<Moment> {
@@ -116,9 +134,7 @@ impl Store {
         let mut round = self.background.poll(now.at, must_measure || must_grow || self.is_saving_logs())?;
         self.tails.note_departure();
         round.reserve_bytes = reserve_bytes;
-        // Rounds grow when the disk falls behind. Pieces then gather in the page cache, into larger writes.
-        round.writes_back =
-            self.seat.others.flushing + self.tails.flushing_weight <= self.most_unflushed() / 4;
+        round.slice = Some(SLICE.get() << (self.debt() * 5.0) as u32);
         Some(round)
     }
 

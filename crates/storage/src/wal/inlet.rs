@@ -75,6 +75,7 @@ impl Inlet {
     /// A batch of `large_batch` bytes or more gets a spot, if its frame is shared.
     pub fn push_with(&mut self, id: PartitionId, change: &Change, large_batch: u64) {
         self.part.push(id, change, large_batch);
+        self.part.summary.has_medium |= large_batch < self.large_batch;
         self.part.summary.needs_commit_record |= mem::take(&mut self.needs_commit_record);
         self.written.0 += 1;
     }
@@ -168,6 +169,11 @@ impl Inlet {
     /// Whether a large batch of this change is likely to get a spot, and has none yet.
     pub fn may_yet_share(&self, change: Lsn) -> bool {
         self.status.is_sharing && !self.is_stuck() && change > self.synced
+    }
+
+    /// Whether the last frame with records is shared.
+    pub fn is_sharing(&self) -> bool {
+        self.status.is_sharing
     }
 
     pub fn is_saturated(&self) -> bool {

@@ -11,6 +11,7 @@ mod border;
 mod commit_record;
 mod frame;
 mod inlet;
+mod pace;
 mod payload;
 mod reach;
 mod reader;
@@ -36,6 +37,7 @@ pub(crate) use self::border::Border;
 use self::border::Joining;
 pub(crate) use self::inlet::Inlet;
 use self::inlet::Status;
+use self::pace::Pace;
 use self::payload::{Part, Payload};
 use self::reach::Reach;
 pub(crate) use self::replay::Replay;
@@ -62,6 +64,9 @@ const HINT_EVERY: Duration = Duration::from_secs(1);
 const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
 /// A full frame on the disk and one queued behind it keep any disk busy.
 const USEFUL_BACKLOG: u64 = 2 * FRAME_WEIGHT.usual;
+/// A slow disk gets only what it stores in this time, but at least so much.
+const USEFUL_TIME: Duration = Duration::from_millis(300);
+const LEAST_BACKLOG: u64 = 2 << 20;
 /// Less is not worth a sync of its own: it is copied in a moment, and later changes would wait behind that sync.
 const QUEUED_WEIGHT: Threshold<u64> = threshold!("storage: weight of a queued frame", 1 << 20, 64);
 /// The buffer of queued writes is freed when there has been none for so long.
@@ -175,6 +180,7 @@ pub(crate) struct Wal {
     /// The weight of the last frame that was synced, and how long it took.
     last_write: (u64, Duration),
     saturation: Saturation,
+    pub pace: Pace,
     /// Whether the last frame with records that was closed is shared.
     is_sharing: bool,
     retry_at: Option<Moment>,
@@ -217,6 +223,7 @@ impl Wal {
             last_queued: Moment::START,
             last_write: (0, Duration::ZERO),
             saturation: Saturation::default(),
+            pace: Pace::default(),
             is_sharing: false,
             retry_at: None,
             unstored: None,
@@ -305,6 +312,9 @@ impl Wal {
 
     /// What the disk writes in [`LONGEST_BACKLOG`]. Until whole frames queue, one is supposed to be as quick as the last write.
     pub fn bearable_backlog(&self) -> usize {
+        if let Some(weight) = self.saturation.weight_in(LONGEST_BACKLOG) {
+            return weight as usize;
+        }
         let (weight, took) = self.last_write;
         let weight = if self.waiting.is_empty() { weight.max(FRAME_WEIGHT.usual) } else { weight };
         (weight as f64 * LONGEST_BACKLOG.div_duration_f64(took)) as usize
@@ -312,7 +322,16 @@ impl Wal {
 
     /// How much more the WAL can take before its backlog only adds to the wait. Batches from other leaders count too.
     pub fn useful_room(&self) -> usize {
-        USEFUL_BACKLOG.saturating_sub(self.weight) as usize
+        self.useful_backlog().saturating_sub(self.weight) as usize
+    }
+
+    /// So much of a broker's own writes may always be unanswered, so that other leaders' batches never shut its producers out.
+    pub fn least_backlog(&self) -> usize {
+        self.useful_backlog() as usize / 2
+    }
+
+    fn useful_backlog(&self) -> u64 {
+        self.saturation.weight_in(USEFUL_TIME).map_or(USEFUL_BACKLOG, |it| it.clamp(LEAST_BACKLOG, USEFUL_BACKLOG))
     }
 
     /// How many frames are synced. It goes back only if the disk does.
@@ -367,7 +386,8 @@ impl Wal {
     /// A queued frame directly follows the one in flight. So none is queued behind one that a checkpoint has overtaken.
     fn lacking_weight(&self) -> Option<u64> {
         match (self.in_flight, self.waiting.front()) {
-            _ if self.is_stuck() => None,
+            _ if self.is_stuck() || self.pace.rests_until.is_some() => None,
+            (1, _) if self.pace.debt > 0.0 && self.saturation.is_on => None,
             (0, Some(_)) => Some(0),
             (0, None) => Some(self.gathering.is_empty().into()),
             (1, Some(frame)) => {
@@ -384,7 +404,7 @@ impl Wal {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.retry_at.filter(|_| self.in_flight == 0)
+        self.retry_at.filter(|_| self.in_flight == 0).or(self.pace.rests_until)
     }
 
     /// Returns the first shared file that gets no entry so far. No later entry goes to an earlier one.
@@ -401,7 +421,9 @@ impl Wal {
 
     pub fn poll(&mut self, now: Moment, memo: &Memo) -> Option<Box<Write>> {
         let is_queued = self.in_flight > 0;
-        if is_queued && !self.has_frame_to_write() || self.retry_at.is_some_and(|at| now < at) {
+        self.pace.review_rest(now);
+        let is_resting = self.pace.rests_until.is_some();
+        if is_resting || is_queued && !self.has_frame_to_write() || self.retry_at.is_some_and(|at| now < at) {
             return None;
         }
         if self.waiting.is_empty() {
@@ -485,7 +507,11 @@ impl Wal {
         }
         self.take_off_weight(&payload);
         self.last_write = (payload.summary.weight, now - began);
-        self.saturation.note_write(began, now, size, &self.limits);
+        let since = self.pace.rested_since.take().unwrap_or(began);
+        self.saturation.note_write(since, now, (size, payload.summary.weight), &self.limits);
+        if self.saturation.is_on && self.in_flight == 0 && self.weight > 0 {
+            self.pace.begin_rest(now, now - began);
+        }
         self.synced = self.synced.max(last);
         self.drop_overtaken_frames();
         Ok(Written::parts_of(payload, is_shared.then_some((mark.shared, size))).collect())

@@ -33,6 +33,8 @@ pub(super) struct Summary {
     pub entries: u64,
     pub weight: u64,
     pub large_bytes: usize,
+    /// Whether one of those is medium, which shows that a second write is dear.
+    pub has_medium: bool,
     pub has_records: bool,
     /// Whether a writer may be waiting for any of them.
     pub is_awaited: bool,
@@ -112,6 +114,7 @@ impl Payload {
         all.entries += its.entries;
         all.weight += its.weight;
         all.large_bytes += its.large_bytes;
+        all.has_medium |= its.has_medium;
         all.has_records |= its.has_records;
         all.is_awaited |= its.is_awaited;
         all.has_commit |= its.has_commit;

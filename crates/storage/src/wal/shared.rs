@@ -80,8 +80,11 @@ impl Cursor {
 /// The rest of a shared frame is still copied to segments, and here it is waste. A saturated disk accepts more of that, but
 /// not the quarter at which shared files are copied out.
 pub(super) fn is_worth_sharing(payload: &Payload, limits: &Limits, is_saturated: bool) -> bool {
-    let least = if is_saturated { payload.len() / 5 * 4 } else { payload.len() / 8 * 7 };
-    payload.len() as u64 >= limits.large_frame && payload.summary.large_bytes >= least
+    let (least, large_frame) = match is_saturated || payload.summary.has_medium {
+        true => (payload.len() / 5 * 4, limits.large_frame / 4),
+        false => (payload.len() / 8 * 7, limits.large_frame),
+    };
+    payload.len() as u64 >= large_frame && payload.summary.large_bytes >= least
 }
 
 /// A frame as a start finds it.

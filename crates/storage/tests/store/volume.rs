@@ -49,9 +49,16 @@ pub struct Second {
     pub was_congested: bool,
 }
 
+#[derive(Clone, Copy)]
+enum Wait {
+    None,
+    Write,
+    Sync,
+}
+
 struct Call {
     bytes: u64,
-    is_sync: bool,
+    wait: Wait,
     kind: &'static str,
 }
 
@@ -68,12 +75,12 @@ struct Noting<T> {
 }
 
 impl<T> Noting<T> {
-    fn call(&self, is_sync: bool) {
+    fn call(&self, wait: Wait) {
         let mut cache = self.cache.lock().unwrap();
         let bytes = cache.dirty.remove(&self.name).unwrap_or(0).next_multiple_of(BLOCK as u64);
         let kinds = ["shared", "journal", "bundle", "checkpoint", "log"];
         let kind = kinds.into_iter().find(|kind| self.name.contains(kind)).unwrap_or("other");
-        cache.calls.push_back(Call { bytes, is_sync, kind });
+        cache.calls.push_back(Call { bytes, wait, kind });
     }
 
     fn wrap(&self, name: &str, inner: Arc<dyn File>) -> Arc<dyn File> {
@@ -88,7 +95,7 @@ impl Disk for Noting<MemoryDisk> {
     fn list(&self) -> io::Result<Vec<String>> { self.inner.list() }
     fn rename(&self, from: &str, to: &str) -> io::Result<()> { self.inner.rename(from, to) }
     fn remove(&self, name: &str) -> io::Result<()> { self.inner.remove(name) }
-    fn sync_names(&self) -> io::Result<()> { self.call(true); self.inner.sync_names() }
+    fn sync_names(&self) -> io::Result<()> { self.call(Wait::Sync); self.inner.sync_names() }
     fn free_bytes(&self) -> io::Result<u64> { Ok(1 << 40) }
     fn memo(&self) -> Vec<u8> { Vec::new() }
     fn leave_memo(&self, _: &[u8]) {}
@@ -101,8 +108,9 @@ impl File for Noting<Arc<dyn File>> {
         *self.cache.lock().unwrap().dirty.entry(self.name.clone()).or_default() += bytes.len() as u64;
         self.inner.write_at(position, bytes)
     }
-    fn write_back(&self) -> io::Result<()> { self.call(false); Ok(()) }
-    fn sync(&self) -> io::Result<()> { self.call(true); self.inner.sync() }
+    fn write_back(&self) -> io::Result<()> { self.call(Wait::Write); Ok(()) }
+    fn begin_writing_back(&self) { self.call(Wait::None) }
+    fn sync(&self) -> io::Result<()> { self.call(Wait::Sync); self.inner.sync() }
     fn size(&self) -> io::Result<u64> { self.inner.size() }
     fn birth(&self) -> Option<u64> { None }
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> { self.inner.read_at(position, into) }
@@ -179,7 +187,7 @@ impl Run {
         let (bearable, is_congested) = (self.store.bearable_backlog(), self.store.health(self.now).congested);
         self.second().was_congested |= is_congested;
         let suits_the_disk = in_flight < bearable && self.store.useful_room() > 0;
-        !is_congested && in_flight < MOST_IN_FLIGHT && (suits_the_disk || in_flight < 8 << 20)
+        !is_congested && in_flight < MOST_IN_FLIGHT && (suits_the_disk || in_flight < self.store.shared_wal().least_backlog())
     }
 
     fn answer(&mut self, batch: usize) {
@@ -244,12 +252,16 @@ impl Run {
         has_ended
     }
 
-    fn serve(&mut self, Call { bytes, is_sync, kind }: Call) -> Moment {
+    fn serve(&mut self, Call { bytes, wait, kind }: Call) -> Moment {
         let Volume { mb_a_second, operations_a_second, sync, .. } = self.volume;
         let seconds = (bytes as f64 / 1e6 / mb_a_second).max(1.0 / operations_a_second);
         self.device_free_at = self.device_free_at.max(self.now.at) + Duration::from_secs_f64(seconds);
         *self.second().written.entry(kind).or_default() += bytes;
-        self.device_free_at + sync * u32::from(is_sync)
+        match wait {
+            Wait::None => self.now.at,
+            Wait::Write => self.device_free_at + sync / 2,
+            Wait::Sync => self.device_free_at + sync,
+        }
     }
 }
 

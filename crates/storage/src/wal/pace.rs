@@ -1,0 +1,37 @@
+//! How fast the WAL goes on a [saturated](super::saturation) disk. See journal/sharing-a-slow-disk.md.
+//!
+//! A backlog keeps the WAL at the device without a pause, and other work then gets one call for each frame. That work frees the
+//! memory and the WAL, so writers would run into a wall. Instead the WAL *yields*: it rests after a frame, and the longer the
+//! further that work is behind. Writers are admitted by the rate that is left.
+
+use std::time::Duration;
+
+use shoal_base::{Moment, mark};
+
+/// At most, the WAL leaves the disk to other work for so many times as long as its last write took, and for so long.
+const MOST_YIELDED: f64 = 3.0;
+const LONGEST_REST: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    /// How far the work beside the WAL has gone towards holding writers back, from 0 to 1. It is zero unless some is under way.
+    pub debt: f64,
+    pub(super) rests_until: Option<Moment>,
+    /// If a rest has kept the next write waiting.
+    pub(super) rested_since: Option<Moment>,
+}
+
+impl Pace {
+    /// After a write that took so long.
+    pub(super) fn begin_rest(&mut self, now: Moment, took: Duration) {
+        if self.debt > 0.0 {
+            mark!("storage: the WAL yields to other work");
+            self.rests_until = Some(now + took.mul_f64(MOST_YIELDED * self.debt).min(LONGEST_REST));
+            self.rested_since = Some(now);
+        }
+    }
+
+    pub fn review_rest(&mut self, now: Moment) {
+        self.rests_until.take_if(|until| *until <= now || self.debt == 0.0);
+    }
+}
