@@ -296,7 +296,7 @@ impl Background {
         self.in_flight.then(|| {
             Box::new(Round {
                 began: now,
-                slice: None,
+                slices: None,
                 steps,
                 unbundling: self.unbundling.take().map(|step| (step, false)),
                 unneeded: Vec::new(),
@@ -334,7 +334,7 @@ impl Background {
 pub(crate) struct Round {
     pub began: Moment,
     /// How much it gives the device at once. Without it, that is left to the next checkpoint.
-    pub slice: Option<usize>,
+    pub slices: Option<Slices>,
     /// Those not done yet.
     steps: VecDeque<Step>,
     /// With whether it went well.
@@ -352,7 +352,7 @@ pub(crate) struct Round {
 
 impl Round {
     pub fn run(&mut self, disk: &View<'_>) {
-        let (mut buffer, slices) = (Vec::new(), self.slice.map(Slices::of));
+        let (mut buffer, slices) = (Vec::new(), self.slices.take());
         let when = slices.as_ref().map_or(WriteBack::Later, WriteBack::InSlices);
         while let Some(step) = self.steps.front_mut() {
             let keep = if matches!(step, Step::Write(_) | Step::Bundle(..)) { self.last_resort } else { 0 };

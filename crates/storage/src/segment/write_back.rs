@@ -1,6 +1,7 @@
 //! When written bytes go to the device. Whatever waits there, the WAL waits behind.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use shoal_base::{Threshold, threshold};
 use shoal_disk::{File, Turn};
@@ -9,6 +10,8 @@ use crate::trouble::Trouble;
 
 /// Less than this is left in the page cache, where later pieces join it.
 const WORTH_WRITING_BACK: Threshold<usize> = threshold!("storage: bytes worth writing back", 16 << 10, 256);
+/// A disk that must seek needs so many bytes for each second of that.
+const WORTH_A_SEEK: f64 = 16e6;
 
 #[derive(Clone, Copy)]
 pub(crate) enum WriteBack<'a> {
@@ -23,12 +26,15 @@ pub(crate) enum WriteBack<'a> {
 /// The device is given so many bytes, of however many files, and then the last of them is waited for.
 pub(crate) struct Slices {
     bytes: usize,
+    /// A smaller piece is left in the page cache.
+    least: usize,
     given: Cell<usize>,
 }
 
 impl Slices {
-    pub fn of(bytes: usize) -> Self {
-        Self { bytes, given: Cell::new(0) }
+    /// For a disk whose quickest sync takes so long.
+    pub fn of(bytes: usize, quickest: Duration) -> Self {
+        Self { bytes, least: (quickest.as_secs_f64() * WORTH_A_SEEK) as usize, given: Cell::new(0) }
     }
 
     /// Returns whether these end a slice.
@@ -49,6 +55,7 @@ impl WriteBack<'_> {
             match self {
                 _ if bytes.len() < WORTH_WRITING_BACK.get() => {}
                 Self::Later => {}
+                Self::InSlices(slices) if bytes.len() < slices.least => {}
                 Self::InSlices(slices) if !slices.give(part.len()) => file.begin_writing_back(),
                 Self::InSlices(_) | Self::InTurns => file.write_back().map_err(Trouble::Fatal)?,
             }

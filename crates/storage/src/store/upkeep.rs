@@ -14,7 +14,7 @@ use super::common::{Common, Seat};
 use crate::background::{Garbage, Round};
 use crate::limits::Limits;
 use crate::seal::Secret;
-use crate::segment::FileId;
+use crate::segment::{FileId, Slices};
 use crate::trouble::Trouble;
 use crate::wal::Lsn;
 
@@ -134,7 +134,9 @@ impl Store {
         let mut round = self.background.poll(now.at, must_measure || must_grow || self.is_saving_logs())?;
         self.tails.note_departure();
         round.reserve_bytes = reserve_bytes;
-        round.slice = Some(SLICE.get() << (self.debt() * 5.0) as u32);
+        // Far behind, pieces gather in the page cache, into fewer and larger writes.
+        let debt = self.debt();
+        round.slices = (debt < 0.5).then(|| Slices::of(SLICE.get() << (debt * 10.0) as u32, self.wal.status.quickest));
         Some(round)
     }
 

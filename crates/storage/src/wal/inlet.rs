@@ -1,6 +1,7 @@
 //! A store's end of the WAL. Changes gather here without a lock, and are handed in together.
 
 use std::mem;
+use std::time::Duration;
 
 use shoal_base::{PartitionId, Version};
 
@@ -26,6 +27,8 @@ pub(crate) struct Status {
     pub has_shared_backlog: bool,
     pub may_be_overtaken: bool,
     pub has_unstored: bool,
+    /// Of all writes so far.
+    pub quickest: Duration,
     pub(super) has_room_to_spare: bool,
     pub(super) is_stuck: bool,
     pub(super) is_saturated: bool,

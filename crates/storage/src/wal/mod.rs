@@ -276,6 +276,7 @@ impl Wal {
             may_be_overtaken: self.may_be_overtaken(),
             has_unstored: self.unstored.as_ref().is_some_and(|(synced, _)| *synced == self.synced),
             has_room_to_spare: self.prepared.iter().any(|&size| size > 2 * self.limits.last_resort()),
+            quickest: self.saturation.quickest.unwrap_or_default(),
             is_stuck: self.is_stuck(),
             is_saturated: self.saturation.is_on,
             is_sharing: self.is_sharing,

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use shoal_base::{Moment, mark};
 
-/// At most, the WAL leaves the disk to other work for so many times as long as its last write took, and for so long.
-const MOST_YIELDED: f64 = 3.0;
+/// At this debt the WAL rests for as long as it has written.
+const EVEN_DEBT: f64 = 0.25;
 const LONGEST_REST: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -26,7 +26,8 @@ impl Pace {
     pub(super) fn begin_rest(&mut self, now: Moment, took: Duration) {
         if self.debt > 0.0 {
             mark!("storage: the WAL yields to other work");
-            self.rests_until = Some(now + took.mul_f64(MOST_YIELDED * self.debt).min(LONGEST_REST));
+            let odds = |debt: f64| debt / (1.0 - debt).max(0.01);
+            self.rests_until = Some(now + took.mul_f64(odds(self.debt) / odds(EVEN_DEBT)).min(LONGEST_REST));
             self.rested_since = Some(now);
         }
     }

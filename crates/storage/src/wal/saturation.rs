@@ -17,7 +17,7 @@ pub(super) struct Saturation {
     pub is_on: bool,
     /// The weight that the WAL has lately stored in a second of work.
     rate: f64,
-    quickest: Option<Duration>,
+    pub quickest: Option<Duration>,
     /// When the present window's first write began.
     since: Option<Moment>,
     busy: Duration,

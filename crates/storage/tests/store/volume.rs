@@ -46,7 +46,8 @@ pub struct Second {
     /// Since each write was due, and the longest since one was admitted.
     pub waits: Vec<Duration>,
     pub longest_inside: Duration,
-    pub was_congested: bool,
+    /// The longest that it had been so without a break.
+    pub congested_for: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -139,6 +140,7 @@ pub struct Run {
     now: Now,
     workers: BTreeMap<Lane, Worker>,
     device_free_at: Moment,
+    last_uncongested: Moment,
     /// Those that wait for their first sync, and for their second.
     writes: [VecDeque<Write>; 2],
     pub seconds: Vec<Second>,
@@ -153,12 +155,13 @@ impl Run {
             store.open(id, Retention { delete: true, max_age: Some(load.kept_for), ..Retention::default() });
             store.begin_leading(id);
         }
-        let (now, workers, device_free_at, writes, seconds) = Default::default();
-        let mut run = Self { volume, disk, store, now, workers, device_free_at, writes, seconds };
+        let (now, workers, device_free_at, last_uncongested, writes, seconds) = Default::default();
+        let mut run = Self { volume, disk, store, now, workers, device_free_at, last_uncongested, writes, seconds };
         let (records, gap) = (vec![0; load.batch], load.batch as f64 / load.mb_a_second / 1e6);
         let mut sent = 0;
         while (run.now.at - Moment::START).as_secs() < load.seconds {
-            let due = |sent: u64| Moment::START + Duration::from_secs_f64(sent as f64 * gap);
+            // A broker's first writes are light, and show it how quick its disk can be.
+            let due = |sent: u64| Moment::START + Duration::from_secs_f64(sent as f64 * gap) + 100 * TURN * sent.min(4) as u32;
             while due(sent) <= run.now.at && run.admits(load.batch) {
                 // Uneven enough that tails differ, and the same in every run.
                 let id = partition((sent.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as u32 % load.logs);
@@ -185,7 +188,6 @@ impl Run {
     fn admits(&mut self, batch: usize) -> bool {
         let in_flight = (self.writes[0].len() + self.writes[1].len()) * batch / LEADERS;
         let (bearable, is_congested) = (self.store.bearable_backlog(), self.store.health(self.now).congested);
-        self.second().was_congested |= is_congested;
         let suits_the_disk = in_flight < bearable && self.store.useful_room() > 0;
         !is_congested && in_flight < MOST_IN_FLIGHT && (suits_the_disk || in_flight < self.store.shared_wal().least_backlog())
     }
@@ -210,6 +212,11 @@ impl Run {
         let mut jobs = Vec::new();
         self.store.set_date(Date { agreed: true, ..Date::by_own_clock(self.now) });
         self.store.poll(self.now, &mut jobs);
+        if !self.store.health(self.now).congested {
+            self.last_uncongested = self.now.at;
+        }
+        let (lasted, second) = (self.now.at - self.last_uncongested, self.second());
+        second.congested_for = second.congested_for.max(lasted);
         while let Some(notice) = self.store.next_notice() {
             if let Notice::Expired(id, expiry) = notice {
                 self.store.raise_start(id, expiry.cutoffs.unwrap_or_default().start);
@@ -290,7 +297,7 @@ fn explore() {
         let by = ["shared", "journal", "bundle", "checkpoint", "log", "other"].map(|kind| format!("{kind}={:<5.1}", rate(part.iter().filter_map(|it| it.written.get(kind)).sum())));
         let stored = || part.iter().map(|it| it.stored);
         println!("{:4} stored={:<5.1} ({:.0}..{:.0}) x{:.2} p50={:<5} p99={:<5} inside={:<5} cong={} {}", k * n[8] as usize, rate(stored().sum()), stored().min().unwrap() as f64 / 1e6, stored().max().unwrap() as f64 / 1e6, bytes_written(part), percentile(part, 50).as_millis(), percentile(part, 99).as_millis(),
-            part.iter().map(|it| it.longest_inside).max().unwrap().as_millis(), part.iter().filter(|it| it.was_congested).count(), by.join(" "));
+            part.iter().map(|it| it.longest_inside).max().unwrap().as_millis(), part.iter().map(|it| it.congested_for).max().unwrap().as_millis(), by.join(" "));
     }
     let files = run.disk.inner.files();
     println!("{} files, {} MB", files.len(), files.iter().map(|it| it.1).sum::<u64>() >> 20);
