@@ -31,3 +31,4 @@ mod twin;
 
 /// There is one store, and it has every log.
 const DEALS: &[(usize, usize)] = &[(1, 0)];
+mod volume;
