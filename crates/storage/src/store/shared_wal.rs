@@ -49,10 +49,6 @@ impl SharedWal {
         self.0.lock().wal.useful_room()
     }
 
-    pub fn least_backlog(&self) -> usize {
-        self.0.lock().wal.least_backlog()
-    }
-
     /// Whether the disk is full or congested is as of the last turn of any store.
     pub fn health(&self, now: Now) -> Health {
         let state = self.0.lock();

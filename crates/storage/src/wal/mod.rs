@@ -323,16 +323,8 @@ impl Wal {
 
     /// How much more the WAL can take before its backlog only adds to the wait. Batches from other leaders count too.
     pub fn useful_room(&self) -> usize {
-        self.useful_backlog().saturating_sub(self.weight) as usize
-    }
-
-    /// So much of a broker's own writes may always be unanswered, so that other leaders' batches never shut its producers out.
-    pub fn least_backlog(&self) -> usize {
-        self.useful_backlog() as usize / 2
-    }
-
-    fn useful_backlog(&self) -> u64 {
-        self.saturation.weight_in(USEFUL_TIME).map_or(USEFUL_BACKLOG, |it| it.clamp(LEAST_BACKLOG, USEFUL_BACKLOG))
+        let slow = self.saturation.weight_in(USEFUL_TIME).map(|it| it.clamp(LEAST_BACKLOG, USEFUL_BACKLOG));
+        slow.unwrap_or(USEFUL_BACKLOG).saturating_sub(self.weight) as usize
     }
 
     /// How many frames are synced. It goes back only if the disk does.

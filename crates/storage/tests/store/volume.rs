@@ -188,8 +188,13 @@ impl Run {
     fn admits(&mut self, batch: usize) -> bool {
         let in_flight = (self.writes[0].len() + self.writes[1].len()) * batch / LEADERS;
         let (bearable, is_congested) = (self.store.bearable_backlog(), self.store.health(self.now).congested);
+        if !is_congested {
+            self.last_uncongested = self.now.at;
+        }
+        let (lasted, second) = (self.now.at - self.last_uncongested, self.second());
+        second.congested_for = second.congested_for.max(lasted);
         let suits_the_disk = in_flight < bearable && self.store.useful_room() > 0;
-        !is_congested && in_flight < MOST_IN_FLIGHT && (suits_the_disk || in_flight < self.store.shared_wal().least_backlog())
+        !is_congested && in_flight < MOST_IN_FLIGHT && (suits_the_disk || in_flight < (bearable / 5).clamp(1 << 20, 8 << 20))
     }
 
     fn answer(&mut self, batch: usize) {
@@ -212,11 +217,6 @@ impl Run {
         let mut jobs = Vec::new();
         self.store.set_date(Date { agreed: true, ..Date::by_own_clock(self.now) });
         self.store.poll(self.now, &mut jobs);
-        if !self.store.health(self.now).congested {
-            self.last_uncongested = self.now.at;
-        }
-        let (lasted, second) = (self.now.at - self.last_uncongested, self.second());
-        second.congested_for = second.congested_for.max(lasted);
         while let Some(notice) = self.store.next_notice() {
             if let Notice::Expired(id, expiry) = notice {
                 self.store.raise_start(id, expiry.cutoffs.unwrap_or_default().start);
