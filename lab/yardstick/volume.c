@@ -52,7 +52,8 @@ static int64_t *dirty_bytes(int file) {
     return &dirty[found.st_ino % INODES];
 }
 
-static void use_device(int64_t bytes, int syncs) {
+static void use_device(int64_t bytes, char call) {
+    int syncs = call == 's' || call == 'd';
     int64_t rounded = (bytes + BLOCK - 1) / BLOCK * BLOCK, operations = (bytes + LARGEST_OPERATION - 1) / LARGEST_OPERATION;
     double by_bytes = rounded * 1e3 / mb_s, by_operations = (operations ? operations : syncs) * 1e9 / operations_s;
     pthread_mutex_lock(&lock);
@@ -61,16 +62,16 @@ static void use_device(int64_t bytes, int syncs) {
     int64_t until = free_at + syncs * sync_us * 1000;
     pthread_mutex_unlock(&lock);
     struct timespec at = {until / 1000000000, until % 1000000000};
-    while ((bytes || syncs) && clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, 0) == EINTR) {}
+    while (call != 'a' && (bytes || syncs) && clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, 0) == EINTR) {}
 }
 
-// The calls are `w` for a write, `d` for one that is synced, `b` for writing back, `s` for a sync and `r` for a read.
+// The calls are `w` for a write, `d` for one that is synced, `b` for writing back, `a` for beginning that, `s` for a sync and `r` for a read.
 static ssize_t ended(int64_t began, int file, char call, ssize_t result) {
     if (result < 0) return result;
     int kind = kind_of(file);
     if (mb_s && call == 'w') __atomic_fetch_add(dirty_bytes(file), result, __ATOMIC_RELAXED);
-    if (mb_s && (call == 'b' || call == 's')) use_device(__atomic_exchange_n(dirty_bytes(file), 0, __ATOMIC_RELAXED), call == 's');
-    if (mb_s && (call == 'd' || (call == 'r' && kind < 2))) use_device(result, call == 'd');
+    if (mb_s && strchr("abs", call)) use_device(__atomic_exchange_n(dirty_bytes(file), 0, __ATOMIC_RELAXED), call);
+    if (mb_s && (call == 'd' || (call == 'r' && kind < 2))) use_device(result, call);
     int64_t note[] = {began, now() - began, result, call << 8 | kind};
     if (trace >= 0 && write(trace, note, sizeof note) < 0) abort();
     return result;
@@ -86,7 +87,7 @@ ssize_t pwrite64(int file, const void *from, size_t count, off64_t at) { NOTED(p
 
 ssize_t pread64(int file, void *into, size_t count, off64_t at) { NOTED(pread64, 'r', into, count, at); }
 
-int sync_file_range(int file, off64_t at, off64_t count, unsigned flags) { NOTED(sync_file_range, 'b', at, count, flags); }
+int sync_file_range(int file, off64_t at, off64_t count, unsigned flags) { NOTED(sync_file_range, flags & SYNC_FILE_RANGE_WAIT_AFTER ? 'b' : 'a', at, count, flags); }
 
 int fdatasync(int file) { NOTED(fdatasync, 's'); }
 

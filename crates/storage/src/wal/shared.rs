@@ -13,7 +13,7 @@ use shoal_base::{Batch, PartitionId};
 use shoal_disk::File;
 
 use super::frame;
-use super::payload::{Large, Part, Payload};
+use super::payload::{Large, Part, Payload, Summary};
 use crate::change::Entry;
 use crate::limits::Limits;
 
@@ -77,14 +77,15 @@ impl Cursor {
     }
 }
 
-/// The rest of a shared frame is still copied to segments, and here it is waste. A saturated disk accepts more of that, but
-/// not the quarter at which shared files are copied out.
+/// The rest of a shared frame is still copied to segments, and here it is waste. Where a second write is dear, more of that is
+/// accepted, but not the quarter at which shared files are copied out. So are smaller frames, whose padding then counts.
 pub(super) fn is_worth_sharing(payload: &Payload, limits: &Limits, is_saturated: bool) -> bool {
-    let (least, large_frame) = match is_saturated || payload.summary.has_medium {
-        true => (payload.len() / 5 * 4, limits.large_frame / 4),
-        false => (payload.len() / 8 * 7, limits.large_frame),
-    };
-    payload.len() as u64 >= large_frame && payload.summary.large_bytes >= least
+    let (len, Summary { large_bytes, has_medium, .. }) = (payload.len(), payload.summary);
+    if (len as u64) < limits.large_frame {
+        let padded = frame::size_for(len) as usize;
+        return has_medium && len as u64 >= limits.large_frame / 4 && large_bytes >= padded / 4 * 3;
+    }
+    large_bytes >= if is_saturated || has_medium { len / 5 * 4 } else { len / 8 * 7 }
 }
 
 /// A frame as a start finds it.
