@@ -199,7 +199,12 @@ pub(crate) fn pad_for_copy(disk: &dyn Disk, copy: usize, bytes: &mut Vec<u8>) ->
     Ok(())
 }
 
-pub(crate) fn write_copy(disk: &dyn Disk, copy: usize, bytes: &[u8], when: WriteBack<'_>) -> Result<(), Trouble> {
+pub(crate) fn write_copy(
+    disk: &dyn Disk,
+    copy: usize,
+    bytes: &[u8],
+    when: WriteBack<'_>,
+) -> Result<(), Trouble> {
     let file = disk.open(COPIES[copy]).map_err(Trouble::Passing)?;
     when.write(&*file, 0, bytes)?;
     file.sync().map_err(Trouble::Fatal)

@@ -21,9 +21,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use shoal_base::{
-    Batch, BatchHeader, ClusterTime, Offset, PartitionId, TopicId, crc32c,
-};
+use shoal_base::{Batch, BatchHeader, ClusterTime, Offset, PartitionId, TopicId, crc32c};
 use shoal_disk::Disk;
 
 use self::entry::{POINTED, Sealing};

@@ -119,7 +119,8 @@ impl Store {
         let size =
             if let Change::Append { batch: Stored(batch), .. } = change { batch.len() as u64 } else { 0 };
         let mut least = self.limits.large_batch;
-        let is_candidate = size >= least || size >= self.limits.medium_batch && (self.wal.is_saturated() || self.sharing.is_scattered);
+        let is_candidate = size >= least
+            || size >= self.limits.medium_batch && (self.wal.is_saturated() || self.sharing.is_scattered);
         let Some(log) = is_candidate.then(|| self.logs.get_mut(&id)).flatten() else {
             return self.wal.push(id, change);
         };

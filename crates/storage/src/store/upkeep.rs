@@ -22,7 +22,8 @@ const MEASURE_DELAY: Duration = Duration::from_secs(1);
 /// Freeing a file's blocks can take milliseconds, and flushes wait behind it.
 const REMOVALS_A_ROUND: Threshold<usize> = threshold!("storage: removals in a round", 16, 1);
 /// A sync of the WAL waits behind one such slice of a flush or a checkpoint. They grow to 32 times this with the [debt](Store::debt).
-const SLICE: Threshold<usize> = threshold!("storage: bytes that a round gives the device at once", 256 << 10, 256);
+const SLICE: Threshold<usize> =
+    threshold!("storage: bytes that a round gives the device at once", 256 << 10, 256);
 
 pub(super) struct Upkeep {
     /// Files that can go once the WAL is synced this far.
@@ -76,7 +77,8 @@ impl Upkeep {
 
 impl Store {
     pub(super) fn is_congested(&self) -> bool {
-        self.backlog().max(self.wal.unsynced_weight()) > self.limits.backlog || self.wal.length() > self.longest_wal()
+        self.backlog().max(self.wal.unsynced_weight()) > self.limits.backlog
+            || self.wal.length() > self.longest_wal()
     }
 
     /// The weight that no segment holds, less what a broker with many logs keeps for their sake.
@@ -136,7 +138,8 @@ impl Store {
         round.reserve_bytes = reserve_bytes;
         // Far behind, pieces gather in the page cache, into fewer and larger writes.
         let debt = self.debt();
-        round.slices = (debt < 0.5).then(|| Slices::of(SLICE.get() << (debt * 10.0) as u32, self.wal.status.quickest));
+        round.slices =
+            (debt < 0.5).then(|| Slices::of(SLICE.get() << (debt * 10.0) as u32, self.wal.status.quickest));
         Some(round)
     }
 

@@ -49,7 +49,8 @@ impl Saturation {
         if is_on {
             mark!("storage: the disk is saturated");
         }
-        let rate = self.weight as f64 / (self.busy + quickest * self.frames as u32).max(LEAST_WORK).as_secs_f64();
+        let rate =
+            self.weight as f64 / (self.busy + quickest * self.frames as u32).max(LEAST_WORK).as_secs_f64();
         *self = Self { is_on, rate: rate.midpoint(self.rate), quickest: self.quickest, ..Self::default() };
     }
 }

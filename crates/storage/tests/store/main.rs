@@ -24,6 +24,7 @@ mod saturation;
 mod seals;
 mod set_aside;
 mod sharing;
+mod slow_volumes;
 mod starts;
 mod transactions;
 mod transfers;

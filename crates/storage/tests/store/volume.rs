@@ -9,9 +9,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{io, mem};
 
-use shoal_base::{Date, LeaderEpoch, Moment, NewBatch, Now, Retention, Version, earliest};
+use shoal_base::{LeaderEpoch, Moment, NewBatch, Now, Retention, Version, earliest};
 use shoal_disk::{BLOCK, Disk, File, MemoryDisk};
-use shoal_storage::{Done, Job, Lane, Limits, Lsn, Notice, Store};
+use shoal_storage::{Done, Job, Lane, Lsn, Store};
 
 use crate::rig::partition;
 
@@ -25,8 +25,6 @@ pub struct Volume {
     pub mb_a_second: f64,
     pub operations_a_second: f64,
     pub sync: Duration,
-    /// Each call of the background lane takes so much longer, without keeping the device busy.
-    pub crawl: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -35,14 +33,13 @@ pub struct Load {
     pub batch: usize,
     pub mb_a_second: f64,
     pub seconds: u64,
-    pub kept_for: Duration,
 }
 
 /// What happened in one second. A write's wait ends with the sync of its high watermark.
 #[derive(Default)]
 pub struct Second {
     pub stored: u64,
-    pub written: BTreeMap<&'static str, u64>,
+    pub written: u64,
     /// Since each write was due, and the longest since one was admitted.
     pub waits: Vec<Duration>,
     pub longest_inside: Duration,
@@ -60,7 +57,6 @@ enum Wait {
 struct Call {
     bytes: u64,
     wait: Wait,
-    kind: &'static str,
 }
 
 #[derive(Default)]
@@ -79,9 +75,7 @@ impl<T> Noting<T> {
     fn call(&self, wait: Wait) {
         let mut cache = self.cache.lock().unwrap();
         let bytes = cache.dirty.remove(&self.name).unwrap_or(0).next_multiple_of(BLOCK as u64);
-        let kinds = ["shared", "journal", "bundle", "checkpoint", "log"];
-        let kind = kinds.into_iter().find(|kind| self.name.contains(kind)).unwrap_or("other");
-        cache.calls.push_back(Call { bytes, wait, kind });
+        cache.calls.push_back(Call { bytes, wait });
     }
 
     fn wrap(&self, name: &str, inner: Arc<dyn File>) -> Arc<dyn File> {
@@ -147,21 +141,23 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn of(load: Load, volume: Volume, limits: Limits) -> Self {
+    pub fn of(load: Load, volume: Volume) -> Self {
         let disk = Noting { inner: MemoryDisk::new(), name: String::new(), cache: Arc::default() };
-        let mut store = Store::recover_with(&disk, limits).unwrap();
+        let mut store = Store::recover(&disk).unwrap();
         store.set_version(Version::V12);
         for id in (0..load.logs).map(partition) {
-            store.open(id, Retention { delete: true, max_age: Some(load.kept_for), ..Retention::default() });
-            store.begin_leading(id);
+            store.open(id, Retention::default());
         }
         let (now, workers, device_free_at, last_uncongested, writes, seconds) = Default::default();
-        let mut run = Self { volume, disk, store, now, workers, device_free_at, last_uncongested, writes, seconds };
+        let mut run =
+            Self { volume, disk, store, now, workers, device_free_at, last_uncongested, writes, seconds };
         let (records, gap) = (vec![0; load.batch], load.batch as f64 / load.mb_a_second / 1e6);
         let mut sent = 0;
         while (run.now.at - Moment::START).as_secs() < load.seconds {
             // A broker's first writes are light, and show it how quick its disk can be.
-            let due = |sent: u64| Moment::START + Duration::from_secs_f64(sent as f64 * gap) + 100 * TURN * sent.min(4) as u32;
+            let due = |sent: u64| {
+                Moment::START + Duration::from_secs_f64(sent as f64 * gap) + 100 * TURN * sent.min(4) as u32
+            };
             while due(sent) <= run.now.at && run.admits(load.batch) {
                 // Uneven enough that tails differ, and the same in every run.
                 let id = partition((sent.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as u32 % load.logs);
@@ -194,7 +190,9 @@ impl Run {
         let (lasted, second) = (self.now.at - self.last_uncongested, self.second());
         second.congested_for = second.congested_for.max(lasted);
         let suits_the_disk = in_flight < bearable && self.store.useful_room() > 0;
-        !is_congested && in_flight < MOST_IN_FLIGHT && (suits_the_disk || in_flight < (bearable / 5).clamp(1 << 20, 8 << 20))
+        !is_congested
+            && in_flight < MOST_IN_FLIGHT
+            && (suits_the_disk || in_flight < (bearable / 5).clamp(1 << 20, 8 << 20))
     }
 
     fn answer(&mut self, batch: usize) {
@@ -215,21 +213,15 @@ impl Run {
 
     fn poll(&mut self) {
         let mut jobs = Vec::new();
-        self.store.set_date(Date { agreed: true, ..Date::by_own_clock(self.now) });
         self.store.poll(self.now, &mut jobs);
-        while let Some(notice) = self.store.next_notice() {
-            if let Notice::Expired(id, expiry) = notice {
-                self.store.raise_start(id, expiry.cutoffs.unwrap_or_default().start);
-            }
-        }
         jobs.into_iter().for_each(|job| self.workers.entry(job.lane()).or_default().jobs.push_back(job));
     }
 
     fn pass_time(&mut self, next_due: Moment) {
         let mut workers = mem::take(&mut self.workers);
         let mut has_news = false;
-        for (&lane, worker) in &mut workers {
-            has_news |= self.work(lane, worker);
+        for worker in workers.values_mut() {
+            has_news |= self.work(worker);
         }
         let busy = workers.values().filter(|it| it.running.is_some()).map(|it| it.busy_until).min();
         let turn = earliest([Some(next_due), self.store.deadline()]).unwrap().max(self.now.at + TURN);
@@ -238,7 +230,7 @@ impl Run {
     }
 
     /// Returns whether a job has ended.
-    fn work(&mut self, lane: Lane, worker: &mut Worker) -> bool {
+    fn work(&mut self, worker: &mut Worker) -> bool {
         let mut has_ended = false;
         while worker.busy_until <= self.now.at {
             let Some((_, calls)) = &mut worker.running else {
@@ -249,8 +241,7 @@ impl Run {
                 continue;
             };
             if let Some(call) = calls.pop_front() {
-                let crawl = if lane == Lane::Background { self.volume.crawl } else { Duration::ZERO };
-                worker.busy_until = self.serve(call) + crawl;
+                worker.busy_until = self.serve(call);
             } else {
                 self.store.handle_done(self.now, worker.running.take().unwrap().0);
                 has_ended = true;
@@ -259,11 +250,11 @@ impl Run {
         has_ended
     }
 
-    fn serve(&mut self, Call { bytes, wait, kind }: Call) -> Moment {
-        let Volume { mb_a_second, operations_a_second, sync, .. } = self.volume;
+    fn serve(&mut self, Call { bytes, wait }: Call) -> Moment {
+        let Volume { mb_a_second, operations_a_second, sync } = self.volume;
         let seconds = (bytes as f64 / 1e6 / mb_a_second).max(1.0 / operations_a_second);
         self.device_free_at = self.device_free_at.max(self.now.at) + Duration::from_secs_f64(seconds);
-        *self.second().written.entry(kind).or_default() += bytes;
+        self.second().written += bytes;
         match wait {
             Wait::None => self.now.at,
             Wait::Write => self.device_free_at + sync / 2,
@@ -280,25 +271,6 @@ pub fn percentile(seconds: &[Second], percent: usize) -> Duration {
 
 /// For each byte that was stored.
 pub fn bytes_written(seconds: &[Second]) -> f64 {
-    let written: u64 = seconds.iter().flat_map(|it| it.written.values()).sum();
+    let written: u64 = seconds.iter().map(|it| it.written).sum();
     written as f64 / seconds.iter().map(|it| it.stored).sum::<u64>() as f64
-}
-
-#[test]
-#[ignore]
-fn explore() {
-    let n = Vec::from_iter(std::env::var("X").unwrap().split(' ').map(|it| it.parse::<f64>().unwrap()));
-    let ms = |it: f64| Duration::from_secs_f64(it / 1e3);
-    let volume = Volume { mb_a_second: n[0], operations_a_second: n[1], sync: ms(n[2]), crawl: ms(n[3]) };
-    let load = Load { logs: n[4] as u32, batch: n[5] as usize, mb_a_second: n[6], seconds: n[7] as u64, kept_for: ms(n[9] * 1e3) };
-    let run = Run::of(load, volume, Limits::default());
-    for (k, part) in run.seconds.chunks(n[8] as usize).enumerate() {
-        let rate = |bytes: u64| bytes as f64 / 1e6 / part.len() as f64;
-        let by = ["shared", "journal", "bundle", "checkpoint", "log", "other"].map(|kind| format!("{kind}={:<5.1}", rate(part.iter().filter_map(|it| it.written.get(kind)).sum())));
-        let stored = || part.iter().map(|it| it.stored);
-        println!("{:4} stored={:<5.1} ({:.0}..{:.0}) x{:.2} p50={:<5} p99={:<5} inside={:<5} cong={} {}", k * n[8] as usize, rate(stored().sum()), stored().min().unwrap() as f64 / 1e6, stored().max().unwrap() as f64 / 1e6, bytes_written(part), percentile(part, 50).as_millis(), percentile(part, 99).as_millis(),
-            part.iter().map(|it| it.longest_inside).max().unwrap().as_millis(), part.iter().map(|it| it.congested_for).max().unwrap().as_millis(), by.join(" "));
-    }
-    let files = run.disk.inner.files();
-    println!("{} files, {} MB", files.len(), files.iter().map(|it| it.1).sum::<u64>() >> 20);
 }
