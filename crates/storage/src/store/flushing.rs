@@ -12,7 +12,9 @@ use super::Store;
 use crate::log::Log;
 
 /// A broker with many partitions has thousands of short tails to flush or evict at once, and writers wait meanwhile.
-const LOGS_A_POLL: Threshold<usize> = threshold!("storage: logs that one poll flushes or evicts", 256, 1);
+const LOGS_A_POLL: Threshold<usize> = threshold!("storage: logs that one poll flushes or evicts", 64, 1);
+/// So many times more are flushed at once where rounds fall behind.
+const IN_HASTE: usize = 4;
 
 /// Batches that one flush gave to segments.
 struct Flushed {
@@ -107,11 +109,13 @@ impl Store {
 
     pub(super) fn go_on_flushing(&mut self) {
         let (mut flushed, mut bytes) = (0, 0);
+        let most =
+            LOGS_A_POLL.get() * if self.debt() > 0.25 || self.wal.is_saturated() { IN_HASTE } else { 1 };
         while self.tails.to_free > 0
             && let Some(&id) = self.tails.planned.front()
         {
             // Memory is freed only at the end of a round, and writers are paced by that.
-            if flushed == LOGS_A_POLL.get() || bytes >= self.limits.unflushed / 4 {
+            if flushed == most || bytes >= self.limits.unflushed / 4 {
                 mark!("storage: a flush goes on in the next round");
                 return;
             }

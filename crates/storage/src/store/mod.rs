@@ -484,12 +484,13 @@ impl Store {
 
     /// The last append of a log that was still catching up carried an older high watermark. After a restart, only the
     /// newer one can tell that cutting those last records would be a loss. On full disks it may also be all that makes them readable.
-    fn wal_high_watermarks(&mut self) {
+    fn wal_high_watermarks(&mut self, ids: &[PartitionId]) {
         let may_be_last = |log: &Log| log.committed() == log.end() || self.is_full();
         // Before any log is opened, no frame may be counted: see [`Self::note_short_of`].
         let is_open = |log: &Log| log.retention.is_some();
         let is_news = |log: &Log| is_open(log) && log.committed() > log.logged_commit && may_be_last(log);
-        let news = self.logs.iter().filter(|(_, log)| is_news(log) && self.can_store(0));
+        let logs = ids.iter().filter_map(|id| self.logs.get_key_value(id));
+        let news = logs.filter(|(_, log)| is_news(log) && self.can_store(0));
         for (id, committed) in news.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
             self.record(id, Change::Commit(committed));
         }

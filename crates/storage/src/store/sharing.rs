@@ -17,7 +17,7 @@ use crate::background::Garbage;
 use crate::change::{Change, Stored};
 use crate::limits::Limits;
 use crate::log::Log;
-use crate::segment::{FileId, Segment};
+use crate::segment::{FileId, Segment, Shared};
 use crate::wal::{Lsn, SharedFile, Written};
 
 #[derive(Clone, Copy)]
@@ -169,21 +169,23 @@ impl Store {
         let copy =
             |state: &mut State| Vec::from_iter(state.shared_files.range(..before).map(|(&a, &b)| (a, b)));
         let files = self.seat.has_shared_files.then(|| self.meet(copy))?;
-        let needed = live_bytes(&files, self.segments().chain(self.checkpoints.replaced_segments()));
+        // Writers wait meanwhile, so each log is looked at once.
+        let ([mut live, mut held], mut stored_bytes) = ([(); 2].map(|()| LiveBytes::in_files(&files)), 0);
+        for log in self.logs.values() {
+            stored_bytes += log.bytes();
+            log.segments().iter().for_each(|segment| live.add(segment));
+            log.segments().iter().filter(|_| log.is_damaged()).for_each(|segment| held.add(segment));
+        }
+        let held = held.by_file().into_keys().collect();
+        let own = Arc::new(Holdings { before, live: live.by_file(), held, stored_bytes });
+        self.checkpoints.replaced_segments().for_each(|segment| live.add(segment));
+        let needed = live.by_file();
         for (file, _) in
             files.iter().filter(|(file, claims)| claims.stores.has(me) && !needed.contains_key(file))
         {
             self.sharing.releasing.entry(*file).or_insert(self.wal.written());
         }
 
-        let damaged = self.logs.values().filter(|log| log.is_damaged());
-        let held = live_bytes(&files, damaged.flat_map(|log| log.segments())).into_keys().collect();
-        let own = Arc::new(Holdings {
-            before,
-            live: live_bytes(&files, self.segments()),
-            held,
-            stored_bytes: self.stored_bytes(),
-        });
         let (earlier, all) = self.meet(|state| {
             let earlier = state.members[me].holdings.replace(Arc::clone(&own));
             (earlier, Option::<Vec<_>>::from_iter(state.members.iter().map(|it| it.holdings.clone())))
@@ -239,25 +241,31 @@ impl Store {
     }
 }
 
-/// For each of the files that these segments may point into, a guess at how much they do.
-fn live_bytes<'a>(
-    files: &[(SharedFile, Claims)],
-    segments: impl Iterator<Item = &'a Segment>,
-) -> BTreeMap<SharedFile, u64> {
-    // A segment's bytes are taken to lie evenly over its files, so its share rises and falls just once.
-    let mut steps = Vec::new();
-    for shared in segments.filter_map(|segment| segment.shared) {
-        let (first, last) = (shared.first.0, shared.last.0);
-        let share = shared.bytes.div_ceil(u64::from(last - first) + 1) as i64;
-        steps.extend([(first, share), (last + 1, -share)]);
+/// For each of some files, a guess at how much some segments point into it.
+struct LiveBytes<'a> {
+    files: &'a [(SharedFile, Claims)],
+    /// A segment's bytes are taken to lie evenly over its files, so its share rises and falls just once.
+    steps: Vec<i64>,
+}
+
+impl<'a> LiveBytes<'a> {
+    fn in_files(files: &'a [(SharedFile, Claims)]) -> Self {
+        Self { files, steps: vec![0; files.len() + 1] }
     }
-    steps.sort_unstable();
-    let (mut steps, mut level) = (steps.into_iter().peekable(), 0);
-    let files = files.iter().filter_map(|&(file, _)| {
-        while let Some((_, step)) = steps.next_if(|&(at, _)| at <= file.0) {
+
+    fn add(&mut self, segment: &Segment) {
+        let Some(Shared { first, last, bytes }) = segment.shared else { return };
+        let share = bytes.div_ceil(u64::from(last.0 - first.0) + 1) as i64;
+        self.steps[self.files.partition_point(|&(file, _)| file < first)] += share;
+        self.steps[self.files.partition_point(|&(file, _)| file <= last)] -= share;
+    }
+
+    fn by_file(&self) -> BTreeMap<SharedFile, u64> {
+        let mut level = 0;
+        let files = self.files.iter().zip(&self.steps).filter_map(|(&(file, _), step)| {
             level += step;
-        }
-        (level > 0).then_some((file, level as u64))
-    });
-    files.collect()
+            (level > 0).then_some((file, level as u64))
+        });
+        files.collect()
+    }
 }

@@ -87,7 +87,8 @@ impl Store {
         };
         let time = self.timekeeper.time(now);
         let uptime = Moment::START + Duration::from_millis(time.uptime_ms.cast_unsigned());
-        for id in left.drain(..left.len().min(LOGS_A_POLL.get())) {
+        let ids = Vec::from_iter(left.drain(..left.len().min(LOGS_A_POLL.get())));
+        for &id in &ids {
             let Some(log) = self.logs.get_mut(&id) else { continue };
             let Some(retention) = log.retention else { continue };
             let mut wait = |time_left| next_in = [next_in, time_left].into_iter().flatten().min();
@@ -132,9 +133,10 @@ impl Store {
             }
             lap_ends = earliest([lap_ends, log.expire_producers(uptime)]);
         }
+        self.wal_high_watermarks(&ids);
         if !left.is_empty() {
             mark!("storage: a sweep goes on in the next poll");
-            sweep.running = Some(Running { began, left, refill, next_in, lap_ends, wasted });
+            self.sweep.running = Some(Running { began, left, refill, next_in, lap_ends, wasted });
             return;
         }
         let next_in = next_in.into_iter().chain(self.review_erasure(now.at, time)).min();
@@ -146,7 +148,6 @@ impl Store {
         self.recount_producers();
         self.sweep.cramped.retain(|id, _| self.logs.get(id).is_some_and(|log| log.is_compacted()));
         self.sweep.wasteful = self.sweep_shared_files(now.at).or(wasted);
-        self.wal_high_watermarks();
         self.plan_scrub(now.at);
     }
 
