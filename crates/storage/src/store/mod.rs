@@ -411,11 +411,14 @@ impl Store {
     pub fn poll(&mut self, now: Now, jobs: &mut Vec<Job>) {
         self.hand_out_jobs(now, jobs);
         let (is_congested, debt) = (self.is_congested(), self.debt());
-        self.meet(|state| {
+        let has_rested = self.meet(|state| {
             state.timers.note_congestion(now.at, is_congested);
             state.wal.pace.debt = if state.timers.has_background_job() { debt } else { 0.0 };
-            state.wal.pace.review_rest(now.at);
+            state.wal.pace.review_rest(now.at)
         });
+        if has_rested && !self.is_synced_on_demand {
+            jobs.extend(self.next_sync(now));
+        }
     }
 
     fn hand_out_jobs(&mut self, now: Now, jobs: &mut Vec<Job>) {
@@ -455,7 +458,7 @@ impl Store {
         self.is_synced_on_demand = true;
     }
 
-    /// Whether [`Self::next_sync`] should be called. A write that is to be retried has a [deadline](Self::deadline) instead.
+    /// Whether [`Self::next_sync`] should be called. A write that is to be retried, or that waits for a rest, has a [deadline](Self::deadline) instead.
     pub fn wants_sync(&self) -> bool {
         !self.has_failed && self.wal.has_frame_to_write()
     }

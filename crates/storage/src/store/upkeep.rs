@@ -21,7 +21,7 @@ use crate::wal::Lsn;
 const MEASURE_DELAY: Duration = Duration::from_secs(1);
 /// Freeing a file's blocks can take milliseconds, and flushes wait behind it.
 const REMOVALS_A_ROUND: Threshold<usize> = threshold!("storage: removals in a round", 16, 1);
-/// A sync of the WAL waits behind one such slice of a flush or a checkpoint. They grow to 32 times this with the [debt](Store::debt).
+/// A sync of the WAL waits behind one such slice of a flush or a checkpoint. They grow to 16 times this with the [debt](Store::debt).
 const SLICE: Threshold<usize> =
     threshold!("storage: bytes that a round gives the device at once", 256 << 10, 256);
 

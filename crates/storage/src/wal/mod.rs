@@ -64,7 +64,7 @@ const HINT_EVERY: Duration = Duration::from_secs(1);
 const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
 /// A full frame on the disk and one queued behind it keep any disk busy.
 const USEFUL_BACKLOG: u64 = 2 * FRAME_WEIGHT.usual;
-/// A slow disk gets only what it stores in this time, but at least so much.
+/// A saturated disk gets only what it stores in this time, but at least so much.
 const USEFUL_TIME: Duration = Duration::from_millis(300);
 const LEAST_BACKLOG: u64 = 2 << 20;
 /// Less is not worth a sync of its own: it is copied in a moment, and later changes would wait behind that sync.
@@ -423,7 +423,7 @@ impl Wal {
             self.close_frame();
         }
         let Some(frame) = self.waiting.pop_front() else {
-            self.retry_at = None;
+            (self.retry_at, self.pace.rested_since) = (None, None);
             return None;
         };
         self.in_flight += 1;

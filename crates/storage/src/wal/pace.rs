@@ -32,7 +32,8 @@ impl Pace {
         }
     }
 
-    pub fn review_rest(&mut self, now: Moment) {
-        self.rests_until.take_if(|until| *until <= now || self.debt == 0.0);
+    /// Returns whether a rest has ended.
+    pub fn review_rest(&mut self, now: Moment) -> bool {
+        self.rests_until.take_if(|until| *until <= now || self.debt == 0.0).is_some()
     }
 }
