@@ -34,7 +34,7 @@ A batch of 2 KB always did. The first 256 MB of such a load are still written th
 | Option | Why |
 |---|---|
 | Wait for each piece's write-back | Pieces of 130 KB left the device idle for a tenth of the time: 42 MB a second in place of 45. Now a slice may span files, and only its last is waited for. |
-| Always write pieces back, so that the debt is all in memory | On a disk of 150 operations a second a flood stored 11 MB a second in place of 26. So a piece must be worth a seek, by the quickest sync, and from a debt of a half none is written back. That gives 25. |
+| Always write pieces back, so that the debt is all in memory | On a disk of 150 operations a second a flood stored 13 MB a second in place of 26. So a piece must be worth a seek, by the quickest sync, and from a debt of a half none is written back. That gives 25. |
 | Rests of at most three times the write | The same disk still ran into the WAL's limit. |
 | Slices as large as the last frame | Each makes the next frame larger. It diverges above half of the disk's rate. Reasoned. |
 | Smaller frames on a slow disk | A disk whose syncs are slow would get ever smaller ones. Admitting less makes them small only where bytes are short. Reasoned. |
