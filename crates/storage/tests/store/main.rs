@@ -26,6 +26,7 @@ mod set_aside;
 mod sharing;
 mod slow_volumes;
 mod starts;
+mod together;
 mod transactions;
 mod transfers;
 mod twin;
