@@ -8,6 +8,14 @@
 - `crates/storage/tests/store/volume.rs` puts the same model under the store alone, in simulated time. Our machine was so busy that real runs told nothing of waits, and this gives the same figures in every run.
   It showed every problem above but the first. It has no CPU time, replication or cold reads. **Its disk never frees a removed file:** two runs of ten minutes took 120 GB, so keep them short.
 
+## `keyed` is at its disk's limit
+
+**We guessed that it wrote each byte twice. It does not.** A broker wrote 171 MB a second to shared files and 15 to 20 to all others, for 160 of records. So three need 560.
+For 30 s a frame took 1 to 2 ms and each second's p99 was 26 to 37 ms, but for one dip. Then frames took 20 to 32 ms, the three got 350 to 450 MB a second together, and the wait grew by the second.
+
+[That disk has two speeds](flood.md#the-disk-has-two-speeds). On a fresh machine, three `fio` writers that were offered 540 MB a second kept that for 16 s, and then got 368 to 437. That is less than the records themselves.
+When it falls is not ours to know: on another machine `fio` kept 480 for a minute, just after `keyed` had fallen there. The duel's `paced-150` wrote 1.03 times its bytes, and its frames went from 0.5 to 8 ms in its last 5 s, for a p99 of 172 ms.
+
 ## What was built, and what each gave in the model
 
 | Change | Load | Before | After |
@@ -28,6 +36,43 @@ A disk that is not saturated never rests, so a background lane that hangs is fou
 A batch of 2 KB always did. The first 256 MB of such a load are still written three times.
 
 **Polls.** With 12,000 logs a sweep's end went over all of them seven times. It now does three times, and a poll flushes 64 logs in place of 256 unless the store is behind.
+
+## On a quiet machine
+
+32 cores, release builds, `0e820a5a` and all these changes together, three times in turn. The host kept the cores waiting for 50, 21 and 1 s in the old build's runs, and for 12, 7 and 1 in the new one's.
+
+| | Before | After | Goal |
+|---|--:|--:|--:|
+| `many-logs`, 20 s after 18: p99, ms | 126, 155, 40 | **434**, 30, 33 | 40 |
+| Its longest wait | 230, 300, 76 | **761**, 53, 166 | |
+| Bytes to the disk for each byte of a record | 2.0, 2.0, 2.4 | 1.21, 1.27, 1.29 | 1.3 |
+| A broker's memory, MB | 446, 446, 408 | 401, 372, 366 | |
+| One broker, 2,000 logs, 79 MB/s on the modelled 125, for 10 s: p99, ms | 184, 134, 134 | **65, 70, 62** | 50 |
+| Its median | 59, 52, 49 | 51, 49, 48 | |
+| `keyed`, 15 s after 15, once: p99; longest | 1,795; 4,403 | 22; 39 | 30; 250 |
+
+- **The `keyed` row compares nothing.** The disk fell in the old build's run, and not in the new one's. It shows only that the goal is met while the disk lasts.
+- **The run of 434 ms is not traced.** No frame took over 7 ms, its median was 38 ms, and its worst seconds came about as often as checkpoints. We suspect that a slow data thread flushed too few logs a turn, so that the checkpoint took the rest in one poll. If so, the smaller polls made that worse.
+- **The slow volume's median is not traced either.** The model has 7 ms. An only copy pays a second sync for each frame, which should about double that.
+
+| One broker, 12,000 logs, batches of 1.6 KB, on the disk, once each | Stored | Memory at most | Kept | Serves after a kill, with cold caches |
+|---|--:|--:|--:|--:|
+| One decider, offered 160 MB/s for 5 s | 147 MB/s | 455 MB | 1.5 GB | 1.4 s |
+| Four, offered 310 for 120 s | **270** | 842 MB | 40.2 GB | 2.2 s |
+
+**Unbundling does not keep up at 300 MB a second.** The second run held its rate for 90 s, and fell to half after 100. By then there had been 120 checkpoints, each of which ends a bundle, and beyond 128 every piece goes to its own file.
+A round through 12,000 files took 100 to 150 syncs a second, and so too long. The table of bundles had also grown to 15 MB in each copy of a checkpoint. We did not rule out that the disk fell too.
+By arithmetic the same pace lasts up to about 150 MB a second. To begin the write-back of all of a step's files before their syncs may help: on a busy machine it took 0.7 to 4.3 ms a file in place of 3.5 to 5.2.
+
+## A flood on 30 MB a second, with real brokers
+
+Three brokers, each on a modelled volume, 600 partitions, batches of 300 bytes, for 70 s on a busy machine, once each. The old build stored nothing in its last 10 s, refused every write, and lost 200 leaderships.
+The new one refused nothing, moved nothing, and its WAL wrote 11 to 16 MB in each second, over each 10 s. With batches of 1 MB it stored 26 MB a second without an error.
+
+## The WAL has a bound while segments crawl
+
+A check had seen it grow without one. We delayed each write of the background lane by 30 ms, 300 ms, 5 s or for ever, with one to three brokers, for 80 to 100 s, on the old build. Between two checkpoints the WAL wrote at most 675 MB, with the zeros by which it grows.
+Writers are held at 384 MB since the last one began, so two such stretches can be on the disk, and a short run sees only their growth. A broker whose lane hangs still writes about 1 KB a second, without end.
 
 ## Options that lost
 
