@@ -11,10 +11,10 @@
 ## `keyed` is at its disk's limit
 
 **We guessed that it wrote each byte twice. It does not.** A broker wrote 171 MB a second to shared files and 15 to 20 to all others, for 160 of records. So three need 560.
-For 30 s a frame took 1 to 2 ms and each second's p99 was 26 to 37 ms, but for one dip. Then frames took 20 to 32 ms, the three got 350 to 450 MB a second together, and the wait grew by the second.
+For 30 s a frame took 1 to 2 ms, but for one dip, and the first five seconds that were measured had p99s of 26 to 37 ms. Then frames took 20 to 32 ms, the three got 350 to 450 MB a second together, and the wait grew by the second.
 
 [That disk has two speeds](flood.md#the-disk-has-two-speeds). On a fresh machine, three `fio` writers that were offered 540 MB a second kept that for 16 s, and then got 368 to 437. That is less than the records themselves.
-When it falls is not ours to know: on another machine `fio` kept 480 for a minute, just after `keyed` had fallen there. The duel's `paced-150` wrote 1.03 times its bytes, and its frames went from 0.5 to 8 ms in its last 5 s, for a p99 of 172 ms.
+When it falls is not ours to know: on another machine `fio` kept 480 for a minute, just after `keyed` had fallen there. The duel's `paced-150` wrote 1.05 times its bytes, and its frames went from 0.5 to 8 ms in its last 5 s, for a p99 of 172 ms.
 
 ## What was built, and what each gave in the model
 
@@ -67,7 +67,7 @@ By arithmetic the same pace lasts up to about 150 MB a second. To begin the writ
 ## A flood on 30 MB a second, with real brokers
 
 Three brokers, each on a modelled volume, 600 partitions, batches of 300 bytes, for 70 s on a busy machine, once each. The old build stored nothing in its last 10 s, refused every write, and lost 200 leaderships.
-The new one refused nothing, moved nothing, and its WAL wrote 11 to 16 MB in each second, over each 10 s. With batches of 1 MB it stored 26 MB a second without an error.
+The new one refused nothing, moved nothing, and its WAL wrote 11 to 16 MB a second in every stretch of 10 s. With batches of 1 MB it stored 26 MB a second without an error.
 
 ## The WAL has a bound while segments crawl
 
