@@ -134,6 +134,7 @@ pub struct Api {
     logins: Logins,
     lease: Lease,
     produces: Produces,
+    producer_nudges: data::ProducerNudges,
     split_sends: SplitSends,
     kafkajs_warnings: KafkajsWarnings,
     pace: Pace,
@@ -169,6 +170,7 @@ impl Api {
             logins: Logins::new(policy),
             lease: Lease::default(),
             produces: Produces::default(),
+            producer_nudges: data::ProducerNudges::default(),
             split_sends: SplitSends::default(),
             kafkajs_warnings: KafkajsWarnings::default(),
             pace: Pace::default(),
@@ -431,6 +433,7 @@ impl Api {
         self.connections.throttles.handle_quotas(image.quotas());
         (self.registered, self.index) = (true, image.index);
         self.metadata.invalidate(delta);
+        self.producer_nudges.handle_image(now.at, self.me, image, delta);
         self.split_sends.handle_image(now.at, image, delta);
         referrals::handle_image(now.at, image, delta, &mut self.connections);
         self.arrivals.review_soon();

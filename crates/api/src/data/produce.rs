@@ -168,6 +168,19 @@ impl Produce {
         self.entries.iter_mut().for_each(|entry| entry.guessed = shown.unwrap_or(Shown::None));
     }
 
+    fn nudge(&mut self, connection: ConnectionId, image: &Image, api: &mut Api) {
+        let backs_off = api.connections.profile(connection).backs_off_after_resets();
+        if !backs_off || self.acks == 0 || self.transactional_id.is_some() {
+            return;
+        }
+        for entry in self.entries.iter_mut().filter(|it| it.checked().is_some()) {
+            let batch = entry.topic.find(image).ok().zip(entry.sequence);
+            if batch.is_some_and(|(topic, batch)| api.producer_nudges.take(topic.id, batch)) {
+                entry.stage = Stage::Failed(ErrorCode::NotLeaderOrFollower.into());
+            }
+        }
+    }
+
     fn refuse_as_misdirected(&mut self) {
         for entry in &mut self.entries {
             entry.stage = Stage::Failed(ErrorCode::NotLeaderOrFollower.into());
@@ -216,6 +229,9 @@ impl Handler for Produce {
         self.quota = ProduceQuota::find(&api.connections, to.connection, self.write_timeout()).map(Box::new);
         if self.may_be_split {
             self.review_split(to.connection, replicas, api);
+        }
+        if api.producer_nudges.is_in_a_round(now.at) {
+            self.nudge(to.connection, replicas.image(), api);
         }
         let vacancy = api.produces.waiting.vacant_entry();
         let (mut sent, wants_receipt) = (0, self.quota.is_some());
