@@ -56,8 +56,8 @@ impl DiskLanes {
             mean_sync_micros: Arc::default(),
             old_data_until: Moment::START,
             background,
-            read: Workers::new("read", READERS),
-            transfer: Workers::new("transfer", TRANSFER_THREADS),
+            read: Workers::of_low_priority("read", READERS),
+            transfer: Workers::of_low_priority("transfer", TRANSFER_THREADS),
         }
     }
 
