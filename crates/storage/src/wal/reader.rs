@@ -10,8 +10,6 @@ use super::frame::{self, Header};
 
 /// As much again is on its way meanwhile. A kernel would ask for up to 16 MB, and every sync of that device would wait behind it.
 const READ_AHEAD: Threshold<u64> = threshold!("storage: bytes that a replay reads ahead", 256 << 10, 4 << 10);
-/// Memory that is given back so soon is used again for the next bytes.
-const DROPPED_AT_ONCE: u64 = 4 << 20;
 
 pub(super) struct Reader {
     pub file: Arc<dyn File>,
@@ -63,10 +61,6 @@ impl Reader {
 
     fn fill(&mut self, at: u64, len: u64) -> io::Result<()> {
         self.window.resize(len as usize, 0);
-        let passed = at - at % DROPPED_AT_ONCE;
-        if self.window_at < passed {
-            self.file.drop_cached(passed - DROPPED_AT_ONCE..passed);
-        }
         self.window_at = at;
         self.file.read_at(at, &mut self.window).inspect_err(|_| self.window.clear())?;
         self.file.expect_read(at + len..self.size.min(at + len + READ_AHEAD.get()));
