@@ -309,6 +309,13 @@ impl Quorum {
         }
     }
 
+    /// Writers have long waited for this broker. If it is the controller, and silent, an election starts at once.
+    pub fn handle_overdue(&mut self, now: Now, id: BrokerId) {
+        if let Some(member) = self.input() {
+            member.consensus.handle_overdue(now.at, id);
+        }
+    }
+
     /// The machine at this address is up, and no broker listens there.
     pub fn handle_knock_refused(&mut self, now: Now, address: SocketAddr) {
         if let Some(member) = self.input() {

@@ -10,7 +10,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use shoal_base::{BrokerId, Moment, Sequence, TopicId, mark};
+use shoal_base::{BrokerId, Moment, Sequence, TopicId};
 use shoal_metadata::{Broker, BrokerState, Delta, Image};
 
 /// By then the resets have done the same.
@@ -56,13 +56,11 @@ impl ProducerNudges {
 
     /// Whether to turn this batch away. A producer's first one stays, so that those behind it find the producer known.
     pub fn take(&mut self, topic: TopicId, batch: Sequence) -> bool {
-        let is_due = self.round.as_mut().is_some_and(|round| {
+        self.round.as_mut().is_some_and(|round| {
             batch.first > 0
                 && FxBuildHasher.hash_one((batch.producer, round.me)) % round.live_brokers.max(1) < NUDGERS
                 && round.topics.contains(&topic)
                 && round.nudged.insert(batch.producer)
-        });
-        mark!("api: a producer is nudged ahead of the resets", if is_due);
-        is_due
+        })
     }
 }
