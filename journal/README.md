@@ -73,6 +73,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [gathering-on-demand](gathering-on-demand.md): it sleeps only while something is short, and why nine busy brokers gain little from that.
 - [end-to-end-latency](end-to-end-latency.md): an empty answer just before a commit cost the next fetch a round trip.
 - [spread-tickles](spread-tickles.md): what sets the p99 and the longest wait of a rack's loss, and a back-off that two resets at once cause.
+- [rack-loss-tail](rack-loss-tail.md): what each slow write of a rack's loss waits for, a nudge for Java's producers, a stalled controller, a crawling disk, and the target at 1/64.
 - [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond. Since removed.
 - [short-turns](short-turns.md): a bound on replies, and why the fair queue had a long tail.
 - [less-for-each-message](less-for-each-message.md): copies, counts of references and cache misses, each with what removing it gained.

@@ -1,0 +1,1 @@
+# The tail of a rack's loss, by episodes
