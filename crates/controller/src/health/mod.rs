@@ -5,7 +5,7 @@
 //! | Its peers wait for one answer | 80 ms | machines have lately had hiccups | *lags*: it leaves the ISRs that can spare it |
 //! | The same, or its late answers add up | 500 ms | a rack, or too many, are late too | lags |
 //! | Its answers stay late | 2.5 s | its load would make any broker slow | is *demoted*: its leaderships move too |
-//! | They are late, and were late or paused before | 3 s in all | the same | is demoted |
+//! | They take 250 ms, after pauses that led up to it | 3 s in all | the same, or the others are not prompt | is demoted |
 //! | They queue, as those to it do | 1.25 s | the same | is demoted |
 //! | Its own work is late | 3 to 5 s | that of most voters is too | is demoted, or fenced if it answers no client |
 //! | It acknowledges no write | 8 s | its followers are as ill | gives way to them (`resignation`) |
@@ -20,7 +20,7 @@ mod evidence;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::failover::{LONG_WAIT, STAYS_SLOW};
+use shoal_base::failover::{LONG_WAIT, SLOW, STAYS_SLOW};
 use shoal_base::{
     BrokerId, HealthReport, Lag, Moment, PartitionId, Sender, Stall, Verdict, Work, long_pause, mark,
 };
@@ -229,7 +229,8 @@ impl Health {
                         && evidence.troubled_for(now) >= Some(STAYS_QUEUED)
                         && queued.contains(&id)
                         && !has_common_cause(&image, &queued, broker);
-                    let crawls = lag.is_alone()
+                    let crawls = lag.took >= SLOW
+                        && is_long(lag)
                         && evidence.slow_for(now).is_some()
                         && evidence.troubled_for(now) >= Some(STAYS_TROUBLED);
                     if (has_narrow_link || crawls || evidence.slow_for(now) >= Some(STAYS_SLOW))
