@@ -132,7 +132,7 @@ Do the bounds hold with 24 brokers that have their own disks? And is the tenth c
 
 ## The three published runs on one machine
 
-[The guide](../docs/target.md#1160-on-one-machine) has the table. No run was left out. They show three things that were not mended:
+[The table](#three-runs-at-1160-of-b73894b9) is below. No run was left out. They show three things that were not mended:
 
 - **A zone's return costs about as much as its loss.** The loss holds up about a third of one second's writes for over 60 ms. Catching up then holds up 10 to 30% of the heavy producers' writes for four seconds, and a minute's p99 allows 0.6 s in all. Without the second the bound would hold.
   A sender always gives its followers twice what they miss, whatever its writers suffer. A lower floor would trade time without a third copy for that, and was not tried.
