@@ -24,6 +24,7 @@ mod saturation;
 mod seals;
 mod set_aside;
 mod sharing;
+mod slow_volumes;
 mod starts;
 mod together;
 mod transactions;
@@ -32,3 +33,4 @@ mod twin;
 
 /// There is one store, and it has every log.
 const DEALS: &[(usize, usize)] = &[(1, 0)];
+mod volume;
