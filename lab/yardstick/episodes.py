@@ -55,7 +55,7 @@ def explain(
     runs = groupby(range(len(slow)), lambda tenth: slow[tenth] >= 100 * NOTABLE)
     episodes = [slice(each[0], each[-1] + 1) for each in (list(run) for is_slow, run in runs if is_slow)]
     episodes.sort(key=lambda part: -sum(slow[part]))
-    for part in sorted(episodes[:SHOWN]):
+    for part in sorted(episodes[:SHOWN], key=lambda part: part.start):
         times = opened + part.start / 10, opened + part.stop / 10
         by_leader = [max(waits) for waits in zip(*longest[part])]
         waits = f"<{max(by_leader)} at {sum(it > limit_ms for it in by_leader)} pause {max(pauses[part])}"
