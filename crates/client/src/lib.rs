@@ -20,6 +20,7 @@ mod operator;
 pub mod position;
 mod records;
 mod security;
+mod shares;
 mod transactions;
 
 use std::time::Duration;
