@@ -15,7 +15,7 @@ use crate::wal::Spot;
 
 /// What a batch costs in memory beyond its bytes: its slot here, and room that is not used yet.
 const OVERHEAD: u64 = 128;
-pub(crate) const PACKED_BELOW: Threshold<usize> = threshold!("storage: bytes of a packed batch", 2 << 10, 64);
+pub(crate) const PACKED_BELOW: Threshold<usize> = threshold!("storage: bytes of a packed batch", 1 << 10, 64);
 const LARGEST_PACK: usize = 8 << 10;
 const HEADERS_AHEAD: usize = 12;
 const FINGERPRINTS_KEPT: usize = 1024;

@@ -1,18 +1,20 @@
 //! What one frame says: the encoding of a list of [`Entry`], put together from the *parts* that the stores have handed in.
 //!
-//! Each change is encoded as it is made, while it is in the cache, and nothing else is kept of it. Only a large batch
-//! stays where it is, for the WAL's thread to copy.
+//! Each change is encoded as it is made, while it is in the cache, and nothing else is kept of it. Only a large batch, or
+//! one that its log's tail holds anyway, stays where it is, for the WAL's thread to copy.
 
 use shoal_base::{Batch, PartitionId, encode_onto, prefetch_room};
 
 use super::Lsn;
 use crate::change::{Change, Entry, Stored};
+use crate::log::PACKED_BELOW;
 
-/// A large batch, and where it lies among its part's bytes.
-pub(super) struct Large {
+/// A batch that has not been copied, and where it lies among its part's bytes.
+pub(super) struct Held {
     pub id: PartitionId,
     pub batch: Batch,
     pub position: usize,
+    pub is_large: bool,
 }
 
 /// Changes of one store that follow each other.
@@ -21,9 +23,10 @@ pub(crate) struct Part {
     pub(super) store: usize,
     /// Its last change, as that store counts.
     pub(super) last: Lsn,
-    /// All but the large batches.
+    /// All but the batches that it holds.
     pub(super) bytes: Vec<u8>,
-    pub(super) large: Vec<Large>,
+    pub(super) held: Vec<Held>,
+    pub(super) held_bytes: usize,
     pub(super) summary: Summary,
 }
 
@@ -46,7 +49,7 @@ impl Part {
     }
 
     pub(super) fn len(&self) -> usize {
-        self.bytes.len() + self.summary.large_bytes
+        self.bytes.len() + self.held_bytes
     }
 
     /// A batch of `large_batch` bytes or more is large.
@@ -62,13 +65,14 @@ impl Part {
         summary.has_commit |= matches!(change, Change::Commit(_));
         match change {
             Change::Append { arrived, committed, batch: Stored(batch) }
-                if batch.len() as u64 >= large_batch =>
+                if batch.len() as u64 >= large_batch || batch.len() >= PACKED_BELOW.get() =>
             {
                 const APPEND: u32 = 0;
                 encode_onto(&mut self.bytes, &(id, APPEND, arrived, committed, batch.len()));
-                let position = self.len();
-                self.summary.large_bytes += batch.len();
-                self.large.push(Large { id, batch: batch.clone(), position });
+                let (position, is_large) = (self.len(), batch.len() as u64 >= large_batch);
+                self.held_bytes += batch.len();
+                self.summary.large_bytes += if is_large { batch.len() } else { 0 };
+                self.held.push(Held { id, batch: batch.clone(), position, is_large });
             }
             change => encode_onto(&mut self.bytes, &(id, change)),
         }
@@ -76,11 +80,11 @@ impl Part {
 
     fn add_pieces<'a>(&'a self, pieces: &mut Vec<&'a [u8]>) {
         let (mut rest, mut position) = (&self.bytes[..], 0);
-        for large in &self.large {
+        for held in &self.held {
             let before;
-            (before, rest) = rest.split_at(large.position - position);
-            pieces.extend([before, &large.batch]);
-            position = large.position + large.batch.len();
+            (before, rest) = rest.split_at(held.position - position);
+            pieces.extend([before, &held.batch]);
+            position = held.position + held.batch.len();
         }
         pieces.push(rest);
     }
@@ -179,7 +183,7 @@ mod tests {
                 assert_eq!((payload.len(), payload.pieces().concat()), (whole.len(), whole.clone()));
                 for (at, part) in payload.into_parts() {
                     assert!(
-                        part.large.iter().all(|large| whole[at + large.position..].starts_with(&large.batch))
+                        part.held.iter().all(|held| whole[at + held.position..].starts_with(&held.batch))
                     );
                 }
             }

@@ -13,7 +13,7 @@ use shoal_base::{Batch, PartitionId};
 use shoal_disk::File;
 
 use super::frame;
-use super::payload::{Large, Part, Payload};
+use super::payload::{Held, Part, Payload};
 use crate::change::Entry;
 use crate::limits::Limits;
 
@@ -129,7 +129,7 @@ impl Written {
 
     /// The batches that need not be written again.
     pub fn spots(&self) -> impl Iterator<Item = (PartitionId, &Batch, Spot)> {
-        self.part.large.iter().filter_map(|Large { id, batch, position }| {
+        self.part.held.iter().filter(|held| held.is_large).filter_map(|Held { id, batch, position, .. }| {
             let (at, _) = self.shared_at?;
             let position = u32::try_from(at.position + frame::position_of(self.position + position)).ok()?;
             Some((*id, batch, Spot { file: at.file, position: NonZeroU32::new(position)? }))
