@@ -1,7 +1,7 @@
 //! Turns what the disk has finished into acknowledgements and notices.
 
 use shoal_base::PartitionId;
-use shoal_storage as storage;
+use shoal_storage::{self as storage, Lsn};
 
 use super::{LOOK_AHEAD, Replicas};
 use crate::context::AfterSync;
@@ -12,9 +12,13 @@ use crate::switchboard::sections::Address;
 
 impl Replicas {
     pub(super) fn release_synced(&mut self) {
-        let cx = &mut self.cx;
-        let synced = cx.disk.store.synced();
-        while let Some((_, then)) = cx.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced) {
+        let synced = self.cx.disk.store.synced();
+        for nth in 0.. {
+            if nth % LOOK_AHEAD == 0 {
+                self.expect_saves(synced);
+            }
+            let cx = &mut self.cx;
+            let Some((_, then)) = cx.unsynced.pop_front_if(|(lsn, _)| *lsn <= synced) else { break };
             match then {
                 AfterSync::LeaderHolds(id, epoch, end) => self.held.push((id, epoch, end)),
                 AfterSync::LeaderSaved(id, epoch, saved) => {
@@ -54,6 +58,15 @@ impl Replicas {
             }
         }
         self.held.clear();
+    }
+
+    /// With thousands of busy logs, a partition has left the cache by the time that its high watermark is synced.
+    fn expect_saves(&self, synced: Lsn) {
+        for (_, then) in self.cx.unsynced.iter().take(LOOK_AHEAD).take_while(|(lsn, _)| *lsn <= synced) {
+            if let AfterSync::LeaderSaved(id, ..) = then {
+                self.expect(*id);
+            }
+        }
     }
 
     pub(super) fn read_storage_notices(&mut self) {

@@ -24,6 +24,8 @@ pub(crate) fn write(
     let start = table.lock().bundles.entry(bundle).or_default().size;
     let mut extents = Vec::with_capacity(pieces.len());
     bytes.clear();
+    // It takes megabytes, and growing to that would copy them again. A piece seldom has more than one point.
+    bytes.reserve(pieces.iter().map(|piece| piece.len + 2 * (LABEL + Preamble::SIZE)).sum());
     for piece in pieces {
         let label = bytes.len();
         bytes.put_bytes(0, LABEL);

@@ -129,10 +129,13 @@ impl Written {
 
     /// The batches that need not be written again.
     pub fn spots(&self) -> impl Iterator<Item = (PartitionId, &Batch, Spot)> {
-        self.part.held.iter().filter(|held| held.is_large).filter_map(|Held { id, batch, position, .. }| {
-            let (at, _) = self.shared_at?;
-            let position = u32::try_from(at.position + frame::position_of(self.position + position)).ok()?;
-            Some((*id, batch, Spot { file: at.file, position: NonZeroU32::new(position)? }))
-        })
+        self.part.held.iter().filter(|held| held.is_large).filter_map(
+            |Held { id, batch, position, .. }| {
+                let (at, _) = self.shared_at?;
+                let position =
+                    u32::try_from(at.position + frame::position_of(self.position + position)).ok()?;
+                Some((*id, batch, Spot { file: at.file, position: NonZeroU32::new(position)? }))
+            },
+        )
     }
 }
