@@ -14,7 +14,7 @@ impl Replicas {
     pub(super) fn release_synced(&mut self) {
         let synced = self.cx.disk.store.synced();
         for nth in 0.. {
-            if nth % LOOK_AHEAD == 0 {
+            if nth % LOOK_AHEAD == 0 && !*storage::X_OLD {
                 self.expect_saves(synced);
             }
             let cx = &mut self.cx;

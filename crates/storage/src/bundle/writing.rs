@@ -25,7 +25,7 @@ pub(crate) fn write(
     let mut extents = Vec::with_capacity(pieces.len());
     bytes.clear();
     // It takes megabytes, and growing to that would copy them again. A piece seldom has more than one point.
-    bytes.reserve(pieces.iter().map(|piece| piece.len + 2 * (LABEL + Preamble::SIZE)).sum());
+    bytes.reserve(pieces.iter().filter(|_| !*crate::X_OLD).map(|piece| piece.len + 2 * (LABEL + Preamble::SIZE)).sum());
     for piece in pieces {
         let label = bytes.len();
         bytes.put_bytes(0, LABEL);

@@ -273,7 +273,7 @@ impl Log {
 
     pub(crate) fn has_old_reigns(&self) -> bool {
         let all = &self.state.epochs.0;
-        all.len() > DELETED_KEPT && deleted(all, self.kept_from().min(self.start())) > DELETED_KEPT
+        (*crate::X_OLD || all.len() > DELETED_KEPT) && deleted(all, self.kept_from().min(self.start())) > DELETED_KEPT
     }
 
     /// A replay of the WAL must not do this, since it cannot know what an object store still has.

@@ -82,7 +82,7 @@ impl Tail {
             "a tail is in order"
         );
         let position = self.end_position;
-        if batch.len() < PACKED_BELOW.get() {
+        if batch.len() < *crate::X_PACKED {
             self.pack(batch);
         } else {
             self.close_pack();
@@ -376,7 +376,7 @@ mod tests {
     #[test]
     fn small_batches_between_large_ones_take_little_more_memory_than_their_bytes() {
         let mut tail = Tail::default();
-        for (offset, size) in (0..100).zip([100, PACKED_BELOW.get()].into_iter().cycle()) {
+        for (offset, size) in (0..100).zip([100, *crate::X_PACKED].into_iter().cycle()) {
             tail.push(&NewBatch::wrap(&vec![0; size], 1, 0, None).place(offset, LeaderEpoch(0)));
         }
         let taken: usize =

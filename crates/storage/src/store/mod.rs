@@ -218,7 +218,7 @@ impl Store {
 
     /// Whether [`Self::append`] copies a batch of this size, and keeps no hold on its memory.
     pub fn copies_batch_of(bytes: usize) -> bool {
-        bytes < crate::log::PACKED_BELOW.get()
+        bytes < *crate::X_PACKED
     }
 
     /// The batch must not begin before the log's end, unless the log is empty and starts inside it.

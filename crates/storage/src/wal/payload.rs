@@ -65,7 +65,7 @@ impl Part {
         summary.has_commit |= matches!(change, Change::Commit(_));
         match change {
             Change::Append { arrived, committed, batch: Stored(batch) }
-                if batch.len() as u64 >= large_batch || batch.len() >= PACKED_BELOW.get() =>
+                if batch.len() as u64 >= large_batch || batch.len() >= *crate::X_PACKED =>
             {
                 const APPEND: u32 = 0;
                 encode_onto(&mut self.bytes, &(id, APPEND, arrived, committed, batch.len()));
