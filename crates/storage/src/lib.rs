@@ -64,5 +64,5 @@ pub use store::{
 pub use transfer::{LoadedRange, ReceivedRange};
 pub use trouble::OtherVersion;
 pub use wal::Lsn;
-pub static X_PACKED: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_PACKED").map_or(1024, |it| it.parse().unwrap()));
-pub static X_OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_OLD").is_ok());
+pub static X_PACKED: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_PACKED").map_or(2048, |it| it.parse().unwrap()));
+pub static X_OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_AHEAD").is_err());
