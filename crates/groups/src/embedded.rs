@@ -36,15 +36,17 @@ impl Subscription {
     }
 }
 
-/// `None` also if it carries data of its assignor's own, which the coordinator could not go on making.
-pub fn read_assignment(image: &Image, bytes: &Bytes) -> Option<Partitions> {
+/// `None` also if it carries data of its assignor's own, which the coordinator could not go on making. A leader of
+/// librdkafka only hands back the data of the member's `subscription`, which the member does not need.
+pub fn read_assignment(image: &Image, bytes: &Bytes, subscription: Option<&Bytes>) -> Option<Partitions> {
     // A leader may leave out a member that gets nothing.
     if bytes.is_empty() {
         return Some(Partitions::new());
     }
     let ConsumerProtocolAssignment { assigned_partitions, user_data, .. } = read(bytes)?;
     let partitions = assigned_partitions.into_iter().map(|it| (it.topic, it.partitions));
-    user_data.is_none_or(|data| data.is_empty()).then(|| existing(image, partitions))
+    let own = || read::<ConsumerProtocolSubscription>(subscription?)?.user_data;
+    user_data.is_none_or(|data| data.is_empty() || Some(data) == own()).then(|| existing(image, partitions))
 }
 
 /// In version 0, which every client reads.

@@ -18,8 +18,12 @@ impl Classic {
             return Err(Refusal::Unsettled);
         }
         let migrant = |(id, member): (&String, &Member)| -> Result<Migrant, Refusal> {
-            let assigned =
-                read_assignment(cx.world.image, &member.assignment).ok_or(Refusal::OWN_ASSIGNOR)?;
+            let assigned = read_assignment(
+                cx.world.image,
+                &member.assignment,
+                member.metadata(&self.generation.protocol),
+            )
+            .ok_or(Refusal::OWN_ASSIGNOR)?;
             Ok(member.migrant(id, assigned))
         };
         Ok((self.generation.number, self.members.iter().map(migrant).collect::<Result<_, _>>()?))

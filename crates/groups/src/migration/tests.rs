@@ -126,7 +126,7 @@ impl Rig {
     fn rejoin(&mut self, caller: &mut Caller, owned: &[i32]) -> Vec<i32> {
         assert_eq!(self.join(caller, owned).unwrap().leader, "");
         let assignment = self.sync(caller, Bytes::new());
-        read_assignment(&self.image, &assignment).unwrap().iter().map(|id| id.index as i32).collect()
+        read_assignment(&self.image, &assignment, None).unwrap().iter().map(|id| id.index as i32).collect()
     }
 
     fn heartbeat(&mut self, caller: &Caller) -> Outcome {
