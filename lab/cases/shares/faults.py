@@ -9,6 +9,7 @@ from collections import defaultdict
 from confluent_kafka import Producer
 from shoal_rig.shell import until
 from support.groups import coordinator
+from support.machines import cut_power
 from support.rig import case
 from support.shares import Workers, configure_group
 from support.stock_clients import servers
@@ -110,18 +111,27 @@ def longest_stall(cluster, client, lose):
     assert until(60, lambda: len({it[0] for it in workers.settled()}) == 6), "the group does not read"
     time.sleep(6)
     began, first = time.time() * 1000, coordinator(cluster, "g", 0)
-    lose(first, (first + 2) % 6 + 1), time.sleep(40 if "LONG" in os.environ else 8)
+    lose(first, (first + 2) % 6 + 1), time.sleep(8)
     ended, times = time.time() * 1000, defaultdict(list)
     for it in workers.events():
         if it.outcome == "ok" and began < it.ms < ended:
             times[it.place[0]].append(it.ms)
     load.finish()
     stall = max(b - a for p in range(6) for a, b in zip([began, *times[p]], [*times[p], ended]))
-    return stall >= float(os.environ.get("LIMIT_MS", 2000)) and f"a partition stood for {stall:.0f} ms"
+    return stall >= int(os.environ.get("LIMIT_MS", 2000)) and f"a partition stood for {stall:.0f} ms"
 
 
 @case
 def share_group_through_a_crashed_rack(cluster):
-    """A rack's brokers are killed, and no partition stands for 2 s. CLIENT names another client than Java."""
+    """A rack's brokers are killed, and no partition stands for 2 s. CLIENT and LIMIT_MS name another client and time."""
     cluster.grow(6)
     return longest_stall(cluster, os.environ.get("CLIENT", "Java"), cluster.end)
+
+
+@case
+def share_group_through_a_dark_rack(cluster):
+    """The same for a rack that loses power, and whose addresses float."""
+    cluster.segment(6)
+    cluster.flags = {broker: f"--floating-ip 10.9.0.10{broker}" for broker in range(1, 7)}
+    cluster.grow(6)
+    return longest_stall(cluster, os.environ.get("CLIENT", "Java"), lambda *rack: [cut_power(cluster, it) for it in rack])
