@@ -84,7 +84,7 @@ impl Tenures {
             (Some(known), _) => known.progress.clone(),
             (None, None) => return Some(ToLeader::New { serial, is_added: id.index >= first_partitions }),
             (None, Some(_)) if host.room < ENTRY_BYTES => return None,
-            (None, Some(start)) => Progress::at(start),
+            (None, Some(start)) => Progress { epoch: Some(epoch), ..Progress::at(start) },
         };
         mark!("shares: a tenure ends another", if known.is_some());
         let tenure = Tenure { id: host.random, opened_by: serial, version: 0 };
@@ -131,12 +131,10 @@ impl Tenures {
         }
         for (id, start) in starts {
             let epoch = self.saved.get(&id).map(|it| it.epoch).unwrap_or_default();
+            let progress =
+                Progress { epoch: host.image.partition(id).map(|it| it.epoch), ..Progress::at(start) };
             let first_partitions = self.first_partitions(host, id.topic);
-            self.write(
-                host,
-                id,
-                Saved { progress: Progress::at(start), tenure: None, epoch, first_partitions },
-            );
+            self.write(host, id, Saved { progress, tenure: None, epoch, first_partitions });
         }
         Ok(())
     }

@@ -84,12 +84,12 @@ impl Check {
     /// `None` until the partition is readable again.
     pub fn resume(&mut self, replicas: &mut ReplicaHandle, id: PartitionId, own: LeaderEpoch) -> Option<()> {
         let (progress, leading) = (&mut self.progress, replicas.leading(id).ok()?);
-        if progress.epoch >= Some(own) {
+        if progress.epoch > Some(own) {
             return Some(());
         }
         mark!("shares: progress lies beyond the end of its log", if leading.log_end < progress.end);
         progress.cut_back(leading.log_end);
-        let Some(epoch) = progress.epoch.filter(|_| leading.local_start < progress.end) else {
+        let Some(epoch) = progress.epoch.filter(|&it| it < own && leading.local_start < progress.end) else {
             return Some(());
         };
         if leading.high_watermark < progress.end {

@@ -7,6 +7,7 @@ use shoal_base::{Batch, Now, Offset, PartitionId, mark};
 use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::GroupConfig;
 use shoal_partitions::{Extent, FetchPosition, Pick, Read, Reader, ReplicaHandle, Serving, code_of};
+use shoal_records::Records;
 
 use super::window::{Offer, SessionId, Window, length};
 use super::{Delivery, Fetch, isolation};
@@ -115,29 +116,36 @@ impl Taking<'_> {
     /// No record from `at` on lies before the batch. Returns whether all that it has on offer was taken.
     fn take_from(&mut self, batch: &Batch, at: &mut Offset) -> bool {
         let header = batch.header();
-        let has_records = !header.is_control() && header.record_count() > 0;
-        let first = if has_records { header.base_offset() } else { header.end_offset() };
+        let stretches = if *at < header.end_offset() { stretches_of_records(batch) } else { Vec::new() };
         loop {
             let offer = self.window.offer(*at, self.config);
             *at = offer.offsets.start;
+            let next = stretches.get(stretches.partition_point(|it| it.end <= *at));
+            let Range { start: first, end } =
+                next.cloned().unwrap_or(header.end_offset()..header.end_offset());
             if *at < first {
                 mark!("shares: offsets without records are passed");
                 self.window.pass(*at..first.min(offer.offsets.end));
             } else if header.end_offset() <= *at {
                 return true;
-            } else if !self.promise(batch, offer) {
+            } else if !self.promise(batch, offer, end) {
                 return false;
             }
         }
     }
 
-    /// Returns whether there was room for any of the offer, which begins in the batch.
-    fn promise(&mut self, batch: &Batch, Offer { offsets, deliveries, goes_alone }: Offer) -> bool {
+    /// Returns whether there was room for any of the offer, which has records in the batch until there.
+    fn promise(
+        &mut self,
+        batch: &Batch,
+        Offer { offsets, deliveries, goes_alone }: Offer,
+        until: Offset,
+    ) -> bool {
         let (header, room, left) = (batch.header(), self.room_for(&offsets), self.budget.left);
         let is_included =
             self.delivery.batches.last().is_some_and(|it| it.header().end_offset() == header.end_offset());
         let is_first = self.budget.is_untouched;
-        let count = match length(&(offsets.start..offsets.end.min(header.end_offset()))) {
+        let count = match length(&(offsets.start..offsets.end.min(until))) {
             _ if left.max_records == 0 && (left.is_exact || !is_included) => 0,
             _ if !is_first && (goes_alone || !is_included && batch.len() > left.max_bytes) => 0,
             _ if goes_alone => 1,
@@ -172,5 +180,27 @@ impl Taking<'_> {
             self.budget.close();
         }
         true
+    }
+}
+
+/// Only these are locked. Librdkafka acknowledges nothing of a response whose locked offsets compaction has all removed.
+fn stretches_of_records(batch: &Batch) -> Vec<Range<Offset>> {
+    let (header, whole) = (batch.header(), batch.header().base_offset()..batch.header().end_offset());
+    let search = || {
+        let (mut records, mut stretches) = (Records::of_stored(batch).ok()?, Vec::<Range<Offset>>::new());
+        while let Some(record) = records.next_record().ok()? {
+            match stretches.last_mut().filter(|last| last.end == record.offset) {
+                Some(last) => last.end += 1,
+                None => stretches.push(record.offset..record.offset + 1),
+            }
+        }
+        Some(stretches)
+    };
+    match header.record_count() {
+        _ if header.is_control() => Vec::new(),
+        0 => Vec::new(),
+        count => {
+            (count as u64 != length(&whole)).then(search).flatten().unwrap_or_else(|| Vec::from([whole]))
+        }
     }
 }

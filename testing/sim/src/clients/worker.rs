@@ -332,7 +332,13 @@ impl ShareSession {
         while !bytes.is_empty() {
             let batch = Batch::split_from(&mut bytes).expect("no damage is served");
             let first = batch.header().base_offset();
-            checks.ledger.read(&partition, first, &batch);
+            // What lies before the log's start may have been erased from the batch.
+            let locked = part
+                .acquired_records
+                .iter()
+                .find(|it| first <= it.last_offset)
+                .expect("it has a locked record");
+            checks.ledger.read(&partition, first.max(locked.first_offset), &batch);
             if batch.header().is_transactional() && self.group.reads_committed {
                 checks.transactions.read(self.broker, &partition, first, std::slice::from_ref(&batch));
             }
