@@ -10,9 +10,9 @@ An independent check of [share groups](share-groups.md) as they first landed, on
 
 ## What held
 
-**Storms.** Five members of the three clients read with `read_committed` from two transactional writers that abort 40%, with dead letters. Three storms had four pinned deciders, and one of those a tiered topic.
-The leader and the coordinator were killed, paused and cut off, singly, together and from each other. A rack or all brokers were killed and lost their memory, and members were paused. The fourth storm was 18 power cuts that dropped unsynced writes.
-In all there were 71 faults, 23,783 committed records and 2,946 dead ones.
+**Storms.** Five members of the three clients read with `read_committed` from two transactional writers that abort 40%, with dead letters. Four storms had four pinned deciders, and one of those a tiered topic.
+The leader and the coordinator were killed, paused and cut off, singly, together and from each other. A rack or all brokers were killed and lost their memory, and members were paused. A fifth storm was 18 power cuts that dropped unsynced writes.
+In all there were 87 faults, 28,883 committed records and 3,566 dead ones.
 No record was skipped, none aborted was delivered, none had two confirmed verdicts or a delivery after one, and each dead one had a true letter.
 Some were shown by a member after another's confirmed acceptance. The two that were traced were earlier deliveries, shown within 100 ms of the acceptance in storms that paused a member, and their acknowledgements were refused.
 

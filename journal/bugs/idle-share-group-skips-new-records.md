@@ -1,14 +1,10 @@
 # idle-share-group-skips-new-records
 
-**Status:** open, no time. **Kind:** B.
-
-**What is left:** If a log loses its end, a share group that has had no record there since it began skips the new records up to its old offset. Reset it with `shoal group seek`.
-
-**Met:** in rare faults.
-
-**Test:** `idle-share-group-skips-new-records`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** [an independent check of share groups](../check-of-share-groups.md).
 
-A new leader tells new records at old offsets by their epochs, but `Progress::at` has no epoch to compare them with. By reading, the same holds after an operator's reset.
-An opening and a reset should note the partition's epoch.
+After a log had lost its end, a group that had had no record since it began skipped the new ones up to its old offset: 100 of 150.
+A new leader tells such records by their epochs, and a start had no epoch to compare them with. An opening and a reset now note the partition's.
+
+The case `idle-share-group-skips-new-records` shows it, and failed without the fix.

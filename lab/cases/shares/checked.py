@@ -12,7 +12,7 @@ from support.standbys import mirror, site, take_over
 from support.stock_clients import EAGER, everything, servers
 
 
-@case(ci=True, fails="stands before|dead letters")
+@case(ci=True)
 def share_group_locks_compacted_offsets(cluster):
     """librdkafka reads a batch of 5,000 records, of which compaction has left the first. The control's member is Java's."""
     cluster.grow(1), cluster.create("t", f"--partitions 1 {EAGER}")
@@ -32,7 +32,7 @@ def share_group_locks_compacted_offsets(cluster):
     return bool(letters) and f"there are {len(letters)} dead letters"
 
 
-@case(ci=True, fails="100 of 150 new records are skipped")
+@case(ci=True)
 def idle_share_group_skips_new_records(cluster):
     """A group begins at offset 100, every copy is lost, and 150 records are written. In the control it has read the first 100."""
     cluster.grow(6), place(cluster, "t", [4, 5, 6]), order(cluster, ["v"] * 100)
@@ -52,7 +52,7 @@ def idle_share_group_skips_new_records(cluster):
     return bool(skipped()) and f"{len(skipped())} of 150 new records are skipped"
 
 
-@case(ci=True, fails="nothing tells")
+@case(ci=True)
 def later_share_group_is_not_named(cluster):
     """A share group begins while a mirror runs, and the standby is promoted by force. In the control it begins before the mirror."""
     cluster.grow(1), cluster.create("t"), configure_group(cluster), order(cluster, ["v"] * 10)
