@@ -52,3 +52,29 @@ The simulator's members (`testing/sim/src/clients/worker.rs`) overrun locks, for
 A later seed found that `by_duration` never began on records that had left memory. Each attempt searched for a later time, and so missed what the disk had loaded for the one before.
 
 The record of stock clients (`share-group-through-faults`) first showed 41 records as skipped. They were the last that a killed member had got, and accepted before it could print so.
+
+A reader who had not written the code then found two bugs with stock clients. Offsets that compaction had removed inside a batch were locked, for the client to report as gaps.
+Java does, and librdkafka does not if there is no record among them. And a group's first start had no epoch, so it was not cut back after a loss.
+
+Five bugs were planted, by switches in one build. The seeds caught three by the checks of share groups, and a script the tenure that never ends. The fifth, a dropped dead letter, first met another check, which was itself wrong about erased records.
+
+## A rack's loss
+
+Six brokers in three racks, six partitions, two members and 2,000 records a second. The coordinator's rack is lost. The figure is the longest time for which a partition had no confirmed acknowledgement.
+Each is one run of a debug build on a crowded machine (`LIMIT_MS=0 CLIENT=… lab/cases/cases SHOAL shares/faults`).
+
+| Client | Killed | Without power, with floating addresses |
+|---|---|---|
+| Java | 0.7 s | 0.5 s |
+| librdkafka | 1.0 s | 0.5 s |
+| franz-go | **5.2 s** | 0.8 s |
+
+The 5.2 s were not traced. They match franz-go's least time between two requests for metadata.
+
+## What is left
+
+- **The rate beside Kafka was not measured.** `share-consumer-performance` in `lab/cases/shares/speed.py` is written for it, and has never run. Share fetches stay on the data thread.
+- A rack without power whose addresses do not float was not timed. No nudge reaches a share consumer, so it probably waits out its request's time-out.
+- The seeds' groups stop with the storm, and so meet no disaster. No test tries a share fetch's quota, or the limit on a broker's memory for sessions and locks.
+- A late heartbeat can undo a member's later subscription, until that member joins again.
+- A running mirror and a restore do not name share groups.
