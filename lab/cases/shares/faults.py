@@ -134,4 +134,6 @@ def share_group_through_a_dark_rack(cluster):
     cluster.segment(6)
     cluster.flags = {broker: f"--floating-ip 10.9.0.10{broker}" for broker in range(1, 7)}
     cluster.grow(6)
-    return longest_stall(cluster, os.environ.get("CLIENT", "Java"), lambda *rack: [cut_power(cluster, it) for it in rack])
+    return longest_stall(
+        cluster, os.environ.get("CLIENT", "Java"), lambda *rack: [cut_power(cluster, it) for it in rack]
+    )
