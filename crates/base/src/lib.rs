@@ -70,3 +70,13 @@ pub fn crc32c_of_pieces<'a>(pieces: impl Iterator<Item = &'a [u8]>) -> u32 {
     pieces.for_each(|piece| digest.update(piece));
     digest.finalize() as u32
 }
+
+/// An experiment's switch, from the environment.
+#[macro_export]
+macro_rules! x {
+    ($name:literal) => {{
+        static IT: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap()));
+        *IT
+    }};
+}

@@ -95,7 +95,7 @@ pub struct Link {
 impl Link {
     /// A decider may use what the others leave, and its share in any case. So it never waits for any credit but its own.
     pub(super) fn window(&self) -> u64 {
-        WINDOW.get().saturating_sub(self.others_in_flight).max(WINDOW.get() / self.deciders)
+        (WINDOW.get() << shoal_base::x!("X_WINDOW")).saturating_sub(self.others_in_flight).max(WINDOW.get() / self.deciders)
     }
 
     fn write(&mut self, message: &Message) -> &mut Channel {

@@ -64,7 +64,7 @@ impl Channel {
     }
 
     fn receive(&mut self, scratch: &mut Scratch) -> io::Result<()> {
-        for _ in 0..READS_A_TURN {
+        for _ in 0..if shoal_base::x!("X_READS") > 0 { shoal_base::x!("X_READS") } else { READS_A_TURN } {
             let count = self.framed.fill(scratch, usize::MAX)?;
             if count == 0 {
                 break;
@@ -82,12 +82,22 @@ impl Channel {
     }
 
     fn flush(&mut self) {
-        for frame in self.unsealed.drain(..) {
+        let (lazy, mut taken) = (shoal_base::x!("X_LAZY") > 0, 0);
+        if lazy && self.framed.unwritten_bytes() > 0 {
+            self.framed.flush();
+        }
+        while taken < self.unsealed.len() && !(lazy && self.framed.unwritten_bytes() > 256 << 10) {
+            let frame = mem::take(&mut self.unsealed[taken]);
+            taken += 1;
             self.framed.send(match &mut self.seals {
                 Some(seals) => seals.sending.close(frame),
                 None => frame,
             });
+            if lazy && self.framed.unwritten_bytes() > 256 << 10 {
+                self.framed.flush();
+            }
         }
+        self.unsealed.drain(..taken);
         self.framed.flush();
     }
 }

@@ -312,7 +312,7 @@ impl Wal {
 
     /// How much more the WAL can take before its backlog only adds to the wait. Batches from other leaders count too.
     pub fn useful_room(&self) -> usize {
-        USEFUL_BACKLOG.saturating_sub(self.weight) as usize
+        (USEFUL_BACKLOG << shoal_base::x!("X_ROOM")).saturating_sub(self.weight) as usize
     }
 
     /// How many frames are synced. It goes back only if the disk does.

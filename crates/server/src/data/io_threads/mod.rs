@@ -83,7 +83,7 @@ impl IoThreads {
             data_thread: clock::thread_cpu(),
             io_threads: Duration::from_nanos(self.cpu_nanos.load(Ordering::Relaxed)),
         });
-        self.demand.threads = self.make(self.demand.threads);
+        self.demand.threads = self.make(self.demand.threads.max(shoal_base::x!("X_THREADS")));
     }
 
     pub fn are_employed(&self) -> bool {
@@ -132,7 +132,7 @@ impl IoThreads {
 
     /// With a single thread, the links are the data thread's share of the work.
     pub fn place_of_link(&self, number: u64) -> Option<usize> {
-        (self.demand.threads > 1).then(|| number as usize % self.demand.threads)
+        (self.demand.threads > 1).then(|| number as usize % if shoal_base::x!("X_APART") > 0 { 2 } else { self.demand.threads })
     }
 
     pub fn order_link(&mut self, thread: usize, order: LinkOrder) {
@@ -159,7 +159,10 @@ impl IoThreads {
 impl Threads<Connection> for IoThreads {
     fn place_of(&self, id: ConnectionId) -> Option<usize> {
         let stays = self.demand.most == 1 && id.0.is_multiple_of(STAYING_ON_TWO_CORES);
-        (self.demand.threads > 0 && !stays).then(|| jump_hash(id.0, self.demand.threads))
+        (self.demand.threads > 0 && !stays).then(|| match shoal_base::x!("X_APART") > 0 && self.demand.threads > 2 {
+            true => 2 + jump_hash(id.0, self.demand.threads - 2),
+            false => jump_hash(id.0, self.demand.threads),
+        })
     }
 
     fn place_of_long_write(&mut self) -> Option<usize> {
