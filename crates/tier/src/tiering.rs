@@ -293,7 +293,10 @@ impl Tiering {
         self.leading.uploads.share(|is_busy| budgets.uploads.note(*me, is_busy));
         self.reads.share(|is_busy| budgets.reads.note(*me, is_busy));
         self.leading.poll(now, image, store, self.location.is_some().then_some(&mut self.lanes));
-        if self.test_at.take_if(|at| *at <= now.at).is_some() {
+        // A test takes a listing, an index and a block, which the next epoch forgets. So each follows the last at once.
+        let has_bad_objects = |id| self.leading.led.get(id).is_some_and(|it| !it.bad_objects.is_empty());
+        let goes_on = self.test_at.is_some() && self.reads.loads.woken.iter().any(has_bad_objects);
+        if self.test_at.take_if(|at| *at <= now.at).is_some() || goes_on {
             self.test_bad_objects(now.at, store);
         }
         self.reads.poll(now.at, &mut self.lanes);
