@@ -5,7 +5,7 @@ Debug builds ran unchanged, as processes on disks that lose what is not synced. 
 Java, librdkafka, franz-go and raw clients wrote and read, with transactions, groups, compaction, retention, tiers and follower reads. At each start a broker drew 1 to 16 deciders, pinned or not.
 The faults were kills, power cuts, blackouts, pauses, cuts, moves, leaps of all clocks, and full, frozen, slow, damaged, old and empty disks. Four members of one group rolled between the classic protocol and the newer one every 10 to 20 s.
 
-| Build | Runs | Faults | Acknowledged writes |
+| Build | Runs | Rounds of faults, a few calm | Acknowledged writes |
 |---|---|--:|--:|
 | About 46b1446e | 5, one with an upgrade from 0.4.0 and the way back | 83 | 990,000 |
 | 6df92c44 merged with d2320afe | 1, with slow disks | 18 | 279,000 |

@@ -488,21 +488,23 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (21)
+## There was no time for these (23)
 
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md),
   [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
-  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+  [start-on-a-full-disk-crawls](start-on-a-full-disk-crawls.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
+  [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
   [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
   [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md),
-  [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
+  [sticky-librdkafka-cannot-change-protocol](sticky-librdkafka-cannot-change-protocol.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
+  [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
 ## No test shows these yet (6)
 
