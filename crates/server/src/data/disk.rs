@@ -61,8 +61,8 @@ impl DiskLanes {
             wal: Arc::new(WalLane { disk, done, syncs, workers, last_write, starting, mean_sync_micros }),
             old_data_until: Moment::START,
             background: Workers::new("background", 1),
-            read: Workers::new("read", READERS),
-            transfer: Workers::new("transfer", TRANSFER_THREADS),
+            read: Workers::of_low_priority("read", READERS),
+            transfer: Workers::of_low_priority("transfer", TRANSFER_THREADS),
         }
     }
 
