@@ -25,6 +25,8 @@ When it falls is not ours to know: on another machine `fio` kept 480 for a minut
 | **A scattered load is written once.** | 50 MB/s of 1.6 KB over 12,000 logs, on a quick disk: bytes for each stored | 2.2, and 2.95 with unbundling | 1.20 |
 | **No zeros under a large frame,** when the WAL's file grows. | The same flood on 125 MB/s, in its first 5 s: WAL's bytes for each stored | 2.8 | 1.5 |
 
+The first row's two changes were not measured apart. Its test still passes with slices of 64 MB, so there the smaller checkpoint and smaller rounds are enough, and no test guards the slices.
+
 **Why a flood was refused.** A backlog keeps the WAL at the device with frames of 8 MB. The background lane makes one blocking call at a time, so it got one call for each frame, or four a second. Its pieces piled up in the page cache,
 the checkpoint had to sync them all, and the WAL reached the length at which writers are held. After 2 s of that they are refused. Besides, each of three leaders could always have 8 MiB unanswered, which is 2.4 s of such a disk.
 
@@ -68,6 +70,12 @@ By arithmetic the same pace lasts up to about 150 MB a second. To begin the writ
 
 Three brokers, each on a modelled volume, 600 partitions, batches of 300 bytes, for 70 s on a busy machine, once each. The old build stored nothing in its last 10 s, refused every write, and lost 200 leaderships.
 The new one refused nothing, moved nothing, and its WAL wrote 11 to 16 MB a second in every stretch of 10 s. With batches of 1 MB it stored 26 MB a second without an error.
+
+## Ten minutes with retention
+
+One broker had 12,000 logs, with `retention.ms` and `segment.ms` at 40 s, and stored 25 MB a second in batches of 1.6 KB. Its files were in memory, on a machine so busy that its data thread was the limit and waits mean nothing. It ran once.
+At the end of each minute its folder had 2.6 to 3.2 GB in at most 12,511 files, with no trend. Its memory peaked at 455 MB. It wrote about 1.2 times what it stored, and refused nothing.
+Without deletions, at 30 MB a second, it peaked at 459 MB, and unbundling kept up. **Ten minutes at a high rate, or on a real disk, have not been run.**
 
 ## The WAL has a bound while segments crawl
 

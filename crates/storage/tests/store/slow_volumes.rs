@@ -11,7 +11,7 @@ const fn ms(millis: u64) -> Duration {
 const CLOUD: Volume = Volume { mb_a_second: 125.0, operations_a_second: 3000.0, sync: ms(1) };
 
 #[test]
-fn flushes_and_checkpoints_reach_a_busy_volume_in_slices_that_writers_hardly_notice() {
+fn writers_hardly_notice_flushes_and_checkpoints_on_a_busy_volume() {
     let run = Run::of(Load { logs: 2000, batch: 1540, mb_a_second: 77.0, seconds: 8 }, CLOUD);
     let (p99, written) = (percentile(&run.seconds[2..], 99), bytes_written(&run.seconds[2..]));
     assert!(p99 < ms(25) && written < 1.2, "{p99:?}, {written}");
