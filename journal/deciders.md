@@ -30,7 +30,7 @@ The hash is that of [the shards](sharding.md), with its bits reversed so that `l
 | The first decider stays on the front | | Not built. It would spare borrowing for facts about the broker, and load the one thread that cannot be divided. |
 | Look-ups | Split among deciders, and joined | Not built. They stay on the front and borrow, so they keep one budget and one order. |
 | Coordinators | Their topics on one decider | Not possible: a lane is a function of a partition's id, and those topics' ids are not fixed. They borrow. |
-| Idle deciders at home | All have every turn | Built first. With four, a light load's median was 1.1 ms against 0.7 (one run). Now only those with work or a deadline have a turn. |
+| Idle deciders at home | All have every turn | Built first. With four, a light load's median was 1.1 ms against 0.7 (one run). Now only those with work or a deadline have a turn, and it is 0.7 against 0.6. |
 
 ## What had to keep its order
 
@@ -40,7 +40,7 @@ What the front finds in a borrowed decider may be ahead of the notices that it h
 - **The notices of an image come with it.** Or a coordinator could write in an epoch that it has not loaded.
 - **A write under a quota is charged in advance,** and refunded if nothing is stored. The receipt would come after the next write had been let in.
 - **A lent session needs its first view in the same message,** so the front borrows the decider for that one push.
-- **A sync that has ended may not overtake one** that is on its way to the front from before the deciders left.
+- **A sync that has ended may not overtake one** that is on its way to the front from before the deciders left. No test is known to catch that: seeds with the rule taken out did not fail in a short run.
 - **A decider's time never goes back,** though two threads read the clock. No test shows this, since the simulator has one clock.
 - **A decider stalls when the front does.** It hears its peers only through the front, and would blame them. We found that by reading, and only a unit test has it.
 - A response to a write names the log's start. Asking for that would have borrowed a decider for every write, so it now comes with the outcome.
@@ -50,7 +50,33 @@ decider's partitions had no leader for minutes (one seed). A full inbox now take
 
 ## What it gains
 
-FIGURES
+Release builds in turn, three times, on a quiet machine of 32 cores: 0.4.0, and b15071cb or nearly, with one decider and with the default. The load is that of an independent check of 0.4.0, on loopback. It checks
+error codes and gaps, and not contents. Brokers have eight cores unless a row says otherwise. Data is in memory but for the 12,000 logs. Trials last 2 to 4 s, so none shows a steady state.
+
+| | 0.4.0 | One decider | The default | The goal |
+|---|---|---|---|---|
+| One-record requests, thousands a second: 2,000 connections, one leader | 178, 197, 203 | 167, 167, 182 | 199, 195, 199 | Twice 0.4.0: **missed** |
+| With four in flight on each | 324, 278, 293 | 256, 205, 277 | 355, 347, 364 | |
+| Three leaders, each | 102, 108, 114 | 98, 100, 114 | 125, 130, 139 | |
+| One leader of one core | 50, 58, 58 | | 48, 48, 53 | No fewer: **missed** |
+| Of two cores | 111, 95, 111 | | 94, 92, 110 | No fewer: **missed** |
+| A third of a target broker, with TLS: write median, ms | | 45, 47, 32 | 20, 12, 11 | Half: **missed** |
+| Its p99 | | 2,304, 2,114, 1,458 | 767, 241, 59 | |
+| Cores: the data thread; the broker | | 0.97; 4.3 | 0.36; 6.2 | |
+| 12,000 logs of one copy on disk, offered 310 MB a second | | 124, 165, 154 | 280, 302, 302 | 300 to 510: at its edge |
+| Its p99, ms | | 3,908, 3,110, 3,340 | 1,339, 872, 978 | |
+| 5,000 writes a second: median, ms; cores | | 0.6, 0.6, 0.6; 0.70 | 0.7, 0.7, 0.7; 0.69 | No cost: **nearly** |
+| The same with eight deciders, as on 16 cores | | | 0.9, 0.8, 0.8; 0.71 | |
+| A lone producer, thousands a second | | 1.9, 2.1, 2.2 | 1.9, 1.8, 2.0 | |
+
+The host kept the cores waiting for 15 s in the first run of the mix, the logs and the three leaders, and for at most 3 s in the others. Only one broker has readers in the mix.
+
+- **Twice 0.4.0 is beyond this machine's sockets.** A request costs the I/O threads 18 µs, mostly in the kernel, and the broker 29 in all. Eight full cores would make 270,000. They used 5.8, and no thread was full, so the rest is waiting between threads.
+- **With one decider this build is 5 to 20% slower than 0.4.0.** The router, the switchboard, the WAL's lock and all else since that release are in that difference, and were not measured apart.
+- **Half of the target needs about nine cores.** In one run each, two deciders carried 40,700 of its 46,200 writes a second, and four 36,200, with waits of seconds. The I/O threads take more than half of the CPU.
+- **Threads cost CPU.** At a third of the target the front and the deciders take 1.9 cores, where one thread nearly kept up with 1. Letting deciders gather for 400 µs saved a twentieth of theirs (one run). Forced away at a light load, they doubled its CPU and its median.
+- With 12,000 logs in memory and eight deciders, one run stored 370 MB a second. The one thread that writes segments then took 0.76 of a core.
+- Six I/O threads in place of seven gave 210, 193 and 217 thousand. That is too little to act on.
 
 ## The tests
 
@@ -62,5 +88,5 @@ The simulator has one thread, so it sees no race within a turn: the desk's locks
 - **The front is the next limit for small requests,** at 2.5 µs each with four in flight on a connection and 3.7 with one. Its profile is flat: the scheduler 30%, the API 25%. Only a scheduler and an API for each I/O thread would divide that.
 - **Link frames and pushes still cross the front,** as whole sections. Each crossing waits for its turn.
 - **Groups, transactions and fetches that are not lent run on the front, and borrow.** A decider stands still meanwhile. That was not measured under load.
-- A broker has a thread for each decider or for none. Two threads took a fifth less CPU than four for the same one-record load.
+- A broker has a thread for each decider or for none. Two threads took a quarter less CPU than four for the same one-record load.
 - The counts for other machines than those of eight cores are not measured.
