@@ -38,8 +38,8 @@ That is the only time when a writer waits for another store, so joining waits fo
 
 | Stores | Syncs | Bytes written |
 |--:|--:|--:|
-| 1 | 667 | 254,850,207 |
-| 4 | 668 | 254,838,920 |
+| 1 | 667 | 247,837,855 |
+| 4 | 668 | 247,816,644 |
 
 ## Also weighed
 

@@ -265,13 +265,23 @@ impl Threads {
             store.next_sync(now).into_iter().for_each(|job| _ = wal.send(Some((index, job))));
             drop(wal);
             self.wake(store.take_wakes());
-            let is_due = store.deadline().is_some_and(|at| at <= now.at);
-            match if is_due { mail.try_recv().unwrap_or(Mail::Turn) } else { mail.recv().unwrap() } {
+            match self.next_mail(mail, store.deadline()) {
                 Mail::Turn => {}
                 Mail::Done(done) => store.handle_done(self.now(), done),
                 Mail::Stop => return,
             }
         }
+    }
+
+    /// Time also passes while a store waits for its deadline.
+    fn next_mail(&self, mail: &Receiver<Mail>, deadline: Option<Moment>) -> Mail {
+        let Some(deadline) = deadline else { return mail.recv().unwrap() };
+        while self.now().at < deadline {
+            if let Ok(mail) = mail.recv_timeout(Duration::from_millis(1)) {
+                return mail;
+            }
+        }
+        mail.try_recv().unwrap_or(Mail::Turn)
     }
 
     fn check_after_power_cut(&self, seed: u64) -> bool {
