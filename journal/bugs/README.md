@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (742)
+## Fixed (743)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -417,8 +417,8 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [monitor-rewinds-a-transactional-member](monitor-rewinds-a-transactional-member.md), [move-ends-below-minimum](move-ends-below-minimum.md),
   [narrow-link-is-found-late](narrow-link-is-found-late.md), [needed-follower-yet-healthy](needed-follower-yet-healthy.md),
   [needless-hang-ups](needless-hang-ups.md), [never-catches-up](never-catches-up.md), [newcomer-is-taken-for-a-copy](newcomer-is-taken-for-a-copy.md),
-  [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md), [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md),
-  [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
+  [object-alarm-outlasts-short-epochs](object-alarm-outlasts-short-epochs.md), [old-binary-opens-a-raised-folder](old-binary-opens-a-raised-folder.md),
+  [old-handshake-cannot-log-in](old-handshake-cannot-log-in.md), [older-object-keeps-records-before-its-base](older-object-keeps-records-before-its-base.md),
   [open-transaction-stops-a-second-standby](open-transaction-stops-a-second-standby.md), [overloaded-proxy](overloaded-proxy.md),
   [oversized-record-stalls-its-producer](oversized-record-stalls-its-producer.md), [pattern-dialect](pattern-dialect.md),
   [pauses-put-off-the-rebuild](pauses-put-off-the-rebuild.md), [pinned-id-dead-end](pinned-id-dead-end.md), [placement-leaves-a-gap](placement-leaves-a-gap.md),
@@ -488,21 +488,23 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (21)
+## There was no time for these (23)
 
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md),
   [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
-  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+  [start-on-a-full-disk-crawls](start-on-a-full-disk-crawls.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
+  [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
   [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
   [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
   [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md), [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md),
-  [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
+  [sticky-librdkafka-cannot-change-protocol](sticky-librdkafka-cannot-change-protocol.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
+  [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
 ## No test shows these yet (6)
 
