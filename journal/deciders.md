@@ -40,7 +40,7 @@ What the front finds in a borrowed decider may be ahead of the notices that it h
 - **The notices of an image come with it.** Or a coordinator could write in an epoch that it has not loaded.
 - **A write under a quota is charged in advance,** and refunded if nothing is stored. The receipt would come after the next write had been let in.
 - **A lent session needs its first view in the same message,** so the front borrows the decider for that one push.
-- **A sync that has ended may not overtake one** that is on its way to the front from before the deciders left. No test is known to catch that: seeds with the rule taken out did not fail in a short run.
+- **A sync that has ended may not overtake one** that is on its way to the front from before the deciders left. No test has that: none of 570 seeds came to it.
 - **A decider's time never goes back,** though two threads read the clock. No test shows this, since the simulator has one clock.
 - **A decider stalls when the front does.** It hears its peers only through the front, and would blame them. We found that by reading, and only a unit test has it.
 - A response to a write names the log's start. Asking for that would have borrowed a decider for every write, so it now comes with the outcome.

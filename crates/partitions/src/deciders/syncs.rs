@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use shoal_base::{Now, mark};
+use shoal_base::Now;
 use shoal_storage::{Done, Job, SharedWal};
 
 use super::desk::{Desk, stir};
@@ -42,7 +42,6 @@ impl Syncs {
     pub fn finish(&self, now: Now, done: Done) -> Option<Done> {
         let mut route = self.route();
         if !route.are_away || route.to_front > 0 {
-            mark!("partitions: a sync follows an earlier one by way of the front", if route.are_away);
             route.to_front += 1;
             return Some(done);
         }
