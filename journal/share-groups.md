@@ -73,7 +73,7 @@ The 5.2 s were not traced. They match franz-go's least time between two requests
 
 ## What is left
 
-- **The rate beside Kafka was not measured.** `share-consumer-performance` in `lab/cases/shares/speed.py` is written for it, and has never run. Share fetches stay on the data thread.
+- **The rate beside Kafka was not measured.** `share-consumer-performance` in `lab/cases/shares/speed.py` is written for it. It has run only once, small and on Shoal alone, to see that it works. Share fetches stay on the data thread.
 - A rack without power whose addresses do not float was not timed. No nudge reaches a share consumer, so it probably waits out its request's time-out.
 - The seeds' groups stop with the storm, and so meet no disaster. No test tries a share fetch's quota, or the limit on a broker's memory for sessions and locks.
 - A late heartbeat can undo a member's later subscription, until that member joins again.
