@@ -308,7 +308,7 @@ def second_load_renews_a_dead_members_session(cluster):
     return max(waits) > 30 and f"the groups waited {waits} s after the pause, where half a session is 22.5"
 
 
-@case(fails="the restarted member ends")
+@case(ci=True)
 def sticky_librdkafka_cannot_change_protocol(cluster):
     """A rolling restart takes librdkafka's members from cooperative-sticky to the consumer protocol. The control begins with range."""
     cluster.grow(1)
