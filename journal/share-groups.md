@@ -56,7 +56,7 @@ The record of stock clients (`share-group-through-faults`) first showed 41 recor
 A reader who had not written the code then found two bugs with stock clients. Offsets that compaction had removed inside a batch were locked, for the client to report as gaps.
 Java does, and librdkafka does not if there is no record among them. And a group's first start had no epoch, so it was not cut back after a loss.
 
-Five bugs were planted, by switches in one build. The seeds caught three by the checks of share groups, and a script the tenure that never ends. The fifth, a dropped dead letter, first met another check, which was itself wrong about erased records.
+Five bugs were planted, by switches in one build. The seeds caught three by the checks of share groups, and a script the tenure that never ends. The fifth, a dropped dead letter, first met another check, which was itself wrong about erased records. With that mended, they catch it as a skip.
 
 ## A rack's loss
 
@@ -73,7 +73,7 @@ The 5.2 s were not traced. They match franz-go's least time between two requests
 
 ## What is left
 
-- **The rate beside Kafka was not measured.** `share-consumer-performance` in `lab/cases/shares/speed.py` is written for it. It has run only once, small and on Shoal alone, to see that it works. Share fetches stay on the data thread.
+- **The rate beside Kafka was not measured.** `share-consumer-performance` in `lab/cases/shares/speed.py` is written for it. One run of a debug build on a shared machine, with 3 million records, gave 191,000 a second with one member and 1.13 million with 100, joining included. Kafka with syncs was still being filled when its run was stopped. Share fetches stay on the data thread.
 - A rack without power whose addresses do not float was not timed. No nudge reaches a share consumer, so it probably waits out its request's time-out.
 - The seeds' groups stop with the storm, and so meet no disaster. No test tries a share fetch's quota, or the limit on a broker's memory for sessions and locks.
 - A late heartbeat can undo a member's later subscription, until that member joins again.
