@@ -35,7 +35,7 @@ We did not see the 50 to 61 ms again. The run that came nearest was the first on
 
 | Change | Its own gain |
 |---|---|
-| A replay reads 256 KB at a time, with as much again on its way | The episode at the restart had cost 240 to 525, and later runs had none over 25 before the deletions began. A restart's own time was not measured. |
+| A replay reads 256 KB at a time, with as much again on its way | The second after the restart, with its deletions, had cost 240 and 580 on disk, and then cost 46 to 247. The low priorities came with it. A restart's own time was not measured. |
 | Threads that move old data have a low priority | Not measured by itself. Data threads waited for 0.5 to 0.6 cores in the return, and for 0.6 to 1.0 before. |
 | Survivors nudge Java's producers | The longest wait was 473 to 509 ms in five runs, and 531 in two without. Partitions that are led elsewhere pay: theirs rose from 260 to between 290 and 380. |
 
@@ -64,6 +64,8 @@ holds all its writes to the six leaders of the other racks. With the victim's ow
   Our first rule held for any late broker, and two scripts failed: a partition that slows any leader moved twice, and among three slow brokers a readiness failed. It now needs answers of 250 ms, beside prompt ones.
   In the second script a healthy follower left an ISR just as its leader was demoted. We did not trace that, and other timings may meet it too.
 
+In the simulator the controller's stall now holds other leaders' writes for 531 ms, and the disk's leaders leave after 3.05 s. By arithmetic a stalled controller then costs just about the minute's 1%. **Neither was timed on real processes since.**
+
 ## The target at 1/64
 
 [The manual](../docs/target.md) has the rows, which are of 7f5637ca and a0c71998. The worst was a replacement with a p99 of 7 s, while the cores were three quarters idle and the disk moved 500 to 600 MB a second, reads included.
@@ -71,3 +73,11 @@ We suspected the pace of catching up, and had a release build print its marks. B
 So we take it for the limit of that disk. That is inferred, since the later runs also had 40% less to copy.
 
 The three brokers write 2.2 times the 234 MB a second that their copies need, which leaves such a disk nothing for a rebuild. That is the first gap to close. In memory the calm p99 is still twice its bound.
+
+## Not measured
+
+- **The code as it was merged,** with several deciders by default. In the one try, of 4ac5e074, the host took 15 to 27 of the 32 cores: the median was 146 ms, the p99 622 and the longest wait 2.1 s, and no write failed. That says nothing of the code.
+- **`rack-loss-agent` as it ships.** Its one run had a p99 of 34.0 ms and a longest wait of 513, but with the nudge, which a broker without a floating address does not give.
+- **`rolling`,** and any row three times in turn.
+- **A larger part of each turn for clients.** After a pause of the load about 90 requests wait at each broker, and a turn serves them for only 1 ms. In 4ac5e074, `SLOTS=5` lets five ways to take a turn alternate within one run. It never ran.
+- **Deleting slowly** after a restart and a checkpoint.
