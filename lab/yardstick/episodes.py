@@ -33,7 +33,7 @@ def logged(lines: Sequence[Line], began: float, ended: float, most: int) -> str:
     counts, longest = Counter[str](), Counter[str]()
     for line in lines:
         if began <= line.at <= ended:
-            words = "_".join(re.findall(r"[a-z]{3,}", line.text)[:2])
+            words = "_".join(re.findall(r"[a-z]{3,}", line.text.partition("took=")[0])[:2])
             counts[words] += 1
             longest[words] = max(longest[words], round(duration_ms(line, "took")))
     return " ".join(f"{it}*{count}" + f"<{longest[it]}" * bool(longest[it]) for it, count in counts.most_common(most))

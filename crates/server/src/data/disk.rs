@@ -100,7 +100,7 @@ impl DiskLanes {
     pub fn prepare(&mut self, mut job: Job) -> impl FnOnce() -> (DataMail, Option<Baton>) + use<> {
         let (baton, handed_on) = (job.lane() == Lane::Wal).then(|| mpsc::sync_channel(0)).unzip();
         let earlier = handed_on.and_then(|it| self.last_wal_write.replace(it)).filter(|_| job.is_queued());
-        let disk = Arc::clone(&self.disk);
+        let (disk, lane) = (Arc::clone(&self.disk), job.lane());
         let mean = (job.lane() == Lane::Wal).then(|| Arc::clone(&self.mean_sync_micros));
         move || {
             if let Some(earlier) = earlier {
@@ -109,6 +109,10 @@ impl DiskLanes {
             }
             let began = clock::moment();
             let done = job.run(&*disk);
+            let took = clock::moment() - began;
+            if took > Duration::from_millis(8) {
+                tracing::info!(?took, "{} 1", match lane { Lane::Wal => "sync", Lane::Background => "back", Lane::Read => "read", Lane::Transfer => "xfer" });
+            }
             if let Some(mean) = mean {
                 let (took, before) =
                     ((clock::moment() - began).as_micros() as u64, mean.load(Ordering::Relaxed));

@@ -161,7 +161,11 @@ impl DataLoop {
         let (mut this, account) = (Box::new(self), clock::ThreadAccount::of_this_thread());
         loop {
             let now = clock::moment();
+            let had = this.io_threads.are_employed();
             this.io_threads.review(now, this.clients.scheduler.backlog());
+            if !had && this.io_threads.are_employed() {
+                tracing::info!("hire {}", this.clients.scheduler.backlog());
+            }
             this.plane.review_pace(now, || account.times(this.io_threads.are_employed()));
             match this.begin_turn() {
                 Some(sync) if this.may_wait_for_syncs() && this.disk.is_quick(&sync) => {
@@ -235,10 +239,15 @@ impl DataLoop {
 
     /// All that the last wait found, but for the clients' requests.
     fn take_in(&mut self) {
+        let began = clock::moment();
         self.note_events();
         self.open_mail();
         self.links.read(&mut self.scratch, &mut self.inputs);
         self.handle_inputs(clock::now());
+        let took = clock::moment() - began;
+        if took > Duration::from_millis(6) {
+            tracing::info!(?took, "take 1");
+        }
     }
 
     fn open_mail(&mut self) {
@@ -267,6 +276,10 @@ impl DataLoop {
         turn::serve(self, now, &mut outputs)?;
         self.outputs = outputs;
         self.mean_turn = (self.mean_turn * (RECENT_TURNS - 1) + (clock::moment() - now.at)) / RECENT_TURNS;
+        let took = clock::moment() - now.at;
+        if took > Duration::from_millis(6) {
+            tracing::info!(?took, "turn 1");
+        }
 
         let accepting = self.listeners.iter().filter_map(|(listener, _)| listener.deadline()).min();
         let Pause { gathering, deadline } = turn::pause(self, now.at, self.links.here.deadline());

@@ -171,6 +171,7 @@ impl Store {
 
     fn begin_checkpoint(&mut self) {
         let erases = self.needs_erasing_checkpoint();
+        tracing::info!("ckpt 1");
         if erases {
             self.flush_cut_batches();
         }
