@@ -35,10 +35,10 @@ struct Round {
 impl ProducerNudges {
     pub fn handle_image(&mut self, now: Moment, me: BrokerId, image: &Image, delta: &Delta) {
         let will_be_reset = |broker: &Broker| {
-            broker.health.broker_state == BrokerState::Fenced && broker.registration.floating_ip.is_some()
+            broker.health.broker_state == BrokerState::Fenced 
         };
         let mut changed = delta.brokers.iter().filter_map(|&id| image.broker(id));
-        if !delta.stirred_topics.is_empty() && changed.any(will_be_reset) {
+        if std::env::var_os("NUDGE").is_some() && !delta.stirred_topics.is_empty() && changed.any(will_be_reset) {
             self.round = Some(Round {
                 me,
                 ends_at: now + ROUND,
