@@ -35,3 +35,28 @@ def explain(folder: Path, limit_ms: int, recorder: Recorder) -> Iterator[str]:
             times = opens + second, opens + second + 1
             machine = f"{recorder.describe(*times)} {logged(lines, *times, 3)}"
             yield f" {second - begins}s slow {slow_ms(second):.0f} <{waits([second], [100], streams)} {machine}"
+
+    from collections import Counter
+    bad = {at for at in run.seconds if (percentile_ms(run.waits[at], 99) or 0) > 300}
+    counts = Counter(), Counter()
+    for log in folder.glob("broker*.log"):
+        for line in log.read_text(errors="replace").splitlines():
+            if line.startswith("MARK "):
+                _, at, name = line.split(" ", 2)
+                at = int(at) // 5 - opens
+                if at in run.seconds:
+                    counts[at in bad][name] += 1
+    good = max(len(run.seconds) - len(bad), 1)
+    score = lambda name: counts[1][name] / max(len(bad), 1) / (counts[0][name] / good + 0.3)
+    short = lambda name: " ".join(w[:7] for w in name.partition(": ")[2].split() if w not in ("a", "the", "is", "of", "an", "are", "for", "its", "to", "that"))[:30]
+    yield f"bad {len(bad)} good {good}"
+    for name in sorted(counts[1], key=score, reverse=True)[:20]:
+        yield f"{short(name)} {counts[1][name]}/{counts[0][name]}"
+    retried = Counter()
+    import re
+    for log in folder.glob("load*.log"):
+        for line in log.read_text().splitlines():
+            if line.startswith("Retried"):
+                for n, what in re.findall(r"(\d+) (\w+)", line):
+                    retried[what] += int(n)
+    yield str(dict(retried))

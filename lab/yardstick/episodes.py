@@ -13,7 +13,7 @@ from timeline import Line, duration_ms
 Tenths = Sequence[Sequence[int]]
 # A tenth belongs to an episode if this share of its writes were slow.
 NOTABLE = 0.02
-SHOWN = 9
+SHOWN = 12
 # After a fault's start or end, the cluster is taken to be settling for so long.
 SETTLING_S = 5
 

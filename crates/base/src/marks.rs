@@ -26,8 +26,9 @@ macro_rules! mark {
     ($name:literal, if $condition:expr) => {{
         #[cfg(debug_assertions)]
         $crate::marks::submit!($crate::marks::Mark($name));
-        if cfg!(debug_assertions) && $condition {
-            $crate::marks::reach($name);
+        if $crate::knob!("MARKS") > 0 && $condition {
+            static LAST: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+            $crate::marks::say($name, &LAST);
         }
     }};
 }
@@ -74,5 +75,21 @@ mod tests {
         assert_eq!(take_reached(), BTreeMap::from([("odd", 1)]));
         assert!(all().any(|name| name == "negative"));
         assert!(take_reached().is_empty());
+    }
+}
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal) => {{
+        static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap()));
+        *V
+    }};
+}
+
+pub fn say(name: &str, last: &std::sync::atomic::AtomicU64) {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 / 200;
+    if last.swap(now, std::sync::atomic::Ordering::Relaxed) != now {
+        use std::io::Write;
+        _ = std::io::stderr().write_all(format!("\nMARK {now} {name}\n").as_bytes());
     }
 }

@@ -71,6 +71,8 @@ impl Room {
         let Pressure { bearable_bytes, useful_bytes, .. } = self.pressure;
         let suits_the_disk =
             bearable_bytes.is_none_or(|bytes| self.in_flight < bytes) && useful_bytes != Some(0);
+        shoal_base::mark!("x: SHED", if self.window.size().is_some_and(|size| self.in_flight >= size));
+        shoal_base::mark!("x: UNSUITED", if !suits_the_disk && self.in_flight >= LEAST_BYTES);
         self.is_open()
             && (suits_the_disk || self.in_flight < LEAST_BYTES)
             && self.window.size().is_none_or(|size| self.in_flight < size)

@@ -152,6 +152,7 @@ impl Pace {
 
     fn judge(&mut self, Interval { began, writes, waited, sent, missed }: Interval) {
         let Factors { first_rate, rise, outrun } = self.factors;
+        let first_rate = if shoal_base::knob!("PACE") > 0 { 1.0 } else { first_rate };
         let seconds = (self.now - began).as_secs_f64();
         let least = LEAST_RATE.get() as f64 + outrun * missed as f64 / seconds;
         let (first, used) = (first_rate * LEAST_RATE.get() as f64, sent as f64 / seconds);
@@ -173,7 +174,7 @@ impl Pace {
         }
         let has_writers = self.last_write.is_some_and(|at| self.now - at < IDLE);
         let was_at_least_rate = mem::replace(&mut self.is_at_least_rate, has_writers && rate <= least);
-        if self.is_at_least_rate && !was_at_least_rate && suffers {
+        if self.is_at_least_rate && !was_at_least_rate && suffers && shoal_base::knob!("PACE") < 2 {
             // Slowing down has not helped.
             self.usual.clear();
         }

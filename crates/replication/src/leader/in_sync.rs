@@ -247,6 +247,11 @@ impl Leader {
         let followers_lag = counted.map(|(_, &lag)| lag).max().unwrap_or_default();
         let own_lag = self.own.lag(&cx.clock).unwrap_or_default();
         let is_overdue = followers_lag.max(own_lag).max(oldest_write) > WRITE_TIMEOUT;
+        let late = Duration::from_millis(120);
+        mark!("x: LAG own", if own_lag > late);
+        mark!("x: LAG write", if oldest_write > late);
+        mark!("x: LAG joiner", if self.followers.iter().zip(lags).any(|(f, &lag)| f.counts() && !f.is_in_sync() && lag > late));
+        mark!("x: LAG member", if self.followers.iter().zip(lags).any(|(f, &lag)| f.is_in_sync() && lag > late));
         self.writes.write_stall.review(cx.now.at, is_overdue);
         self.writes.stuck = self.followers.isr_size() < self.followers.safe_isr || is_overdue;
         if self.writes.stuck {

@@ -267,6 +267,7 @@ impl Store {
     fn begin_checkpoint(&mut self, now: Moment) {
         let (erases, shrinks) = (self.needs_erasing_checkpoint(), self.should_shrink_wal());
         self.room.has_deleted &= shrinks;
+        tracing::info!("ckpt 1");
         let (unerased_since_ms, logs) = (self.erasures.since_ms_to_save(), Vec::new());
         let gathering = Gathering { unerased_since_ms, border: None, logs, unsynced: BTreeSet::new() };
         self.checkpoints.lead = Lead::Gathering(Box::new(gathering));

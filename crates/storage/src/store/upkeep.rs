@@ -76,6 +76,8 @@ impl Store {
     pub(super) fn is_congested(&self) -> bool {
         let for_many_logs = self.most_unflushed() - self.limits.unflushed;
         let without_segment = self.without_segment().saturating_sub(for_many_logs);
+        shoal_base::mark!("x: CONG tails", if without_segment > self.limits.backlog);
+        shoal_base::mark!("x: CONG wal", if self.wal.length() > self.limits.long_wal * 3 / 2);
         without_segment.max(self.wal.unsynced_weight()) > self.limits.backlog
             || self.wal.length() > self.limits.long_wal.max(self.limits.backlog) * 3 / 2
     }

@@ -60,7 +60,7 @@ impl Demand {
     }
 
     pub fn review(&mut self, now: Moment, waiting_clients: usize, cpu: impl FnOnce() -> Cpu) {
-        if waiting_clients > CROWD {
+        if waiting_clients > CROWD && shoal_base::knob!("CROWD") == 0 {
             self.threads = self.threads.max(1).min(self.most);
         }
         self.fewest_waiting = self.fewest_waiting.min(waiting_clients);
