@@ -45,6 +45,17 @@ def explain(
     tenths, pauses = result.pop("waits_by_tenth"), result["load_pause_ms_by_tenth"]
     slow, longest = slow_ms(tenths, limit_ms), list(zip(*result["max_ms_by_leader_and_tenth"].values()))
 
+    import os
+    if slots := int(os.environ.get("SLOTS", 0)):
+        scores = {}
+        for variant in range(slots):
+            mine = [t for t in range(len(tenths)) if int((opened + t / 10) // 4) % slots == variant and 0.4 < (opened + t / 10) % 4 < 3.9]
+            waits = "/".join(str(percentile_ms([tenths[t] for t in mine], p)) for p in (50, 90, 99, 99.9))
+            busy = sum(1 - recorder.rates(opened + t / 10, opened + t / 10 + 0.1)["idle brokers"] for t in mine) / len(mine)
+            scores[variant] = 600 * sum(slow[t] for t in mine) / len(mine)
+            each = [round(sum(slow[t] for t in run)) for _, run in groupby(mine, lambda t: (opened + t / 10) // 4)]
+            yield f"variant {variant} slow a minute {scores[variant]:.0f} {each} {waits} busy {busy:.3f} pauses {sum(pauses[t] > 7 for t in mine)}"
+        open("/tmp/best", "w").write(str(min(range(1, slots), key=scores.get)))
     edges = {0, len(tenths) // 10} | {it + after for it in edges_s for after in (0, SETTLING_S)}
     for first, end in pairwise(sorted(edge for edge in edges if edge <= len(tenths) // 10)):
         part, times = slice(10 * first, 10 * end), (opened + first, opened + end)

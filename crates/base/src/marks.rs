@@ -93,3 +93,10 @@ pub fn say(name: &str, last: &std::sync::atomic::AtomicU64) {
         _ = std::io::stderr().write_all(format!("\nMARK {now} {name}\n").as_bytes());
     }
 }
+
+pub fn variant() -> u64 {
+    match knob!("SLOTS") {
+        0 => knob!("VARIANT"),
+        slots => std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 4 % slots,
+    }
+}

@@ -12,12 +12,14 @@ mod consumer;
 mod context;
 mod coordinator;
 mod early_commits;
+mod embedded;
 mod epoch;
 mod fence;
 mod fenced;
 mod group;
 mod hosted;
 mod limits;
+mod migration;
 mod offsets;
 mod pending;
 mod producer_connections;
@@ -33,7 +35,7 @@ pub use answer::{
     Answer, ClassicMember, Committed, ConsumerMember, Description, Joined, Kind, Members, Outcome, Refusal,
     State, Summary,
 };
-pub use consumer::Assignor;
+pub use consumer::{Assignor, NamePattern};
 pub use context::TransactionNotice;
 pub use coordinator::Coordinator;
 pub use limits::LONGEST_NOTE;

@@ -72,6 +72,9 @@ impl<S: Socket> Scheduler<S> {
         let all_else = (now - mem::replace(&mut self.turn_began, now)).saturating_sub(replying + visiting);
         let most = if self.room.pressure.is_demoted { LONGEST_PART } else { TURN.get() };
         self.part = all_else.clamp(TURN.get(), most);
+        if shoal_base::marks::variant() > 0 {
+            self.part = self.part.max(Duration::from_millis(3));
+        }
         self.part.saturating_sub(replying).max(self.part / LEAST_FOR_VISITS)
     }
 
