@@ -45,6 +45,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [figures-after-the-new-store](figures-after-the-new-store.md): whole commits beside 0.4.0, in which the median fell and the tail rose.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [saturated-disks](saturated-disks.md): medium batches are written once, but only while the disk cannot afford twice.
+- [sharing-a-slow-disk](sharing-a-slow-disk.md): background writes go in slices, the WAL yields to them, and a scattered load is written once.
 - [bundles](bundles.md): small pieces of many segments share one file, and a checkpoint saves its logs in parts.
 - [two-layouts](two-layouts.md): writing each byte once against sorted runs, for 12,000 logs, and why neither is enough alone.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
@@ -189,6 +190,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
+- [deciders](deciders.md): several threads decide for a busy broker, and its front borrows one when it must ask at once.
 - [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
 - [lanes](lanes.md): several deciders share one link to each peer, and what a broker still does only once.
 - [fetch-sessions](fetch-sessions.md): I/O threads answer tailing consumers from pushed views, and how a view passes the read barrier.

@@ -410,8 +410,15 @@ impl Store {
     /// It ends by handing this store's changes to the WAL.
     pub fn poll(&mut self, now: Now, jobs: &mut Vec<Job>) {
         self.hand_out_jobs(now, jobs);
-        let is_congested = self.is_congested();
-        self.meet(|state| state.timers.note_congestion(now.at, is_congested));
+        let (is_congested, debt) = (self.is_congested(), self.debt());
+        let has_rested = self.meet(|state| {
+            state.timers.note_congestion(now.at, is_congested);
+            state.wal.pace.debt = if state.timers.has_background_job() { debt } else { 0.0 };
+            state.wal.pace.review_rest(now.at)
+        });
+        if has_rested && !self.is_synced_on_demand {
+            jobs.extend(self.next_sync(now));
+        }
     }
 
     fn hand_out_jobs(&mut self, now: Now, jobs: &mut Vec<Job>) {
@@ -451,7 +458,7 @@ impl Store {
         self.is_synced_on_demand = true;
     }
 
-    /// Whether [`Self::next_sync`] should be called. A write that is to be retried has a [deadline](Self::deadline) instead.
+    /// Whether [`Self::next_sync`] should be called. A write that is to be retried, or that waits for a rest, has a [deadline](Self::deadline) instead.
     pub fn wants_sync(&self) -> bool {
         !self.has_failed && self.wal.has_frame_to_write()
     }
@@ -480,12 +487,13 @@ impl Store {
 
     /// The last append of a log that was still catching up carried an older high watermark. After a restart, only the
     /// newer one can tell that cutting those last records would be a loss. On full disks it may also be all that makes them readable.
-    fn wal_high_watermarks(&mut self) {
+    fn wal_high_watermarks(&mut self, ids: &[PartitionId]) {
         let may_be_last = |log: &Log| log.committed() == log.end() || self.is_full();
         // Before any log is opened, no frame may be counted: see [`Self::note_short_of`].
         let is_open = |log: &Log| log.retention.is_some();
         let is_news = |log: &Log| is_open(log) && log.committed() > log.logged_commit && may_be_last(log);
-        let news = self.logs.iter().filter(|(_, log)| is_news(log) && self.can_store(0));
+        let logs = ids.iter().filter_map(|id| self.logs.get_key_value(id));
+        let news = logs.filter(|(_, log)| is_news(log) && self.can_store(0));
         for (id, committed) in news.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
             self.record(id, Change::Commit(committed));
         }

@@ -15,8 +15,9 @@ use super::common::{State, Stores};
 use super::news::News;
 use crate::background::Garbage;
 use crate::change::{Change, Stored};
+use crate::limits::Limits;
 use crate::log::Log;
-use crate::segment::{FileId, Segment};
+use crate::segment::{FileId, Segment, Shared};
 use crate::wal::{Lsn, SharedFile, Written};
 
 #[derive(Clone, Copy)]
@@ -53,9 +54,25 @@ pub(super) struct Sharing {
     /// Of all stores' batches; and of this one's since it last met the others.
     majority: Majority,
     untold: Majority,
+    /// The weight that has been flushed since the last checkpoint, and the part of it that made small pieces.
+    flushed: (u64, u64),
+    /// Before the last checkpoint, much was written, and mostly so thinly spread over the logs that it would all pass through bundles.
+    is_scattered: bool,
 }
 
 impl Sharing {
+    pub fn note_flush(&mut self, weight: u64, limits: &Limits) {
+        self.flushed.0 += weight;
+        self.flushed.1 += if weight < limits.large_piece { weight } else { 0 };
+    }
+
+    /// At a checkpoint, which frees a WAL of this length.
+    pub fn review_scattering(&mut self, length: u64, limits: &Limits) {
+        let (all, small) = std::mem::take(&mut self.flushed);
+        self.is_scattered = length >= limits.long_wal && small > all / 2;
+        mark!("storage: a heavy load is scattered over many logs", if self.is_scattered);
+    }
+
     pub fn pool_votes(&mut self, all: &mut Majority, longest_lead: u64) {
         let Majority { lifetime, lead } = std::mem::take(&mut self.untold);
         all.vote(lifetime, lead, longest_lead);
@@ -97,12 +114,13 @@ impl Store {
     }
 
     /// A large batch may always stay in a shared file. A medium one makes a cold replay of its log slow, so it stays only while the disk
-    /// is saturated. Even then it must not outlive most of its file, or freeing that file would cost the disk a read as well.
+    /// is saturated, or while it would be written three times. Even then it must not outlive most of its file, or freeing that file would cost the disk a read as well.
     fn push_sharably(&mut self, id: PartitionId, change: &Change) {
         let size =
             if let Change::Append { batch: Stored(batch), .. } = change { batch.len() as u64 } else { 0 };
         let mut least = self.limits.large_batch;
-        let is_candidate = size >= least || size >= self.limits.medium_batch && self.wal.is_saturated();
+        let is_candidate = size >= least
+            || size >= self.limits.medium_batch && (self.wal.is_saturated() || self.sharing.is_scattered);
         let Some(log) = is_candidate.then(|| self.logs.get_mut(&id)).flatten() else {
             return self.wal.push(id, change);
         };
@@ -151,21 +169,23 @@ impl Store {
         let copy =
             |state: &mut State| Vec::from_iter(state.shared_files.range(..before).map(|(&a, &b)| (a, b)));
         let files = self.seat.has_shared_files.then(|| self.meet(copy))?;
-        let needed = live_bytes(&files, self.segments().chain(self.checkpoints.replaced_segments()));
+        // Writers wait meanwhile, so each log is looked at once.
+        let ([mut live, mut held], mut stored_bytes) = ([(); 2].map(|()| LiveBytes::in_files(&files)), 0);
+        for log in self.logs.values() {
+            stored_bytes += log.bytes();
+            log.segments().iter().for_each(|segment| live.add(segment));
+            log.segments().iter().filter(|_| log.is_damaged()).for_each(|segment| held.add(segment));
+        }
+        let held = held.by_file().into_keys().collect();
+        let own = Arc::new(Holdings { before, live: live.by_file(), held, stored_bytes });
+        self.checkpoints.replaced_segments().for_each(|segment| live.add(segment));
+        let needed = live.by_file();
         for (file, _) in
             files.iter().filter(|(file, claims)| claims.stores.has(me) && !needed.contains_key(file))
         {
             self.sharing.releasing.entry(*file).or_insert(self.wal.written());
         }
 
-        let damaged = self.logs.values().filter(|log| log.is_damaged());
-        let held = live_bytes(&files, damaged.flat_map(|log| log.segments())).into_keys().collect();
-        let own = Arc::new(Holdings {
-            before,
-            live: live_bytes(&files, self.segments()),
-            held,
-            stored_bytes: self.stored_bytes(),
-        });
         let (earlier, all) = self.meet(|state| {
             let earlier = state.members[me].holdings.replace(Arc::clone(&own));
             (earlier, Option::<Vec<_>>::from_iter(state.members.iter().map(|it| it.holdings.clone())))
@@ -221,25 +241,31 @@ impl Store {
     }
 }
 
-/// For each of the files that these segments may point into, a guess at how much they do.
-fn live_bytes<'a>(
-    files: &[(SharedFile, Claims)],
-    segments: impl Iterator<Item = &'a Segment>,
-) -> BTreeMap<SharedFile, u64> {
-    // A segment's bytes are taken to lie evenly over its files, so its share rises and falls just once.
-    let mut steps = Vec::new();
-    for shared in segments.filter_map(|segment| segment.shared) {
-        let (first, last) = (shared.first.0, shared.last.0);
-        let share = shared.bytes.div_ceil(u64::from(last - first) + 1) as i64;
-        steps.extend([(first, share), (last + 1, -share)]);
+/// For each of some files, a guess at how much some segments point into it.
+struct LiveBytes<'a> {
+    files: &'a [(SharedFile, Claims)],
+    /// A segment's bytes are taken to lie evenly over its files, so its share rises and falls just once.
+    steps: Vec<i64>,
+}
+
+impl<'a> LiveBytes<'a> {
+    fn in_files(files: &'a [(SharedFile, Claims)]) -> Self {
+        Self { files, steps: vec![0; files.len() + 1] }
     }
-    steps.sort_unstable();
-    let (mut steps, mut level) = (steps.into_iter().peekable(), 0);
-    let files = files.iter().filter_map(|&(file, _)| {
-        while let Some((_, step)) = steps.next_if(|&(at, _)| at <= file.0) {
+
+    fn add(&mut self, segment: &Segment) {
+        let Some(Shared { first, last, bytes }) = segment.shared else { return };
+        let share = bytes.div_ceil(u64::from(last.0 - first.0) + 1) as i64;
+        self.steps[self.files.partition_point(|&(file, _)| file < first)] += share;
+        self.steps[self.files.partition_point(|&(file, _)| file <= last)] -= share;
+    }
+
+    fn by_file(&self) -> BTreeMap<SharedFile, u64> {
+        let mut level = 0;
+        let files = self.files.iter().zip(&self.steps).filter_map(|(&(file, _), step)| {
             level += step;
-        }
-        (level > 0).then_some((file, level as u64))
-    });
-    files.collect()
+            (level > 0).then_some((file, level as u64))
+        });
+        files.collect()
+    }
 }
