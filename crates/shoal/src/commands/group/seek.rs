@@ -93,7 +93,11 @@ pub async fn run(client: &Client, format: Format, args: Args) -> Result<()> {
         };
         return format.done(format!("{note}Nothing was changed."));
     }
-    client.commit_offsets(&group, &[(name.clone(), offsets)].into()).await?;
+    let offsets = [(name.clone(), offsets)].into();
+    match known.as_ref().is_some_and(|it| it.is_share()) {
+        true => client.reset_share_group(&group, &offsets).await?,
+        false => client.commit_offsets(&group, &offsets).await?,
+    }
     if known.is_none() {
         let group = print::visible(&group);
         eprintln!(
