@@ -24,3 +24,8 @@ No fault test has become looser for what it tested before.
 | Golden bytes, `layouts.txt` | Additions, but for `groups::Member`, which gained a field and was regenerated. That 0.4.0 reads it was not checked. |
 | Ten planted patches | Refitted: the same bugs and catchers. |
 | `cores.txt`, `lab/audit`, `lab/storm` | New rows only; the audit's and the storms' files are unchanged. |
+
+## Changed since, with no second reader
+
+- `an_override_prefers_a_copy_whose_committed_records_reach_beyond_a_stamped_one` asked any broker for its two reassignments, though it had killed one. So it failed in its set-up with 3 of 12 sets of dice. It now asks a live broker, and demands the same.
+- `an_idle_leader_that_two_of_three_followers_cannot_reach_gives_way` was expected to fail, and must now pass.
