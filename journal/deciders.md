@@ -90,3 +90,16 @@ The simulator has one thread, so it sees no race within a turn: the desk's locks
 - **Groups, transactions and fetches that are not lent run on the front, and borrow.** A decider stands still meanwhile. That was not measured under load.
 - A broker has a thread for each decider or for none. Two threads took a quarter less CPU than four for the same one-record load.
 - The counts for other machines than those of eight cores are not measured.
+
+## The headline with eight deciders
+
+`rack-loss-stock` ran three times in turn with 0.4.0, at `91843937`. Its nine brokers share 16 cores, so each then took eight deciders. No write failed.
+
+| | Median, ms | p99 | Longest | Readers' p99 | CPU a message, µs | Memory, MB |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 13.1, 13.3, 13.3 | 58, 34, 35 | 540, 498, 520 | 45, 34, 34 | 94, 93, 92 | 148 to 160 |
+| Eight deciders | 13.9, 15.7, 14.3 | 40, 71, 48 | 515, 490, 492 | 41, 64, 47 | **137, 186, 134** | **301 to 321** |
+
+The host was busy in the last two of those runs. Leaders moved after 344 to 348 ms, against 265 to 276. In [another sitting](rack-loss-tail.md), builds with one decider had a median of about 10 ms, for 111 to 118 µs.
+So deciders at home are probably not free, as we had believed, though no sitting has compared the counts on this workload.
+The default now ends at four, the only count whose gain was measured. **The headline has not been run with four.** The cost is untraced: begin with what each decider keeps and sends for each peer.

@@ -29,3 +29,4 @@ No fault test has become looser for what it tested before.
 
 - `an_override_prefers_a_copy_whose_committed_records_reach_beyond_a_stamped_one` asked any broker for its two reassignments, though it had killed one. So it failed in its set-up with 3 of 12 sets of dice. It now asks a live broker, and demands the same.
 - `an_idle_leader_that_two_of_three_followers_cannot_reach_gives_way` was expected to fail, and must now pass.
+- The seeds' `check_deleted_object` let an object go early only if a single sound one had its records. Now several may have them together, each compared record by record, with no gap. It **allows more than before,** and was changed since seed 795 failed it after [a fix](../bugs/garbled-leftover-is-never-erased.md) that does just that.

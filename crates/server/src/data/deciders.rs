@@ -44,9 +44,10 @@ impl DeciderOptions {
     }
 }
 
-/// Sockets take at least half of a busy broker's cores. Beyond eight deciders the front is the limit.
+/// Sockets take at least half of a busy broker's cores. No gain is shown for more than four deciders, and eight
+/// seem to cost a light broker CPU and memory. See journal/deciders.md.
 fn count_for(cores: usize) -> usize {
-    1 << (cores / 2).clamp(1, 8).ilog2()
+    1 << (cores / 2).clamp(1, 4).ilog2()
 }
 
 /// The data thread's end.
@@ -193,7 +194,7 @@ mod tests {
 
     #[test]
     fn the_count_follows_the_cores() {
-        assert_eq!([1, 2, 3, 4, 7, 8, 15, 16, 192].map(count_for), [1, 1, 1, 2, 2, 4, 4, 8, 8]);
+        assert_eq!([1, 2, 3, 4, 7, 8, 15, 16, 192].map(count_for), [1, 1, 1, 2, 2, 4, 4, 4, 4]);
     }
 
     #[test]
