@@ -10,4 +10,5 @@
 
 **The cause.** An erasure drops a corrupt object only if another holds the rest of its records, and it looked for a single one. We first suspected the new deciders, which that seed drew.
 
-**The fix.** Several objects may hold them together (`is_held_by_others` in `tier/src/erasure.rs`). A unit test has the seed's objects. No script tells the story.
+**The fix.** Several objects may hold them together (`other_holders` in `tier/src/erasure.rs`). A second reader saw that this went by their names alone, as the old code had, though one may be garbled too. So each is now read first.
+A unit test has the seed's objects. No script tells the story, and no test has a garbled holder.

@@ -25,8 +25,11 @@ No fault test has become looser for what it tested before.
 | Ten planted patches | Refitted: the same bugs and catchers. |
 | `cores.txt`, `lab/audit`, `lab/storm` | New rows only; the audit's and the storms' files are unchanged. |
 
-## Changed since, with no second reader
+## Changed since
+
+Another reader went through the first three, and found them as strict. The last has had none.
 
 - `an_override_prefers_a_copy_whose_committed_records_reach_beyond_a_stamped_one` asked any broker for its two reassignments, though it had killed one. So it failed in its set-up with 3 of 12 sets of dice. It now asks a live broker, and demands the same.
 - `an_idle_leader_that_two_of_three_followers_cannot_reach_gives_way` was expected to fail, and must now pass.
 - The seeds' `check_deleted_object` let an object go early only if a single sound one had its records. Now several may have them together, each compared record by record, with no gap. It **allows more than before,** and was changed since seed 795 failed it after [a fix](../bugs/garbled-leftover-is-never-erased.md) that does just that.
+- `overtaken-mirror-must-be-made-again` failed once: the promotion was refused, since no cut had followed the made-up tombstones. That refusal is by design, and the case had counted on a cut while two commands ran. It now **waits for that cut** before it kills the mirror, and fails if none comes. It had held 10 times of 10 without the wait, so the race was read from the error, and not repeated.

@@ -57,7 +57,7 @@ impl Place<'_> {
                 for other in due.iter().filter(|&&it| it.is_form_of(&old) && it != old) {
                     self.delete(&[other.key(self.folder)])?;
                 }
-            } else if !is_held_by_others(&page, start..old.end, &due) {
+            } else if !self.are_sound(other_holders(&page, start..old.end, &due))? {
                 // It waits to be put back.
                 continue;
             }
@@ -85,6 +85,12 @@ impl Place<'_> {
         Ok(found)
     }
 
+    /// The corrupt object that they stand in for may have the only sound copy of some record.
+    fn are_sound(&self, holders: Option<Vec<Name>>) -> Result<bool, Failure> {
+        let Some(holders) = holders else { return Ok(false) };
+        holders.iter().try_fold(true, |all, it| Ok(all && self.is_sound(it)?))
+    }
+
     fn is_sound(&self, name: &Name) -> Result<bool, Failure> {
         self.find_marker()?;
         let object = self.get_object(name, None)?;
@@ -101,14 +107,15 @@ impl Place<'_> {
     }
 }
 
-/// Whether one object or several, none of them `due`, hold all these offsets.
-fn is_held_by_others(page: &Listing, mut offsets: Range<Offset>, due: &[Name]) -> bool {
-    while !offsets.is_empty()
-        && let Some(holder) = page.holder_of(offsets.start).filter(|it| !due.contains(&it.name))
-    {
+/// The objects that together hold all these offsets, if none of them is `due`.
+fn other_holders(page: &Listing, mut offsets: Range<Offset>, due: &[Name]) -> Option<Vec<Name>> {
+    let mut holders = Vec::new();
+    while !offsets.is_empty() {
+        let holder = page.holder_of(offsets.start).filter(|it| !due.contains(&it.name))?;
+        holders.push(holder.name);
         offsets.start = holder.until;
     }
-    offsets.is_empty()
+    Some(holders)
 }
 
 /// `None` if what is to stay is corrupt.
@@ -166,7 +173,7 @@ mod tests {
         for (second_begins, is_held) in [(110, true), (111, false)] {
             let objects = vec![listed(109..110, 2), listed(97..125, 1), listed(second_begins..128, 2)];
             let (due, page) = ([objects[1].name], Listing { objects, ..Listing::default() });
-            assert_eq!(is_held_by_others(&page, 109..125, &due), is_held);
+            assert_eq!(other_holders(&page, 109..125, &due).map(|it| it.len()), is_held.then_some(2));
         }
     }
 }
