@@ -73,7 +73,9 @@ The 5.2 s were not traced. They match franz-go's least time between two requests
 
 ## What is left
 
-- **The rate beside Kafka was not measured.** `share-consumer-performance` in `lab/cases/shares/speed.py` is written for it. One run of a debug build on a shared machine, with 3 million records, gave 191,000 a second with one member and 1.13 million with 100, joining included. Kafka with syncs was still being filled when its run was stopped. Share fetches stay on the data thread.
+- **Twice Kafka's rate is reached only if joining counts.** `share-consumer-performance` (`lab/cases/shares/speed.py`) ran three times in turn on a quiet machine, at `91843937` with 6 million records. Kafka synced each write, and was not run without that.
+  In thousands of records a second, without joining: one member got 264, 250 and 261 against Kafka's 123, 148 and 148, and 100 members 1,997, 1,919 and 1,958 against 855, 983 and 769.
+  So our worst run is 1.7 and 1.95 times Kafka's best. Joining takes 0.6 s here and 5.6 s there, and with it those are 2.6 and 3.2 times. Our reads of 100 members lasted under 4 s.
 - A rack without power whose addresses do not float was not timed. No nudge reaches a share consumer, so it probably waits out its request's time-out.
 - The seeds' groups stop with the storm, and so meet no disaster. No test tries a share fetch's quota, or the limit on a broker's memory for sessions and locks.
 - A late heartbeat can undo a member's later subscription, until that member joins again.
