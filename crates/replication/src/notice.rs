@@ -31,6 +31,8 @@ pub enum Owner {
     LogEnds,
     GroupCoordinator,
     TransactionCoordinator,
+    /// A share group's dead letters.
+    DeadLetters,
 }
 
 impl Waiter {
