@@ -59,7 +59,9 @@ class Workers:
                 process.communicate(timeout=60)
 
     def events(self) -> list[Event]:
-        lines = [[file.name, *line.split()] for file in self.folder.iterdir() for line in file.read_text().split("\n")[:-1]]
+        lines = [
+            [file.name, *line.split()] for file in self.folder.iterdir() for line in file.read_text().split("\n")[:-1]
+        ]
         events = [Event(by, deed, (int(p), int(o)), int(n), int(ms), *rest) for by, deed, p, o, n, ms, *rest in lines]
         return sorted(events, key=lambda it: it.ms)
 
