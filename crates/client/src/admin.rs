@@ -147,7 +147,7 @@ impl Client {
         .await
     }
 
-    pub(crate) fn timeout_ms(&self) -> i32 {
+    fn timeout_ms(&self) -> i32 {
         self.config().request_timeout.as_millis().try_into().unwrap_or(i32::MAX)
     }
 }

@@ -35,7 +35,6 @@ impl<'a> World<'a> {
 pub enum Output {
     Answer(Ticket, Outcome),
     Notice(TransactionNotice),
-    ToLeader(shoal_shares::Post, shoal_shares::Message),
 }
 
 impl Output {
@@ -103,7 +102,7 @@ impl Context<'_, '_> {
         format!("{prefix:.100}-{unique}")
     }
 
-    pub fn write(&mut self, key: Key<'_>, value: Option<&[u8]>) {
+    fn write(&mut self, key: Key<'_>, value: Option<&[u8]>) {
         self.reshaped |= !matches!(key, Key::Offset(_) | Key::Pending(..));
         self.turn.records.push(self.world.time.unix_ms, &(self.group, key), value);
     }

@@ -52,7 +52,6 @@ pub enum Question {
     DeleteOffsets(Partitions),
     Describe,
     Delete,
-    Share(crate::ShareQuestion),
 }
 
 impl Question {
@@ -78,7 +77,7 @@ impl Question {
                 | Self::Copy(..)
                 | Self::CopyTermless(_)
                 | Self::CommitInTransaction(..)
-        ) || matches!(self, Self::Share(it) if it.founds_group())
+        )
     }
 }
 

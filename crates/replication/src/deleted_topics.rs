@@ -1,7 +1,6 @@
 //! Telling the controller that we know of a topic's deletion, so that it can give the name out again.
 //!
-//! The data plane says it, and not the control thread, since it is the one that confirms leaders and coordinates groups.
-//! All deciders act on an image in one step, so the first speaks for them.
+//! This thread says it, and not the control thread, since it is the one that confirms leaders and coordinates groups.
 
 use shoal_metadata::{DeletionReport, Request};
 

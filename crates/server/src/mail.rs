@@ -40,8 +40,6 @@ pub enum DataMail {
     Untrusted(ConnectionId),
     /// From an I/O thread.
     Reports(Box<Reports>),
-    /// A decider has left a report on its desk.
-    Decided,
     /// Send what is queued, and end.
     Stop {
         until: Moment,

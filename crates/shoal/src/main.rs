@@ -1,6 +1,5 @@
 //! The `shoal` command: reads the command line, runs one subcommand, and reports a failure in one line.
 
-mod client_properties;
 mod commands;
 mod config_file;
 mod connect;
@@ -62,9 +61,7 @@ fn main() -> ExitCode {
     use_only_built_in_resolvers();
     let arguments = kafka_flags::translate(std::env::args_os());
     // SAFETY: no other thread has been started.
-    if let Err(error) = unsafe {
-        config_file::load(&Cli::command(), &arguments).and_then(|()| client_properties::load(&arguments))
-    } {
+    if let Err(error) = unsafe { config_file::load(&Cli::command(), &arguments) } {
         return report(&error);
     }
     match Cli::try_parse_from(arguments).map(|cli| cli.command.run()) {

@@ -14,7 +14,6 @@
 //! [`Tiering`] never touches the store. It hands out [`Job`]s, and hears how they went. No write waits for one.
 
 mod access;
-mod colleagues;
 mod deletion;
 mod erasure;
 mod job;
@@ -30,7 +29,6 @@ mod tiering;
 mod timelines;
 mod upkeep;
 
-pub use colleagues::{Budgets, Word};
 pub use job::{Done, Job, MOST_JOBS, ObjectStore};
 pub use leading::Shortfall;
 pub use reads::Remote;

@@ -16,8 +16,7 @@ use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 
-/// The types of members, by the protocol that they speak.
-const CLASSIC: i8 = 0;
+/// The type of a member that speaks this protocol, as all of them do.
 const CONSUMER: i8 = 1;
 
 impl Handler for ConsumerGroupDescribeRequest {
@@ -77,7 +76,7 @@ fn member(image: &Image, member: ConsumerMember) -> Member {
         .with_subscribed_topic_regex(member.pattern.map(Into::into))
         .with_assignment(assignment(image, member.assigned))
         .with_target_assignment(assignment(image, member.target))
-        .with_member_type(if member.is_classic { CLASSIC } else { CONSUMER })
+        .with_member_type(CONSUMER)
 }
 
 fn assignment(image: &Image, partitions: Partitions) -> Assignment {

@@ -7,7 +7,6 @@ mod closing;
 mod cluster;
 mod compression;
 mod costs;
-mod deciders;
 mod fetch;
 mod groups;
 mod late_changes;

@@ -4,7 +4,6 @@
 
 mod join;
 mod member;
-mod migration;
 mod rebalance;
 mod subscription;
 
@@ -16,15 +15,14 @@ use shoal_metadata::Image;
 
 use self::member::Member;
 use crate::context::Context;
-use crate::embedded::CONSUMERS;
 use crate::fence::Fence;
 use crate::record::Key;
 use crate::roster::Roster;
 use crate::silence::Session;
 use crate::{Answer, Caller, Kind, Members, Outcome, Refusal, State, Summary, Ticket};
 
-/// What an id counts for that was handed out and not yet used.
-const PROMISE_BYTES: usize = 256;
+/// The protocol type whose metadata we can read.
+const CONSUMERS: &str = "consumer";
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 enum Phase {
@@ -67,7 +65,7 @@ impl Classic {
     }
 
     pub fn bytes(&self) -> usize {
-        self.members.bytes() + PROMISE_BYTES * self.promised.len()
+        self.members.bytes() + 256 * self.promised.len()
     }
 
     pub fn heartbeat(&mut self, cx: &mut Context, caller: &Caller) -> Outcome {

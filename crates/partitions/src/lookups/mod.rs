@@ -16,14 +16,13 @@ use std::time::Duration;
 
 use shoal_base::{Account, Moment, Now, PartitionId, earliest};
 use shoal_kafka_codec::ErrorCode;
-use shoal_replication::{Arrival, Claim, Reader};
+use shoal_replication::{Arrival, Claim, Reader, Replicas};
 
 pub use self::producers::Producer;
 use self::producers::producers_of;
 use self::question::NOTHING;
-pub use self::question::{Found, Question, Start, Wanted};
+pub use self::question::{Found, Question, Wanted};
 use self::search_time::SearchTime;
-use crate::deciders::Deciders;
 use crate::{ConnectionId, Replies, Reply};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -84,12 +83,11 @@ impl Lookups {
         &mut self,
         now: Now,
         Lookup { connection, user, questions }: Lookup,
-        deciders: &mut Deciders,
+        replicas: &mut Replicas,
     ) {
-        let arrival = deciders.note_arrival();
+        let arrival = replicas.note_arrival();
         // All peers are asked now, or each would wait for the one before.
         for id in questions.iter().filter_map(|question| question.id.ok()) {
-            let (now, replicas) = deciders.at(now, id);
             if replicas.leading(id).is_ok() {
                 replicas.pass_barrier(now, id, arrival, Claim::Presence);
             }
@@ -106,7 +104,7 @@ impl Lookups {
             alarm,
             ticket: self.last_ticket,
         };
-        self.advance(now, lookup, deciders);
+        self.advance(now, lookup, replicas);
     }
 
     pub fn wake(&mut self, id: PartitionId) {
@@ -118,7 +116,7 @@ impl Lookups {
         self.unpark(connection);
     }
 
-    pub fn poll(&mut self, now: Now, deciders: &mut Deciders) {
+    pub fn poll(&mut self, now: Now, replicas: &mut Replicas) {
         self.time.advance(now.at);
         // Those that got nowhere last time go first, and the one that used up the share goes last.
         let resumed = self.postponed.extract_if(.., |&user, _| self.time.pause_ends(user) <= now.at);
@@ -126,7 +124,7 @@ impl Lookups {
         self.searched_bytes = 0;
         while let Some(connection) = self.woken.pop_front().or_else(|| self.next_due(now.at)) {
             if let Some(lookup) = self.unpark(connection) {
-                self.advance(now, lookup, deciders);
+                self.advance(now, lookup, replicas);
             }
         }
         self.searched_bytes = 0;
@@ -155,18 +153,11 @@ impl Lookups {
         Some(lookup)
     }
 
-    fn advance(&mut self, now: Now, mut lookup: Pending, deciders: &mut Deciders) {
+    fn advance(&mut self, now: Now, mut lookup: Pending, replicas: &mut Replicas) {
         let reader = Reader::Client(lookup.connection.0);
         let user = lookup.user;
         self.time.advance(now.at);
         while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
-            let (now, replicas) = match question.id {
-                Ok(id) => deciders.at(now, id),
-                Err(error) => {
-                    lookup.answers.push(Err(error));
-                    continue;
-                }
-            };
             let mut is_postponed = false;
             lookup.alarm = lookup.arrived + PATIENCE;
             let answer = match (question.awaits_barrier(now, replicas, lookup.arrival), question.wanted) {
@@ -175,8 +166,8 @@ impl Lookups {
                     lookup.alarm = until;
                     Ok(None)
                 }
-                (_, Wanted::Start(which)) => {
-                    question.start(which, now, replicas, lookup.arrived, &mut lookup.alarm)
+                (_, Wanted::Start { is_local }) => {
+                    question.start(is_local, now, replicas, lookup.arrived, &mut lookup.alarm)
                 }
                 (_, Wanted::Time(time, isolation)) => {
                     let is_paused = now.at < self.time.pause_ends(user);
@@ -205,7 +196,7 @@ impl Lookups {
                     }
                     let next = lookup.questions[lookup.answers.len()..].iter().take(READS_AHEAD);
                     next.filter_map(|it| it.first_read(reader))
-                        .for_each(|read| _ = deciders.of_mut(read.id).read_ahead(read));
+                        .for_each(|read| _ = replicas.read_ahead(read));
                     self.watchers.insert((id, connection));
                     self.alarms.insert((lookup.alarm, connection));
                     self.parked.insert(connection, (id, lookup));
@@ -214,17 +205,16 @@ impl Lookups {
                 (None, _) => lookup.answers.push(Err(ErrorCode::OffsetNotAvailable)),
             }
         }
-        self.replies.push_back(Reply::LookedUp(lookup.connection, lookup.finish(deciders)));
+        self.replies.push_back(Reply::LookedUp(lookup.connection, lookup.finish(replicas)));
     }
 }
 
 impl Pending {
-    fn finish(self, deciders: &Deciders) -> Vec<Result<Answer, ErrorCode>> {
+    fn finish(self, replicas: &Replicas) -> Vec<Result<Answer, ErrorCode>> {
         let mut count = 0;
         let answer = |(question, found): (Question, Result<Found, ErrorCode>)| {
             let Wanted::Producers = question.wanted else { return found.map(Answer::Found) };
-            let id = found.and(question.id)?;
-            let log = deciders.of(id).log(id).ok_or(ErrorCode::NotLeaderOrFollower)?;
+            let log = replicas.log(found.and(question.id)?).ok_or(ErrorCode::NotLeaderOrFollower)?;
             if count >= MOST_PRODUCERS {
                 return Err(ErrorCode::PolicyViolation);
             }

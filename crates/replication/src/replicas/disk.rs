@@ -8,7 +8,6 @@ use crate::context::AfterSync;
 use crate::message::{FromFollower, Message};
 use crate::notice::Notice;
 use crate::role::Role;
-use crate::switchboard::sections::Address;
 
 impl Replicas {
     pub(super) fn release_synced(&mut self) {
@@ -36,13 +35,13 @@ impl Replicas {
                     cx.broker.links.send(leader, &Message::ToLeader(session, FromFollower::Deleted(start)));
                 }
                 AfterSync::Reverted => self.must_exit = true,
-                AfterSync::Credit(way, bytes) => self.credits.push((way, bytes)),
+                AfterSync::Credit(link, bytes) => self.credits.push((link, bytes)),
                 AfterSync::Probed(link) => {
                     cx.broker
                         .links
-                        .peer_on(link)
+                        .owner(link)
                         .into_iter()
-                        .for_each(|it| it.say(Address::FIRST, Message::Probed));
+                        .for_each(|peer| cx.broker.links.send(peer, &Message::Probed));
                 }
             }
         }

@@ -8,7 +8,6 @@ use super::Replicas;
 use crate::asks::{Asks, report_of};
 use crate::notice::Output;
 use crate::role::Role;
-use crate::switchboard::post::Order;
 use crate::timeouts::ASK_AGAIN;
 
 impl Replicas {
@@ -65,7 +64,7 @@ impl Replicas {
         self.deletion_reporter.report(&self.cx, outputs);
         self.ask_about_expiries(outputs);
         self.cx.broker.barrier.proposals.note(&self.cx.image, &asks.proposals);
-        outputs.extend((asks != Asks::default()).then(|| Order::Ask(Box::new(asks)).into()));
+        outputs.extend(asks.into_requests(&self.cx).map(Output::Ask));
     }
 
     fn review_partition(&mut self, id: PartitionId, asks: &mut Asks) -> bool {
@@ -84,7 +83,7 @@ impl Replicas {
                     if self.repairs.damage_of(id).is_some_and(|damage| damage.yields(cx.now.at)) {
                         (report.stamp, report.end) = (None, LogReport::YIELDS);
                     }
-                    asks.report(cx, report);
+                    asks.reports.push(report);
                 }
                 true
             }

@@ -9,7 +9,6 @@ mod address_mistakes;
 mod blank_disks;
 mod clocks;
 mod damage;
-mod deciders;
 mod deletion;
 mod disks;
 mod failover;

@@ -11,7 +11,6 @@ mod clients;
 mod commands;
 mod commits;
 mod configs;
-mod connect;
 mod costs;
 mod demo;
 mod differential;

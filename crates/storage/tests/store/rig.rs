@@ -9,8 +9,6 @@ use shoal_base::{
 use shoal_disk::MemoryDisk;
 use shoal_storage::{Done, Expiry, Job, Lane, Limits, Log, Lookup, Notice, Store};
 
-use crate::folder::Folder;
-
 pub const P: PartitionId = partition(0);
 pub const LANES: [Lane; 3] = [Lane::Wal, Lane::Background, Lane::Read];
 
@@ -34,16 +32,15 @@ pub fn keep_all() -> Retention {
 
 pub struct Rig {
     pub disk: MemoryDisk,
-    pub store: Folder,
+    pub store: Store,
     pub now: Now,
     /// Whether other brokers' clocks bear ours out.
     pub is_date_agreed: bool,
     /// All but those of expiry, which the rig acts on as a leader without followers would.
     notices: VecDeque<Notice>,
-    /// Each with the store that made it.
-    jobs: Vec<(usize, Job)>,
+    jobs: Vec<Job>,
     /// Run, but not yet reported.
-    done: VecDeque<(Option<usize>, Done)>,
+    done: VecDeque<Done>,
 }
 
 impl Rig {
@@ -54,7 +51,7 @@ impl Rig {
     pub fn with(store: Store, disk: MemoryDisk) -> Self {
         Self {
             disk,
-            store: Folder::of_recovered(store),
+            store,
             now: Now::default(),
             is_date_agreed: true,
             notices: VecDeque::new(),
@@ -115,30 +112,25 @@ impl Rig {
     }
 
     pub fn jobs_in(&self, lane: Lane) -> usize {
-        self.jobs.iter().filter(|(_, job)| job.lane() == lane).count()
+        self.jobs.iter().filter(|job| job.lane() == lane).count()
     }
 
     pub fn run_one(&mut self, lane: Lane) {
-        if let Some(at) = self.jobs.iter().position(|(_, job)| job.lane() == lane) {
-            self.run(at);
+        if let Some(at) = self.jobs.iter().position(|job| job.lane() == lane) {
+            self.done.push_back(self.jobs.remove(at).run(&self.disk));
         }
     }
 
     /// For a lane whose jobs may run in any order.
     pub fn run_newest(&mut self, lane: Lane) {
-        if let Some(at) = self.jobs.iter().rposition(|(_, job)| job.lane() == lane) {
-            self.run(at);
+        if let Some(at) = self.jobs.iter().rposition(|job| job.lane() == lane) {
+            self.done.push_back(self.jobs.remove(at).run(&self.disk));
         }
     }
 
-    fn run(&mut self, at: usize) {
-        let (store, job) = self.jobs.remove(at);
-        self.done.push_back(((job.lane() != Lane::Wal).then_some(store), job.run(&self.disk)));
-    }
-
     pub fn report_one(&mut self) {
-        if let Some((store, done)) = self.done.pop_front() {
-            self.store.handle_done(self.now, store, done);
+        if let Some(done) = self.done.pop_front() {
+            self.store.handle_done(self.now, done);
         }
     }
 
@@ -146,7 +138,7 @@ impl Rig {
     pub fn settle(&mut self) {
         for _ in 0..10_000 {
             self.poll();
-            if self.jobs.is_empty() && self.done.is_empty() && !self.store.awaits_turn() {
+            if self.jobs.is_empty() && self.done.is_empty() {
                 assert!(self.store.deadline().is_none_or(|at| at > self.now.at), "a deadline has passed");
                 return;
             }
@@ -159,11 +151,6 @@ impl Rig {
     }
 
     pub fn tick(&mut self, by: Duration) {
-        self.store.call_all();
-        self.let_time_pass(by);
-    }
-
-    fn let_time_pass(&mut self, by: Duration) {
         self.now = Now { at: self.now.at + by, unix_ms: self.now.unix_ms + by.as_millis() as i64 };
     }
 
@@ -172,7 +159,7 @@ impl Rig {
         let until = self.now.at + Duration::from_secs(seconds);
         self.settle();
         while let Some(deadline) = self.store.deadline().filter(|&deadline| deadline <= until) {
-            self.let_time_pass(deadline - self.now.at);
+            self.tick(deadline - self.now.at);
             self.settle();
         }
         self.tick(until - self.now.at);
@@ -196,7 +183,7 @@ impl Rig {
     }
 
     /// `None` if it met damage.
-    pub fn ask<T>(&mut self, mut look_up: impl FnMut(&mut Folder) -> Lookup<T>) -> Option<T> {
+    pub fn ask<T>(&mut self, mut look_up: impl FnMut(&mut Store) -> Lookup<T>) -> Option<T> {
         for _ in 0..100 {
             match look_up(&mut self.store) {
                 Lookup::Found(found) => return Some(found),

@@ -4,7 +4,6 @@ mod addresses;
 mod agenda;
 mod clients;
 mod clock;
-mod deciders;
 mod drives;
 mod io_threads;
 mod late_messages;
@@ -31,7 +30,6 @@ use shoal_storage::Limits;
 pub(crate) use self::addresses::{Addresses, Route, floating_ip_of};
 pub use self::addresses::{Floating, HookFault, ROUTER};
 use self::agenda::{Agenda, Alarm};
-pub use self::deciders::Deciders;
 pub(crate) use self::drives::Rot;
 pub use self::drives::{Backup, Drive, HANG, JobKind, holds_segments};
 pub(crate) use self::machine::{Machine, Process};
@@ -82,11 +80,6 @@ pub struct Setup {
     pub io_threads: Option<usize>,
     /// The longest that the messages between a data thread and an I/O thread are now and then held up.
     pub io_delay: Duration,
-    /// Each run of each broker has one of these counts of deciders.
-    pub deciders: &'static [usize],
-    pub place_of_deciders: Deciders,
-    /// The longest that a decider's thread is now and then held up.
-    pub decider_delay: Duration,
     /// The share of requests that stand for one that takes long to parse. Each brings its connection back from an I/O thread.
     pub costly_requests: f64,
 }
@@ -110,9 +103,6 @@ impl Setup {
             has_object_store: false,
             io_threads: None,
             io_delay: Duration::ZERO,
-            deciders: &[1],
-            place_of_deciders: Deciders::AtHome,
-            decider_delay: Duration::ZERO,
             costly_requests: 0.02,
         }
     }
@@ -141,7 +131,6 @@ pub(crate) enum Cue {
 enum Event {
     Alarm(TaskId),
     Turn(BrokerId, Plane),
-    DecidersTurn(BrokerId, usize),
     Packet(Packet),
     /// The first segment on its way to this socket is due.
     Segment(Socket),
@@ -247,7 +236,6 @@ impl World {
                 Event::Alarm(task) if self.alarms[task].rings(now) => self.wake(task),
                 Event::Alarm(_) => {}
                 Event::Turn(broker, plane) => self.take_turn(broker, plane),
-                Event::DecidersTurn(broker, index) => self.take_deciders_turn(broker, index),
                 Event::Packet(packet) => self.deliver_packet(packet),
                 Event::Segment(socket) => self.deliver_segments(socket),
                 Event::DialTimeout(socket) => self.give_up_dialling(socket),

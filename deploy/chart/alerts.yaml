@@ -1,1 +1,0 @@
-../alerts.yaml
