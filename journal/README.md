@@ -40,9 +40,12 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [follower-reads](follower-reads.md): consumers read in their own rack.
 - [write-ahead-log](write-ahead-log.md): one journal and one sync for every partition.
 - [wal-pipeline](wal-pipeline.md): why a write is queued behind another and never overlaps it, and the interface for several deciders.
+- [stores-on-one-wal](stores-on-one-wal.md): a store for each decider, behind one short lock; the border of a common checkpoint, and what had to be the folder's.
 - [flood](flood.md): a disk with two speeds, the copies on a write's way, and a broker past its limit.
+- [figures-after-the-new-store](figures-after-the-new-store.md): whole commits beside 0.4.0, in which the median fell and the tail rose.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [saturated-disks](saturated-disks.md): medium batches are written once, but only while the disk cannot afford twice.
+- [sharing-a-slow-disk](sharing-a-slow-disk.md): background writes go in slices, the WAL yields to them, and a scattered load is written once.
 - [bundles](bundles.md): small pieces of many segments share one file, and a checkpoint saves its logs in parts.
 - [two-layouts](two-layouts.md): writing each byte once against sorted runs, for 12,000 logs, and why neither is enough alone.
 - [storage-recovery](storage-recovery.md): after any crash, a state that the store once had.
@@ -61,6 +64,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [running-time](running-time.md): only running time permits deletion, and ages travel with the records.
 - [settings-in-force](settings-in-force.md): nothing goes by a setting, a history or a folder whose time is over.
 - [group-coordinator](group-coordinator.md): deciding at once, and answering when it is durable.
+- [connect-and-registries](connect-and-registries.md): what a test can hold of them, and a leader of each topic in every zone.
+- [group-migration](group-migration.md): a running group changes its rebalance protocol.
 - [transactions](transactions.md): a commit in two synced writes, numbered markers, and one runtime for both coordinators.
 - [transactions-in-the-log](transactions-in-the-log.md): open and aborted transactions follow from the batches, and how the simulator checks them.
 
@@ -71,6 +76,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [gathering-on-demand](gathering-on-demand.md): it sleeps only while something is short, and why nine busy brokers gain little from that.
 - [end-to-end-latency](end-to-end-latency.md): an empty answer just before a commit cost the next fetch a round trip.
 - [spread-tickles](spread-tickles.md): what sets the p99 and the longest wait of a rack's loss, and a back-off that two resets at once cause.
+- [rack-loss-tail](rack-loss-tail.md): what each slow write of a rack's loss waits for, a nudge for Java's producers, a stalled controller, a crawling disk, and the target at 1/64.
 - [paired-turns](paired-turns.md): half the syncs and packets, for less than a millisecond. Since removed.
 - [short-turns](short-turns.md): a bound on replies, and why the fair queue had a long tail.
 - [less-for-each-message](less-for-each-message.md): copies, counts of references and cache misses, each with what removing it gained.
@@ -127,6 +133,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [model-check](model-check.md): the rules for old and empty disks, and the holes that the first ones had.
 - [forgetful-voters](forgetful-voters.md): those rules, fitted around Raft.
 - [absent-voters](absent-voters.md): restarted voters wait for all the others, and the command that ends the wait.
+- [steps-of-the-wall-clock](steps-of-the-wall-clock.md): three failures in one run of CI, and the age of a transaction at a new coordinator.
 - [hearing-every-broker](hearing-every-broker.md): what waits after a blackout for brokers that may know of lost decisions.
 - [deletions-kept-twice](deletions-kept-twice.md): floors, tiers' starts, promises and skips in both the metadata and the logs, and when history may be trimmed.
 - [join-list-names-another](join-list-names-another.md): why a broker that names only itself takes nobody in.
@@ -168,6 +175,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [daily-work](daily-work.md): units, Kafka's flags, a stuck group, and two small faults of stock consumers.
 - [maintenance](maintenance.md): the controller's leave to stop, and a third replica by a move.
 - [security](security.md): TLS, logins and rights, kept off the data thread where they are slow.
+- [share-groups](share-groups.md): a leader keeps the locks, the group's coordinator the progress, and a tenure fences the two.
 - [scheduler](scheduler.md): one part without I/O decides whose request is next, and the simulator floods it.
 - [fairness](fairness.md): a flood waits in its own sockets, light producers pass it, and quotas slow the greedy.
 - [request-costs](request-costs.md): time is measured and charged to a user, and memory is counted where it is kept.
@@ -183,7 +191,9 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [planted-bugs](planted-bugs.md): whether the checks can fail.
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
+- [deciders](deciders.md): several threads decide for a busy broker, and its front borrows one when it must ask at once.
 - [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
+- [lanes](lanes.md): several deciders share one link to each peer, and what a broker still does only once.
 - [fetch-sessions](fetch-sessions.md): I/O threads answer tailing consumers from pushed views, and how a view passes the read barrier.
 - [connection-owner](connection-owner.md): one close, one profile of the client, and one table of delayed requests.
 - [test-pool](test-pool.md): one build and one pool for all tests, admitted by the cores that they declare.
@@ -199,9 +209,14 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [fuzzing](fuzzing.md): getting bad bytes past the checksums.
 - [one-rig](one-rig.md): five Python rigs on one cluster, network and codec, with their checkers apart.
 - [containers](containers.md): the Compose file and the StatefulSet, tried without a container runtime.
+- [helm-chart](helm-chart.md): the image, the guard, and a Service for each broker, tried on a real Kubernetes.
+- [operator-commands](operator-commands.md): moving replicas, a cluster in a file, and Kafka's properties.
 - [check-of-transactions-and-tiers](check-of-transactions-and-tiers.md): the audit with transactions, an object store and an upgrade, and what it found.
 - [check-of-the-standby-and-hang-ups](check-of-the-standby-and-hang-ups.md): an independent check of late syncs, of logins without a controller, and of hang-ups, which slow a producer that is over its quota.
+- [check-of-the-new-store](check-of-the-new-store.md): bundles and queued writes through power cuts.
 - [check-of-every-promise](check-of-every-promise.md): the last check before 0.3.0, every case, and telling starvation from faults.
+- [check-of-share-groups](check-of-share-groups.md): queues through faults, compaction, lost logs and standbys.
+- [check-of-several-deciders](check-of-several-deciders.md): stock clients under faults, with deciders on threads, an upgrade, and groups that change their protocol.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.

@@ -4,7 +4,7 @@ The release must give each promise a verdict. Some had no check from outside, an
 
 ## What was missing
 
-Most rows of [the list](../docs/promises.md) that said "not checked" were only out of date. The real gaps were a move from a real Kafka, promotion, restores, the way back from an upgrade, a new secret,
+Most rows of [the list](../lab/promises.md) that said "not checked" were only out of date. The real gaps were a move from a real Kafka, promotion, restores, the way back from an upgrade, a new secret,
 retried commits, topic configs, fetch sizes and the scrub's period. There are now 25 more cases, in which a user follows the guides.
 A test demands that each case which the list names exists.
 

@@ -15,3 +15,5 @@ a network, an `/etc/hosts` and a `/dev/shm` of its own, the image's user, and on
 | The same, with four large nodes in one zone and one tiny node in each of two others | One pod in each zone, in the one run. |
 
 The spread is a preference, so that a cluster with no zones can still run the pods. Not shown: building the image, a read-only root, a kubelet's probes, and a cluster's DNS.
+
+The StatefulSet and its case have since given way to [the Helm chart](helm-chart.md).

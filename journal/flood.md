@@ -69,6 +69,33 @@ Each row ran three times in turn, **always in this order.** The host kept the co
 **Twice Kafka is missed,** on the disk and in memory. In memory two socket threads now take 0.65 to 0.8 of a core each, and all others under 0.15. We take those to hold the two links, whose threads get an equal share of the clients as well, and to be the next limit.
 BLAKE3 is 16% of a broker's CPU, the most of anything. Keeping clients off a link's thread, and sealing apart from opening, are the next things to try. After that, writing to tmpfs would end near 2 GB a second. A light broker was not measured.
 
+## The links were not the limit
+
+We tried those next, with switches (`0010e672`, and `lab/yardstick/flood-trials` there). The load was the duel's writes, 10 GB in memory, on a quiet AMD EPYC with five cores for each broker.
+Shoal had no warm-up. Each figure is one run in a fresh cluster, and the threads' shares are of one broker during two seconds.
+
+| | MB a second | CPU seconds a GB | Each link's thread | The WAL's two threads |
+|---|--:|--:|--:|--:|
+| Kafka 4.4, tuned, and still compiling | 678; 1,107 | 16.8; 11.5 | | |
+| As it is | 1,240; 1,200; 1,189 | 7.9; 8.1; 8.0 | 0.81 to 0.91 | 1.12 to 1.25 |
+| A frame is sealed only just before it is written | 1,250 | 8.1 | 0.88 | 1.18 |
+| No client on a link's thread | 1,187 | 8.4 | 0.78 | 1.14 |
+| Twice the links' window and the WAL's backlog | 1,169 | 8.1 | 0.87 | 1.13 |
+| All three | 1,194; 1,213; 1,235 | 8.4; 8.1; 8.2 | 0.77 to 0.85 | 1.16 to 1.29 |
+| All three, **and no seals at all** | 1,253 | 7.0 | 0.48 | 1.34 |
+| As it is, with one copy | 2,817 | 2.1 | | 0.79 |
+
+**Our guess was wrong, and none of these was kept.** The links' threads are nearly full, but with half of their work gone the rate rose by 3%, which is within the runs' spread. The load can do over twice as much.
+
+What remains is the WAL. A third of its threads' time goes to copying and checksums, which overlap. The rest, about 0.85 of a core, is nearly all in the kernel, and only one frame is [written at a time](wal-pipeline.md).
+So we take one writer to tmpfs, at about 1.4 GB a second, to be the limit, and not the 2 that we had reckoned. That is inferred from the profile: no run made the writes cheaper. Kafka writes its files from eight threads.
+
+**Twice Kafka is missed again:** 1.07 to 1.12 times its better run, for 0.7 times its CPU. Twice that run would take 18 cores at 8 seconds a GB, and the brokers have 15. It needs all of these:
+
+- One frame written in several parts at once. tmpfs locks a file for each write, so those would be several files, which is a new format. On a real disk the device is the limit long before.
+- Then the links, which would be full at about 1.4 GB a second. Sealing apart from opening would double that.
+- A fifth less CPU. BLAKE3 is 19%, and a leader hashes each batch for each follower. Another tag gains little: on a busy Xeon, over 1 MB, BLAKE3 did 4.8 GB a second, POLYVAL 5.9, and AES-GCM with its copy 6.0.
+
 ## A broker past its limit
 
 We gave each of three brokers a volume of its own, by a preloaded library that makes writes wait their turn at a fixed rate, plus 1 ms. 72 connections kept five writes of 1 MB in flight each.

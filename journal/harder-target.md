@@ -132,7 +132,7 @@ Do the bounds hold with 24 brokers that have their own disks? And is the tenth c
 
 ## The three published runs on one machine
 
-[The guide](../docs/target.md#1160-on-one-machine) has the table. No run was left out. They show three things that were not mended:
+[The table](#three-runs-at-1160-of-b73894b9) is below. No run was left out. They show three things that were not mended:
 
 - **A zone's return costs about as much as its loss.** The loss holds up about a third of one second's writes for over 60 ms. Catching up then holds up 10 to 30% of the heavy producers' writes for four seconds, and a minute's p99 allows 0.6 s in all. Without the second the bound would hold.
   A sender always gives its followers twice what they miss, whatever its writers suffer. A lower floor would trade time without a third copy for that, and was not tried.
@@ -148,3 +148,34 @@ that p99 with a stock linger on any machines. With idle cores, no beat and syncs
 
 `harder-target` in CI runs an upgrade, a replay, a replacement and a zone's loss at 1/20,000. It passed 12 runs of 12, four at a time, in about 55 s each on a busy machine. We have seen it fail for a missing share and for an upgrade that did not finish.
 We planted no bug for the Java load's new checks, of aborted records and of each reader's order.
+
+## Three runs at 1/160, of `b73894b9`
+
+Six brokers had one core each and floating addresses, on a 32-core virtual machine that ran nothing else. They shared its one disk, whose syncs took about 1 ms. The farthest round trip was 3.6 ms, with a p99 of 5 to 7.
+The rows followed each other on one cluster, and 16 million records were checked in each run. Each cell has the p99, the p99.9 and the longest wait. A bound is held only if all runs held it.
+
+| | Seconds | Bounds | First run | Second | Third | Held |
+|---|--:|--:|--:|--:|--:|---|
+| Every broker is upgraded from 0.2.0 | 45 | 30 ms, 200 ms, 1 s | 44, 65, 213 ms | 43, 75, 242 ms | 46, 71, 240 ms | The p99.9 and the longest |
+| An empty machine replaces one | 20 | 30 ms, 200 ms, 1 s | 64, 113, 281 ms | 54, 93, 323 ms | 46, 80, 235 ms | The p99.9 and the longest |
+| Nothing fails | 20 | 15, 40, 200 ms | 30, 44, 93 ms | 27, 31, 75 ms | 178, 213, 242 ms | None |
+| Old data is replayed at twice the write rate | 20 | 20, 60, 250 ms | 64, 101, 152 ms | 38, 67, 124 ms | 51, 69, 92 ms | The longest |
+| A broker stalls for 2 s | 60 | 100 ms, 3 s, 3.5 s | 554 ms, 1.8 s, 2.2 s | 30 ms, 1.8 s, 2.1 s | 554 ms, 1.8 s, 2.1 s | The p99.9 and the longest |
+| A machine falls silent for 10 s | 25 | 100 ms, 3 s, 3.5 s | 2.0, 3.1, 3.4 s | 2.0, 3.2, 3.4 s | 1.9, 3.2, 3.4 s | The longest |
+| The controller's zone loses power for 24 s | 60 | 60 ms, 1 s, 1.5 s | 66, 314, 543 ms | 124, 482, 746 ms | 93, 368, 599 ms | The p99.9 and the longest |
+
+The bounds are for a minute, so a fault weighs more in a shorter row. One silent broker of six would miss the p99 in a whole minute too.
+In the first and third runs the stalled broker was the controller, which holds writes for a second. In the third run's calm, syncs paused for up to 79 ms.
+The upgrade closed the idle connections, so the later rows had only 2,000 to 2,500.
+
+| The worst of the three runs | Median | Java's p99 alone | Readers' p99 | Leaders moved | Partitions short of a copy | All in sync after | Busiest broker's core |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `upgrade` | 23 ms | 48 ms | 45 ms | 1,606 | 9% | 32 s from its start | 84% |
+| `replace` | 22 ms | 65 ms | 58 ms | 296 | 10% | 7 s | 84% |
+| `calm` | 22 ms | 176 ms | 152 ms | 0 | 0 | | 81% |
+| `replay` | 28 ms | 62 ms | 57 ms | 0 | 0 | | 84% |
+| `stall` | 20 ms | 599 ms | 739 ms | 0 | 3% | 3 s | 75% |
+| `silent` | 21 ms | 56 ms | 2.6 s | 294 | 19% | 4 s | 79% |
+| `zone` | 20 ms | 80 ms | 142 ms | 552 | 37% | 5 s | 81% |
+
+When nothing fails, each byte that is written crosses between zones 3.0 times. Three copies need 2.7, and readers of leaders would make it 4.7.

@@ -16,7 +16,7 @@ A controller that rests on restarted voters lists every broker as *unheard*, no 
 |---|---|
 | Any broker is unheard | Retention, compaction and the expiry of commits |
 | An unheard broker is live on record | Elections among restarted replicas, for up to 5 s |
-| The unheard could hold a whole ISR of a partition | Its election ([why](waiting-for-a-later-isr.md)) |
+| The unheard could hold a whole ISR of a partition | Its election ([why](waiting-for-a-later-isr.md)). Without the alarm, one that has [answered and cannot register](bugs/broker-that-cannot-register-stays-unheard.md) does not count. |
 | The alarm says that decisions are lost | Those elections, for every unheard broker and then 2 s, in which logs without a replica on record are reported. An unheard broker is no heir. |
 
 An absent broker is struck off by `shoal gone`, by `auto.gone.after.ms`, by a drain, and when the alarm is acknowledged. In 0.4.0 it was also struck off once any disk was fuller than `move.max.disk.percent`.

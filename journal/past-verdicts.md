@@ -1,8 +1,8 @@
 # Past verdicts on the promises
 
-[Today's verdicts](../docs/promise-verdicts.md) replace these.
+[Today's verdicts](../lab/promises.md#the-verdicts) replace these.
 
-An independent check, which wrote none of the brokers' code, held Shoal against [its promises](../docs/promises.md) from outside, with every broker a process of its own.
+An independent check, which wrote none of the brokers' code, held Shoal against [its promises](../lab/promises.md) from outside, with every broker a process of its own.
 [Later runs](#after-the-eight-roots) come first. The verdicts on P1 to P90 are for commit **`4764f56`**. They go by runs of [the storm and the squall](../lab/storm/README.md), [the audit](../lab/audit/README.md) and [the cases](../lab/cases/cases).
 
 **Broken** means that a run on real processes broke the promise, even if only on a starved machine, or in a way that a document admits. A promise that an older run broke stays broken until its cause has been fixed.
@@ -39,7 +39,7 @@ Each was made once, with a new seed, on 32 cores at a load average of about 70. 
 | audit, `--rot` | `1cca7f4d` | 391301 | 3 | 10 | 517,216 | **Failed:** 1 of 293 answers of `/readyz` was [503 beside a slow broker](bugs/slow-broker-fails-readiness.md) (P76), and the check of overdue writes had no case |
 | storm, with two melees | `d24608cf` | 390603 | 6 | 2 | 146,831 | Passed |
 
-P91 to P108 held as far as [their rows](../docs/promises.md#later-promises) say, and P107 is unchecked. P63 and P67 were broken by [a bug that is now fixed](bugs/newcomer-is-taken-for-a-copy.md).
+P91 to P108 held as far as [their rows](../lab/promises.md#later-promises) say, and P107 is unchecked. P63 and P67 were broken by [a bug that is now fixed](bugs/newcomer-is-taken-for-a-copy.md).
 The cases that broke P2, P7, P9, P10, P16, P20, P37, P49, P55, P63 and P68 at `4764f56` now hold. A librdkafka consumer [still hangs](check-of-waits-and-histories.md#found) now and then (P59).
 
 ## The runs

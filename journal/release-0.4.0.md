@@ -6,7 +6,7 @@ All ran on one machine of 32 cores, at ordinary priority or lower, beside builds
 
 | Check | Result |
 |---|---|
-| A record of real clients, against every promise | [The verdicts](../docs/promise-verdicts.md). The check itself counted 197 held, 42 broken and 33 not judged. That page also calls broken what any other open bug breaks. |
+| A record of real clients, against every promise | [The verdicts](../lab/promises.md#the-verdicts). The check itself counted 197 held, 42 broken and 33 not judged. That page also calls broken what any other open bug breaks. |
 | The audit, 30 minutes, with transactions, tiers and an upgrade from 0.3.0 (seed 1799509377) | **3 of 69 checks broke,** all on one fetch, which was told an end one record too early. Its broker still ran 0.3.0 and was cut off, which fits [a bug of that release](bugs/deposed-leader-tells-an-old-end.md). 1.5 million acknowledged writes and a flood of 83 million stayed, through 126 faults. |
 | The storm, 30 minutes, `--locked --tiered` (seed 44210) | **1 of 23 broke:** no write for 3.6 s [during an attack](bugs/flood-sidelines-a-broker.md). 787,975 acknowledged writes stayed. |
 | The squall, and `pairs` | Held |

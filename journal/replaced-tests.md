@@ -389,7 +389,7 @@ and always demands the alarm. **In that one case it still excuses an early delet
 
 An independent check judged both, by reading.
 
-- **The start is weaker.** It excuses a broker that a full disk keeps down, which [P36](../docs/promises.md#availability) forbids, and the simulator used to forbid.
+- **The start is weaker.** It excuses a broker that a full disk keeps down, which [P36](../lab/promises.md#availability) forbids, and the simulator used to forbid.
   The old demand could be met only by erasing what may be the last copy (P7), so the change is accepted as a cost of that fix. The excuse is tied to what the run
   did, but is wider than its reason: it holds for any damage to that disk, also long mended, and does not ask whether the start had anything to keep.
   The audit has no such excuse.

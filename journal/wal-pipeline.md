@@ -36,7 +36,7 @@ If that ninth is ever wanted, it needs the new header, a commit record for each 
 
 ## For several deciders
 
-This is the interface, and only the `Writer` and the queue are built. Today `Store` is the one source, and calls `Wal` directly.
+This was the interface that we proposed. [What was built](stores-on-one-wal.md) has its parts and its checkpoints, but a lock in place of its messages.
 
 | | |
 |---|---|

@@ -20,5 +20,5 @@
 After [inquest-decides-on-a-guess](../bugs/inquest-decides-on-a-guess.md), two tests of this round that demanded an abort demand that readers wait for an operator. None of 0.4.0's changed.
 
 Seed 626 at 31e9cab8 demanded a leader within 15 s of a blackout, while one broker got no metadata and another's floating-address hook hung. Neither could register, so both were unheard, and two unheard brokers in one rack
-of one could hold a later ISR. The election waited, as it must. `awaits_the_unheard` took the second for a broker that could have spoken. It now counts one as silent if it is both unregistered and kept from serving.
-That widens an excuse. The other way, to hear a broker before it has registered, was not built.
+of one could hold a later ISR. The election waited, as it must. `awaits_the_unheard` took the second for a broker that could have spoken. It was made to count one as silent if it is both unregistered and kept from serving.
+That widened an excuse, and **has been undone**: [such a broker is now heard](../bugs/broker-that-cannot-register-stays-unheard.md).

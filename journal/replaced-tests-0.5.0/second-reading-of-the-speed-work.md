@@ -40,3 +40,6 @@ No case or integration test was deleted.
 The disasters' operator now shares one deadline between the election and the settling, and the mirror's case waits 20 s again.
 A bundle holds batches of many logs, as a file of the journal does, so the two tests of damage and erasure treat it as one.
 Neither of the first two changes has had a second reader, and nor has [that of `awaits_the_unheard`](rollbacks.md).
+
+Two gaps in that table were closed later. The script of `write_stalls.rs` again begins with its delay of 1.6 s, and asserts what is now right there: writes succeed, and the status is not failing.
+The mirror's case no longer takes any failure of its commit, but only one that the client may try again.

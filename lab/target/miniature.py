@@ -5,10 +5,12 @@ import subprocess
 from argparse import Namespace
 from pathlib import Path
 
+import slow_seconds
 import systems
 from cluster import ROUTER
 from load import flags
 from plan import RACKS
+from recorder import Recorder
 from shoal_rig.network import Router, Switch, ip, tunnel
 from shoal_rig.shell import pinned
 from timetable import Table, pair
@@ -78,5 +80,10 @@ class Miniature:
             subprocess.Popen(["ip", "netns", "exec", name, *command, f"--me={host}", f"--cores={cores}"])
             for name, host, cores in zip(self.names, hosts, self.cores)
         ]
+        brokers = [core for cores in self.cores[: self.count] for core in cores]
+        recorder = Recorder(self.args.data, dict(load=self.cores[-1], brokers=brokers)) if self.args.slow_ms else None
         for machine in machines:
             machine.wait()
+        if recorder:
+            folder = self.args.out / "+".join(self.args.rows[0])
+            print(*slow_seconds.explain(folder, self.args.slow_ms, recorder), sep="\n")

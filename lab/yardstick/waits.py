@@ -41,7 +41,7 @@ def due_ms(key):
 
 
 class Reports:
-    """What the programs have printed so far. The times are milliseconds on the machine's wall clock."""
+    """What the programs have printed so far. The times are Unix milliseconds, without the steps of the machine's wall clock."""
 
     def __init__(self, paths, clients):
         self.files = [open(path) for path in paths]

@@ -3,6 +3,7 @@
 mod bugs;
 mod fresh;
 mod fuzz;
+mod image;
 mod licences;
 mod package;
 mod plant;
@@ -26,7 +27,8 @@ name a task:
   cargo xtask cases [WORDS]    run every case on real processes, or those of a subject, a file or a name
   cargo xtask bugs             write the index of bugs and docs/known-issues.md from journal/bugs/*.md
   cargo xtask old-clusters     build the commits whose folders are no longer opened, and mirror a cluster of each
-  cargo xtask package          build a static tarball and a Debian package, in target/dist
+  cargo xtask package          build a static tarball, a Debian package, an OCI image and the Helm chart, in target/dist
+  cargo xtask image SHOAL TAR  pack only the image, of a static binary
   cargo xtask fuzz [SECONDS]   fuzz every port and file format, or the targets named after the seconds
   cargo xtask plant [BUGS]     plant each bug of testing/planted in a scratch copy, and see it caught
                                (first `--tested` if the suite has passed, or `--compile` to do only that;
@@ -69,6 +71,9 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, [])) if task == "bugs" => bugs::list().map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "old-clusters" => old_clusters().map(|()| ExitCode::SUCCESS),
         Some((task, [])) if task == "package" => package::package().map(|()| ExitCode::SUCCESS),
+        Some((task, [binary, archive])) if task == "image" => {
+            package::image_of(binary, archive).map(|()| ExitCode::SUCCESS)
+        }
         Some((task, rest)) if task == "fuzz" => fuzz::fuzz(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "plant" => plant::plant(rest).map(|()| ExitCode::SUCCESS),
         Some((task, rest)) if task == "yardstick" => measure("lab/yardstick/yardstick", rest),

@@ -1,4 +1,4 @@
-//! `cargo xtask package`: a static binary, as a tarball and as a Debian package, in `target/dist`.
+//! `cargo xtask package`: a static binary, as a tarball, a Debian package and an OCI image, and the Helm chart, in `target/dist`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 
-use crate::{cargo, licences, output, root, run};
+use crate::{cargo, image, licences, output, root, run};
 
 /// Releases are built with this one. A `rust-toolchain.toml` would make every other build download it, even where the
 /// same compiler is installed as "stable".
@@ -46,8 +46,29 @@ pub fn package() -> Result<()> {
     add_documents(&debian.join("usr/share/doc/shoal"), &notices)?;
     pack_for_debian(&debian, &dist)?;
 
+    pack_image(&binary, &notices, &dist.join(format!("{name}.oci.tar")))?;
+    // What `helm package` would make. The chart's alerts are a link.
+    run(Command::new("tar")
+        .args(["--owner=0", "--group=0", "--dereference", "--transform=s/^chart/shoal/", "-czf"])
+        .args([&dist.join(format!("shoal-{VERSION}.tgz")), Path::new("chart")])
+        .current_dir(root().join("deploy")))?;
+
     [plain, debian].into_iter().try_for_each(fs::remove_dir_all)?;
     run(Command::new("sh").args(["-c", "sha256sum shoal* | tee SHA256SUMS"]).current_dir(&dist))
+}
+
+/// `cargo xtask image`: only the image, of a static binary that is there already.
+pub fn image_of(binary: &str, archive: &str) -> Result<()> {
+    pack_image(Path::new(binary), &licences::notices()?, &std::path::absolute(archive)?)
+}
+
+fn pack_image(binary: &Path, notices: &str, archive: &Path) -> Result<()> {
+    let tree = archive.with_extension("tree");
+    install(binary, &tree.join("usr/local/bin"), &["--strip"])?;
+    let documents = tree.join("usr/share/doc/shoal");
+    install(&root().join("LICENSE"), &documents, &["--mode=644"])?;
+    fs::write(documents.join("THIRD-PARTY-LICENSES"), notices)?;
+    image::pack(&tree, VERSION, archive)
 }
 
 /// Naming the target keeps the flag from procedural macros, which cannot be static.

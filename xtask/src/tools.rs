@@ -112,7 +112,7 @@ fn fetch_clients() -> Result<()> {
         run(Command::new("go").args(["mod", "download"]).current_dir(folder))?;
     }
     thread::scope(|scope| {
-        let built = scope.spawn(|| run(&mut go).and_then(|()| fetch_s3_server()));
+        let built = scope.spawn(|| run(&mut go).and_then(|()| fetch_go_programs()));
         for (list, folder, fetch) in wanted {
             fetch_unless_there(&tests.join(list), &target.join(folder), fetch)?;
         }
@@ -121,9 +121,12 @@ fn fetch_clients() -> Result<()> {
     })
 }
 
-fn fetch_s3_server() -> Result<()> {
-    let list = root().join("crates/bucket/tests/s3/server.txt");
-    fetch_unless_there(&list, &root().join("target/s3-server"), go_install)
+fn fetch_go_programs() -> Result<()> {
+    let wanted =
+        [("crates/bucket/tests/s3/server.txt", "target/s3-server"), ("xtask/helm.txt", "target/helm")];
+    wanted.into_iter().try_for_each(|(list, folder)| {
+        fetch_unless_there(&root().join(list), &root().join(folder), go_install)
+    })
 }
 
 pub fn fetch_python_client() -> Result<()> {

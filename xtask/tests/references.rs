@@ -81,28 +81,38 @@ fn the_manuals_index_names_every_page() {
 fn the_promises_name_only_cases_that_exist() {
     let listed = Command::new(root().join("lab/cases/cases")).arg("--list").output().unwrap();
     let cases = String::from_utf8(listed.stdout).unwrap();
-    let promises = fs::read_to_string(root().join("docs/promises.md")).unwrap();
+    let promises = fs::read_to_string(root().join("lab/promises.md")).unwrap();
     let lists = promises.split(" case: ").skip(1).filter_map(|rest| rest.split([';', '|']).next());
     for case in lists.flat_map(|list| list.split([' ', ','])).filter(|word| word.contains('-')) {
         assert!(cases.lines().any(|it| it == case), "no case is {case}");
     }
 }
 
-/// The promises that the first column of these tables names, in order.
-fn promises_in(tables: &str) -> Vec<&str> {
-    let cells = tables.lines().filter_map(|line| line.strip_prefix('|')?.split('|').next());
-    let is_promise =
-        |word: &&str| word.strip_prefix(char::is_uppercase).is_some_and(|it| it.parse::<u8>().is_ok());
-    let mut promises = Vec::from_iter(cells.flat_map(|cell| cell.split([' ', ','])).filter(is_promise));
-    promises.sort_unstable();
-    promises
+#[test]
+fn every_promise_has_one_row_and_a_verdict() {
+    let page = fs::read_to_string(root().join("lab/promises.md")).unwrap();
+    let (tables, _) = page.split_once("\n## Narrowed for safety").unwrap();
+    let mut seen = std::collections::BTreeSet::new();
+    for row in tables.lines().filter_map(|line| line.strip_prefix("| ")?.strip_suffix(" |")) {
+        let (id, verdict) = (row.split(' ').next().unwrap(), row.rsplit(" | ").next().unwrap());
+        if id.strip_prefix(char::is_uppercase).is_some_and(|it| it.parse::<u8>().is_ok()) {
+            assert!(seen.insert(id), "{id} has two rows");
+            let verdicts = ["**Broken**", "Held", "Fixed since", "Not judged"];
+            assert!(verdicts.iter().any(|it| verdict.starts_with(it)), "{id} has no verdict");
+        }
+    }
+    assert!(seen.len() >= 272, "no promise may be dropped");
 }
 
 #[test]
-fn every_promise_has_one_verdict() {
+fn the_counterparts_of_kafkas_names_exist() {
     let read = |page: &str| fs::read_to_string(root().join("docs").join(page)).unwrap();
-    let (promises, verdicts) =
-        (read("promises.md") + &read("detailed-promises.md"), read("promise-verdicts.md"));
-    let (verdicts, _) = verdicts.split_once("\n## Narrowed for safety").unwrap();
-    assert_eq!(promises_in(verdicts), promises_in(&promises));
+    let reference =
+        ["commands", "settings", "metrics"].map(|it| read(&format!("reference/{it}.md"))).concat();
+    let page = read("kafka-names.md");
+    let (_, tables) = page.split_once("## Broker configs").unwrap();
+    let ours = tables.lines().filter_map(|row| row.strip_prefix("| ")?.split(" | ").nth(1));
+    for name in ours.flat_map(|cell| cell.split('`').skip(1).step_by(2)) {
+        assert!(reference.contains(name), "Shoal has no {name}");
+    }
 }

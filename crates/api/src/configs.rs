@@ -3,21 +3,23 @@
 
 use shoal_kafka_codec::ErrorCode;
 use shoal_metadata::{
-    Broker, ConfigKey, ConfigKind, Image, Operation, Settings, Topic, TopicConfig, TopicDefault,
+    Broker, ConfigKey, ConfigKind, GroupConfig, Image, Operation, Settings, Topic, TopicConfig, TopicDefault,
 };
 
 use crate::failure::Failure;
 use crate::security::Rights;
-use crate::topics;
+use crate::{shares, topics};
 
 pub(crate) const TOPIC: i8 = 2;
 pub(crate) const BROKER: i8 = 4;
+pub(crate) const GROUP: i8 = 32;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Resource<'a> {
     Topic(&'a Topic),
     Cluster,
     Broker(&'a Broker),
+    Group(&'a str),
 }
 
 /// Where a value comes from, by Kafka's numbers.
@@ -27,6 +29,7 @@ pub(crate) enum Source {
     Cluster = 3,
     CommandLine = 4,
     Default = 5,
+    Group = 8,
 }
 
 pub(crate) struct Config {
@@ -45,7 +48,7 @@ impl<'a> Resource<'a> {
         rights: &Rights,
         operation: Operation,
         kind: i8,
-        name: &str,
+        name: &'a str,
     ) -> Result<Self, Failure> {
         if kind == BROKER {
             rights.on_cluster(image, operation)?;
@@ -55,6 +58,10 @@ impl<'a> Resource<'a> {
                 rights.on_topic(image, operation, name)?;
                 Ok(Self::Topic(image.topic_named(name).ok_or_else(|| topics::missing(name))?))
             }
+            (GROUP, _) => {
+                rights.on_group(image, operation, name)?;
+                shares::check_group(image, name).map(|()| Self::Group(name))
+            }
             (BROKER, "") => Ok(Self::Cluster),
             (BROKER, _) => {
                 let broker = name.parse().ok().and_then(|id| image.broker(shoal_base::BrokerId(id)));
@@ -62,7 +69,9 @@ impl<'a> Resource<'a> {
                     .map(Self::Broker)
                     .ok_or(Failure::new(ErrorCode::InvalidRequest, "There is no such broker."))
             }
-            _ => Err(Failure::new(ErrorCode::InvalidRequest, "Only topics and brokers have configs.")),
+            _ => {
+                Err(Failure::new(ErrorCode::InvalidRequest, "Only topics, brokers and groups have configs."))
+            }
         }
     }
 
@@ -71,6 +80,14 @@ impl<'a> Resource<'a> {
         match self {
             Self::Topic(topic) => {
                 TopicConfig::KEYS.iter().map(|key| of_topic(image.settings(), topic, key)).collect()
+            }
+            Self::Group(name) => {
+                let config = |key: &ConfigKey<GroupConfig>| match image.group_config(name).given.get(key.name)
+                {
+                    Some(given) => Config::new(key, given, Source::Group),
+                    None => Config::new(key, key.default, Source::Default),
+                };
+                GroupConfig::KEYS.iter().map(config).collect()
             }
             Self::Cluster => settings.collect(),
             Self::Broker(broker) => settings.chain(fixed(image, broker)).collect(),

@@ -9,6 +9,7 @@
 //! - `data`: writing and reading records. Their cost follows the traffic, never what sits idle.
 //! - `cluster`: questions that this broker's image answers.
 //! - `groups`: consumer groups and their offsets, which `shoal-groups` coordinates.
+//! - `shares`: share groups, whose records `shoal-shares` deals out.
 //! - `transactions`: what producers and tools ask of `shoal-transactions`.
 //! - `admin`: changes, which the controller decides.
 //! - `fence`: requests that may be older than a change which they would undo.
@@ -33,6 +34,7 @@ mod operator;
 mod quotas;
 mod request;
 mod security;
+mod shares;
 mod table;
 mod topic_meter;
 mod topics;
@@ -56,6 +58,7 @@ use crate::groups::{Arrivals, Groups, PastEnds, referrals};
 use crate::handler::{Call, Handler};
 use crate::lists::{Lists, PeerLists};
 use crate::security::{Lease, Logins, Rights};
+use crate::shares::Shares;
 use crate::transactions::{OffsetPermits, Passage, Transactions};
 
 pub use connections::{ConnectionId, Origin};
@@ -134,6 +137,7 @@ pub struct Api {
     logins: Logins,
     lease: Lease,
     produces: Produces,
+    producer_nudges: data::ProducerNudges,
     split_sends: SplitSends,
     kafkajs_warnings: KafkajsWarnings,
     pace: Pace,
@@ -148,6 +152,7 @@ pub struct Api {
     lists: Lists,
     peer_lists: PeerLists,
     groups: Groups,
+    shares: Shares,
     arrivals: Arrivals,
     past_ends: PastEnds,
     transactions: Transactions,
@@ -169,6 +174,7 @@ impl Api {
             logins: Logins::new(policy),
             lease: Lease::default(),
             produces: Produces::default(),
+            producer_nudges: data::ProducerNudges::default(),
             split_sends: SplitSends::default(),
             kafkajs_warnings: KafkajsWarnings::default(),
             pace: Pace::default(),
@@ -181,6 +187,7 @@ impl Api {
             lists: Lists::default(),
             peer_lists: PeerLists::new(seed),
             groups: Groups::new(seed),
+            shares: Shares::new(me, seed),
             arrivals: Arrivals::new(seed),
             past_ends: PastEnds::new(seed),
             transactions: Transactions::default(),
@@ -209,6 +216,7 @@ impl Api {
     pub fn handle_given_up(&mut self, now: Now, connection: ConnectionId, replicas: &mut ReplicaHandle) {
         self.repeated_deletions.handle_closed(connection, self.connections.is_idle(connection));
         self.connections.give_up(connection);
+        self.shares.dispatcher.handle_given_up(now, replicas.image(), connection);
         self.drop_request(connection, replicas);
         replicas.send(now, Message::CancelLookup(connection));
     }
@@ -217,6 +225,7 @@ impl Api {
     fn drop_request(&mut self, connection: ConnectionId, replicas: &mut ReplicaHandle) {
         self.arrivals.forget(connection);
         self.past_ends.forget(connection);
+        self.shares.lags.forget(connection);
         self.groups.coordinator.handle_given_up(connection.0);
         self.fetches.forget(connection, replicas);
     }
@@ -226,6 +235,7 @@ impl Api {
         while let Some(connection) = self.connections.next_ended() {
             self.drop_request(connection, replicas);
             self.fetches.handle_gone(connection);
+            self.shares.dispatcher.handle_closed(now, replicas.image(), connection);
             self.logins.forget(connection);
             self.transactions.hang_ups.forget(connection);
             replicas.send(now, Message::Closed(connection));
@@ -431,6 +441,7 @@ impl Api {
         self.connections.throttles.handle_quotas(image.quotas());
         (self.registered, self.index) = (true, image.index);
         self.metadata.invalidate(delta);
+        self.producer_nudges.handle_image(now.at, self.me, image, delta);
         self.split_sends.handle_image(now.at, image, delta);
         referrals::handle_image(now.at, image, delta, &mut self.connections);
         self.arrivals.review_soon();
@@ -440,6 +451,7 @@ impl Api {
         self.repeated_deletions.handle_image(now.at, image, delta);
         self.lists.handle_image(now.at, self.me, image);
         self.groups.coordinator.handle_image(image, delta);
+        self.shares.dispatcher.handle_image(now, image, delta);
         self.transactions.coordinator.handle_image(image);
         self.transactions.hang_ups.handle_image(image, delta);
     }
@@ -506,6 +518,7 @@ impl Api {
         self.poll_past_ends(now, replicas);
         // Reading can itself raise a notice, which must not wait for another poll.
         loop {
+            self.poll_shares(now, replicas);
             self.groups.poll(now, replicas, &mut self.connections);
             self.poll_offset_permits(now, replicas);
             self.transactions.poll(now, replicas, &mut self.connections);
@@ -542,6 +555,7 @@ impl Api {
             self.lease.deadline(),
             self.peer_lists.deadline(),
             self.groups.deadline(),
+            self.shares.deadline(),
             self.arrivals.deadline(),
             self.past_ends.deadline(),
             self.transactions.deadline(),
@@ -581,6 +595,7 @@ impl Api {
     /// Whether there were any.
     fn take_notices(&mut self, now: Now, replicas: &mut ReplicaHandle) -> bool {
         let mut any = false;
+        self.take_replies(now, replicas);
         while let Some((from, message)) = replicas.next_transaction() {
             any = true;
             self.handle_transaction_message(now, from, message, replicas);
@@ -605,9 +620,16 @@ impl Api {
                 Notice::Confirmed(waiter, outcome) => {
                     self.handle_outcome(now, waiter, outcome.is_ok(), replicas)
                 }
-                Notice::Readable(id) => self.fetches.wake(id),
-                Notice::AtBarrier(id) => self.fetches.wake_at_barrier(id),
+                Notice::Readable(id) => {
+                    self.fetches.wake(id);
+                    self.shares.dispatcher.wake(id);
+                }
+                Notice::AtBarrier(id) => {
+                    self.fetches.wake_at_barrier(id);
+                    self.shares.dispatcher.wake(id);
+                }
                 Notice::Elected(id) => {
+                    self.shares.dispatcher.handle_leader_moved(now, replicas, id);
                     groups.handle_elected(now, replicas.image(), id);
                     transactions.handle_elected(now, replicas.image(), id, groups.tick());
                     // A partition's first leader has taken nobody's consumers.
@@ -618,6 +640,7 @@ impl Api {
                     self.fetches.wake(id);
                 }
                 Notice::Deposed(id) => {
+                    self.shares.dispatcher.handle_leader_moved(now, replicas, id);
                     groups.handle_deposed(id);
                     transactions.handle_deposed(id, groups.tick());
                     self.fetches.handle_leader_moved(now, replicas.image(), id);
@@ -659,6 +682,7 @@ impl Api {
             Owner::Nobody | Owner::Markers => {}
             Owner::Produce => unreachable!("a produced batch asks for no confirmation"),
             Owner::LogEnds => self.tell_confirmed_end(now, waiter, is_ok, replicas),
+            Owner::DeadLetters => self.shares.dispatcher.handle_written(now, replicas, waiter, is_ok),
             Owner::GroupCoordinator => {
                 self.groups.coordinator.handle_replicated(now, replicas, waiter, is_ok)
             }

@@ -229,9 +229,13 @@ impl Request {
         self.header.key == ApiKey::OffsetCommit
     }
 
-    /// Whether it deletes committed offsets. If its client has gone, it must be dropped too.
+    /// Whether it deletes committed offsets, or a share group's progress. If its client has gone, it must be dropped too.
     pub fn deletes_offsets(&self) -> bool {
-        matches!(self.header.key, ApiKey::DeleteGroups | ApiKey::OffsetDelete)
+        use ApiKey::*;
+        matches!(
+            self.header.key,
+            DeleteGroups | OffsetDelete | AlterShareGroupOffsets | DeleteShareGroupOffsets
+        )
     }
 
     /// Whether it is an operator's request that waits for the controller. If its client has gone, it must be dropped.

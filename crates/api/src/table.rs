@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use shoal_base::Version;
 use shoal_kafka_codec::messages::*;
 use shoal_kafka_codec::{Decoded, Header, Malformed};
 
@@ -33,9 +34,10 @@ static APIS: &[Entry] = &[
         versions: 0..=13,
         longest_field: LONGEST_NAME,
         parse: Produce::parse,
+        since: None,
     },
     entry::<FetchRequest>(4..=18),
-    entry::<ListOffsetsRequest>(1..=8),
+    entry::<ListOffsetsRequest>(1..=11),
     entry::<MetadataRequest>(0..=13),
     entry::<OffsetCommitRequest>(2..=9).with_fields_up_to(LONGEST_TEXT),
     entry::<OffsetFetchRequest>(1..=9),
@@ -84,11 +86,18 @@ static APIS: &[Entry] = &[
     entry::<DescribeProducersRequest>(0..=0),
     entry::<UnregisterBrokerRequest>(0..=0),
     entry::<DescribeTransactionsRequest>(0..=0),
-    entry::<ListTransactionsRequest>(0..=1),
+    entry::<ListTransactionsRequest>(0..=2),
     signed::<ConsumerGroupHeartbeatRequest>(0..=1).with_fields_up_to(LONGEST_TEXT),
     entry::<ConsumerGroupDescribeRequest>(0..=1),
     entry::<ListConfigResourcesRequest>(0..=1),
     entry::<DescribeTopicPartitionsRequest>(0..=0),
+    signed::<ShareGroupHeartbeatRequest>(1..=1).of_share_groups(),
+    entry::<ShareGroupDescribeRequest>(1..=1).of_share_groups(),
+    entry::<ShareFetchRequest>(1..=2).of_share_groups(),
+    entry::<ShareAcknowledgeRequest>(1..=2).of_share_groups(),
+    entry::<DescribeShareGroupOffsetsRequest>(0..=1).of_share_groups(),
+    entry::<AlterShareGroupOffsetsRequest>(0..=0).of_share_groups(),
+    entry::<DeleteShareGroupOffsetsRequest>(0..=0).of_share_groups(),
 ];
 
 type Parse = fn(Unparsed<'_>) -> Result<Decoded<Box<dyn Handler>>, Malformed>;
@@ -98,11 +107,17 @@ pub(crate) struct Entry {
     versions: RangeInclusive<i16>,
     pub longest_field: usize,
     pub parse: Parse,
+    /// The cluster version from which it is advertised.
+    since: Option<Version>,
 }
 
 impl Entry {
     const fn with_fields_up_to(self, longest_field: usize) -> Self {
         Self { longest_field, ..self }
+    }
+
+    const fn of_share_groups(self) -> Self {
+        Self { since: Some(shoal_shares::SINCE), ..self }
     }
 }
 
@@ -112,7 +127,7 @@ const fn entry<R: shoal_kafka_codec::Request + Handler + 'static>(versions: Rang
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(message), memory })
     };
-    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, parse }
+    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, parse, since: None }
 }
 
 /// Likewise, for a handler that wants the client's name.
@@ -126,7 +141,7 @@ where
         let Decoded { message, memory } = decode::<R>(&request)?;
         Ok(Decoded { message: Box::new(Signed { client, request: message }), memory })
     };
-    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, parse }
+    Entry { key: R::KEY, versions, longest_field: LONGEST_NAME, parse, since: None }
 }
 
 fn decode<R: shoal_kafka_codec::Request>(request: &Unparsed<'_>) -> Result<Decoded<R>, Malformed> {
@@ -145,4 +160,9 @@ pub(crate) fn find(header: Header) -> Option<&'static Entry> {
 /// Each API's key, and its versions.
 pub fn supported_versions() -> impl Iterator<Item = (i16, RangeInclusive<i16>)> {
     APIS.iter().map(|entry| (entry.key, entry.versions.clone()))
+}
+
+/// Those that a cluster of this version tells its clients of.
+pub(crate) fn advertised(active: Version) -> impl Iterator<Item = (i16, RangeInclusive<i16>)> {
+    supported_versions().zip(APIS).filter(move |(_, entry)| entry.since <= Some(active)).map(|(api, _)| api)
 }

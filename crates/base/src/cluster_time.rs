@@ -89,7 +89,7 @@ impl ClusterTime {
 }
 
 /// Turns a broker's own clocks, and the date that it was last told, into [`ClusterTime`].
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Timekeeper {
     /// The uptime when `date` was taken. It is never negative.
     uptime_ms: i64,

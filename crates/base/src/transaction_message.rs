@@ -113,6 +113,12 @@ pub enum TransactionMessage {
         serial: u64,
         entries: Option<Vec<u8>>,
     },
+    /// Since version 12: a message of `shoal-shares`. Any other broker than `to` passes it on.
+    Share {
+        from: crate::BrokerId,
+        to: crate::BrokerId,
+        body: Vec<u8>,
+    },
 }
 
 /// What one partition has of a producer's transactions.

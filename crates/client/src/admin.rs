@@ -147,7 +147,7 @@ impl Client {
         .await
     }
 
-    fn timeout_ms(&self) -> i32 {
+    pub(crate) fn timeout_ms(&self) -> i32 {
         self.config().request_timeout.as_millis().try_into().unwrap_or(i32::MAX)
     }
 }

@@ -13,6 +13,8 @@ use crate::{Client, Result, Target, check};
 
 const SET: i8 = 0;
 const DELETE: i8 = 1;
+const FROM_TOPIC: i8 = 1;
+const FROM_CLUSTER: i8 = 3;
 const FROM_DEFAULT: i8 = 5;
 
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +28,9 @@ pub struct Setting {
     pub name: String,
     pub value: String,
     pub is_default: bool,
+    /// It was set on this very topic or cluster. A topic's may also come from the cluster's default for topics.
+    #[serde(skip)]
+    pub is_own: bool,
     pub meaning: String,
 }
 
@@ -54,6 +59,8 @@ impl Client {
                 name: config.name.to_string(),
                 value: config.value.as_deref().unwrap_or_default().to_owned(),
                 is_default: config.config_source == FROM_DEFAULT,
+                is_own: config.config_source
+                    == if let Scope::Cluster = scope { FROM_CLUSTER } else { FROM_TOPIC },
                 meaning: config.documentation.as_deref().unwrap_or_default().to_owned(),
             });
             Ok(settings.collect())

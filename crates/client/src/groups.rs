@@ -27,7 +27,7 @@ use crate::{Client, Error, Offsets, Result, Target, check};
 const TOPIC: &str = "__consumer_offsets";
 /// Of those that a broker is asked about. For a longer one, the lists must cover all groups.
 const LONGEST_NAME: usize = 255;
-const GROUPS_A_REQUEST: usize = 500;
+pub(crate) const GROUPS_A_REQUEST: usize = 500;
 
 #[derive(Debug, Default)]
 pub struct Groups {
@@ -49,7 +49,7 @@ pub struct Groups {
 pub struct Group {
     pub name: String,
     pub state: String,
-    /// `classic` or `consumer`.
+    /// `classic`, `consumer` or `share`.
     pub protocol: String,
     pub coordinator: i32,
     /// Of all its commits together. `None` if that of one is not known, or if a zero would not cover all its partitions.
@@ -88,6 +88,13 @@ pub struct Position {
 impl Client {
     /// Every group, or the one `named`.
     pub async fn groups(&self, named: Option<&str>) -> Result<Groups> {
+        let mut groups = self.groups_with_commits(named).await?;
+        self.describe_shares(&mut groups.found).await?;
+        Ok(groups)
+    }
+
+    /// The same, but share groups, which have no commits, are only named.
+    pub async fn groups_with_commits(&self, named: Option<&str>) -> Result<Groups> {
         let brokers = self.metadata(Some(&[])).await?.brokers;
         self.groups_among(brokers.iter().map(|it| it.node_id), Target::Any, named).await
     }
@@ -142,6 +149,7 @@ impl Client {
     pub async fn groups_of(&self, broker: BrokerId) -> Result<Vec<Group>> {
         let mut groups = self.groups_at(broker, None).await?.0.found;
         self.measure(&mut groups).await?;
+        self.describe_shares(&mut groups).await?;
         Ok(groups)
     }
 
@@ -349,6 +357,6 @@ pub(crate) fn found_coordinator(response: FindCoordinatorResponse) -> Result<Bro
     check(found.error_code, found.error_message.as_deref()).map(|()| found.node_id)
 }
 
-fn group_id(name: &str) -> GroupId {
+pub(crate) fn group_id(name: &str) -> GroupId {
     GroupId(name.to_owned().into())
 }

@@ -47,7 +47,7 @@ impl Client {
     }
 }
 
-fn topics_of<'a>(positions: impl Iterator<Item = &'a Position>) -> Vec<String> {
+pub(crate) fn topics_of<'a>(positions: impl Iterator<Item = &'a Position>) -> Vec<String> {
     BTreeSet::from_iter(positions.map(|it| &it.topic)).into_iter().cloned().collect()
 }
 
@@ -64,7 +64,7 @@ impl Group {
         sum.filter(|&sum| sum > 0 || all.peek().is_some() && all.all(|it| it.lag.is_some()))
     }
 
-    fn find_uncommitted(&mut self) {
+    pub(crate) fn find_uncommitted(&mut self) {
         let topics = self.members.iter().flat_map(|member| &member.assigned);
         let mut left = BTreeSet::new();
         for (topic, partitions) in topics.filter(|(topic, _)| topic.len() <= LONGEST_TOPIC) {
@@ -94,7 +94,7 @@ impl Position {
         self.end.is_some_and(|end| end < self.committed)
     }
 
-    fn among(&self, offsets: &Offsets) -> Option<i64> {
+    pub(crate) fn among(&self, offsets: &Offsets) -> Option<i64> {
         offsets.get(&self.topic)?.get(&self.partition).copied()
     }
 }

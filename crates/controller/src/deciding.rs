@@ -83,7 +83,7 @@ impl Parts {
         for (id, follower) in self.health.review_leaders(draft, &mut self.resignations) {
             self.repair.handle_cut_off(now.at, id, follower);
         }
-        self.reports.hold_elections(draft, &self.resignations, self.witnesses.shortest_election(draft));
+        self.reports.hold_elections(draft, &self.resignations, &self.witnesses);
         names::hear(draft, &deletions);
         self.creations.review(now.at, draft.image());
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Sender, Threshold, Verdict, earliest, mark, threshold};
+use shoal_base::{BrokerId, Decider, Moment, Sender, Threshold, Verdict, earliest, mark, threshold};
 use shoal_metadata::{Admin, FencingToken, Image, Refusal, Request};
 
 use crate::admin::queue::{Asked, Queue};
@@ -17,6 +17,8 @@ const MOST_VERDICTS: usize = 1024;
 /// Counted in partitions named. Beyond it requests are dropped, and their senders repeat them.
 const MOST_REQUESTED: Threshold<usize> =
     threshold!("controller: partitions named by waiting requests", 1_000_000, 4);
+/// So many of the last requests may have others of their senders follow them into a full inbox.
+const LOOKED_BACK: usize = 64;
 const MOST_ADMINS: usize = 250_000;
 /// A backlog of costly admin requests is turned away after this long, when their senders have given up.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(8);
@@ -85,7 +87,7 @@ impl Inbox {
 
     pub fn add_request(&mut self, now: Moment, from: Sender, request: Request) {
         mark!("controller: a request finds the inbox full", if self.requested >= MOST_REQUESTED.get());
-        if self.requested >= MOST_REQUESTED.get() {
+        if self.requested >= MOST_REQUESTED.get() && !self.completes_another(from, &request) {
             return;
         }
         self.requested += 1 + match &request {
@@ -124,6 +126,16 @@ impl Inbox {
         };
         self.deadline.get_or_insert(now + ROUTINE_WAIT);
         self.requests.push((from, request));
+    }
+
+    /// Each of a broker's deciders asks for its own partitions, and they repeat that in step. If only the first of those requests
+    /// found room, it would always be the same one.
+    fn completes_another(&self, from: Sender, request: &Request) -> bool {
+        let is_alike =
+            |it: &&(Sender, Request)| it.0 == from && mem::discriminant(&it.1) == mem::discriminant(request);
+        let last = self.requests.iter().rev().take(LOOKED_BACK);
+        self.requested < Decider::MAX_COUNT * MOST_REQUESTED.get().max(LOOKED_BACK)
+            && (1..Decider::MAX_COUNT).contains(&last.filter(is_alike).count())
     }
 
     /// A wish to return that was made before a verdict must not undo it.
@@ -170,5 +182,29 @@ impl Inbox {
     pub fn take_turned_away(&mut self) -> Vec<(u64, Result<(), Refusal>)> {
         let busy = || Refusal::untried("The controller is too busy");
         self.turned_away.drain(..).map(|token| (token, Err(busy()))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::{Incarnation, PartitionId, TopicId};
+
+    use super::*;
+
+    #[test]
+    fn a_full_inbox_takes_the_requests_of_a_brokers_other_deciders_and_no_others() {
+        let sender = |id| Sender {
+            id: BrokerId(id),
+            incarnation: Incarnation(1),
+            address: ([127, 0, 0, 1], 1).into(),
+        };
+        let report = |count| Request::ReportDamage(vec![PartitionId { topic: TopicId(0), index: 0 }; count]);
+        let mut inbox = Inbox::default();
+        inbox.add_request(Moment::START, sender(0), report(MOST_REQUESTED.get()));
+        inbox.add_request(Moment::START, sender(1), report(1));
+        inbox.add_request(Moment::START, sender(0), Request::HandOver);
+        assert_eq!(inbox.requests.len(), 1);
+        (0..100).for_each(|_| inbox.add_request(Moment::START, sender(0), report(1)));
+        assert_eq!(inbox.requests.len(), Decider::MAX_COUNT);
     }
 }

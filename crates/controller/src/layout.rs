@@ -38,6 +38,8 @@ pub struct Layout {
     pub hosts: Vec<Host>,
     /// The racks that have a broker which is not draining.
     pub racks: usize,
+    /// Whether those racks have as many such brokers each.
+    has_equal_racks: bool,
     /// The peers that a broker should share partitions with. Fewer make fuller replication batches and fewer
     /// fatal triples; more spread a dead broker's load wider.
     scatter_width: usize,
@@ -49,19 +51,27 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// Whether a topic of so many partitions is to have a preferred leader in each rack, so that a producer can keep to its
+    /// own. Among unequal racks that would burden the brokers of the smallest.
+    pub fn leads_in_every_rack(&self, partitions: usize) -> bool {
+        self.has_equal_racks && partitions >= self.racks
+    }
+
     pub fn of(image: &Image) -> Self {
         let mut names = FxHashMap::default();
         let mut hosts = Vec::new();
         for broker in image.brokers() {
             let unused = names.len();
-            let (rack, open) = names.entry(broker.rack()).or_insert((unused, false));
-            *open |= !broker.draining;
+            let (rack, open) = names.entry(broker.rack()).or_insert((unused, 0));
+            *open += usize::from(!broker.draining);
             let (fitness, draining) = (broker.fitness(), broker.draining);
             let (id, rack, (copies, firsts, topics_begun, peers)) = (broker.id(), *rack, Default::default());
             hosts.push(Host { id, rack, fitness, draining, copies, firsts, topics_begun, peers });
         }
+        let sizes = Vec::from_iter(names.values().map(|&(_, open)| open).filter(|&open| open > 0));
         let mut layout = Self {
-            racks: names.values().filter(|(_, open)| *open).count(),
+            racks: sizes.len(),
+            has_equal_racks: sizes.iter().all(|&size| size == sizes[0]),
             scatter_width: image.settings().scatter_width as usize,
             seats: hosts.iter().enumerate().map(|(seat, host)| (host.id, seat)).collect(),
             shared: vec![0; hosts.len() * hosts.len()],

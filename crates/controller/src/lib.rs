@@ -142,6 +142,11 @@ impl Controller {
         self.parts.witnesses.hear(may_have_gone_back, heard);
     }
 
+    /// Likewise, with the unheard brokers that have said it, even if they have not registered.
+    pub fn handle_answered_witnesses(&mut self, answered: Vec<BrokerId>) {
+        self.parts.witnesses.answered = answered;
+    }
+
     pub fn handle_request(&mut self, now: Now, from: Sender, request: Request) {
         match request {
             Request::ReportOwedCompactions(owed) => {

@@ -1,11 +1,11 @@
 //! Choosing brokers for new partitions.
 //!
-//! Leaders are dealt round like cards. Each follower is then the best by a list of wishes, in order: a rack
+//! Leaders are dealt round like cards, but first one to each rack. Each follower is then the best by a list of wishes, in order: a rack
 //! that the partition does not use yet, the fittest broker, no peers beyond the scatter width, and the
 //! least load. Copysets are not planned but grow out of the third wish, so they adapt as brokers come and go.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use shoal_base::BrokerId;
 use shoal_metadata::{Task, Topic};
@@ -49,7 +49,8 @@ pub fn place(layout: &mut Layout, growing: Option<&Topic>, count: u32, copies: u
             shares[seat].firsts += u32::from(position == 0);
         }
     }
-    let mut leaders = deal_leaders(layout, &mut shares, count);
+    let whole = count as usize + growing.map_or(0, |topic| topic.partitions.len());
+    let mut leaders = deal_leaders(layout, &mut shares, count, layout.leads_in_every_rack(whole));
     if growing.is_none() {
         begin_elsewhere(layout, &mut leaders);
     }
@@ -110,28 +111,61 @@ fn emptier_host(
         (&layout.hosts[from], HostIndexes::from_iter(group.iter().copied().filter(|&it| it != from)));
     let harm =
         |seat: HostIndex| (layout.needless_pairs(seat, &rest), shares[seat].copies >= shares[from].copies);
+    let is_last_in_its_rack = || {
+        let firsts = |in_rack: bool| {
+            layout
+                .hosts
+                .iter()
+                .zip(shares)
+                .filter(move |(host, _)| !in_rack || host.rack == giver.rack)
+                .map(|(_, it)| it.firsts as usize)
+                .sum::<usize>()
+        };
+        firsts(true) == 1 && layout.leads_in_every_rack(firsts(false))
+    };
     let is_better = |&seat: &HostIndex| {
         let host = &layout.hosts[seat];
         zeal.closes(giver, host.copies)
             && !host.draining
             && host.fitness >= giver.fitness
             && !group.contains(&seat)
-            && (from != group[0] || host.firsts < giver.firsts && shares[seat].firsts < shares[from].firsts)
+            && (from != group[0]
+                || host.firsts < giver.firsts
+                    && shares[seat].firsts < shares[from].firsts
+                    && (host.rack == giver.rack || !is_last_in_its_rack()))
             && layout.rack_mates(seat, &rest) <= layout.rack_mates(from, &rest)
             && (matches!(zeal, Zeal::AsBalancing { .. }) || harm(seat) == (0, false))
     };
     (0..layout.hosts.len()).filter(is_better).min_by_key(|&seat| (harm(seat), layout.hosts[seat].copies))
 }
 
-fn deal_leaders(layout: &Layout, shares: &mut [Share], count: u32) -> Vec<HostIndex> {
+fn deal_leaders(
+    layout: &Layout,
+    shares: &mut [Share],
+    count: u32,
+    leads_in_every_rack: bool,
+) -> Vec<HostIndex> {
     let fittest = layout.hosts.iter().filter(|host| !host.draining).map(|host| host.fitness).max();
     let hosts = layout.hosts.iter().zip(turns(layout)).enumerate();
     let mut queue: BinaryHeap<_> = hosts
         .filter(|(_, (host, _))| Some(host.fitness) == fittest && !host.draining)
         .map(|(seat, (host, turn))| Reverse((shares[seat].firsts, host.firsts, turn, seat)))
         .collect();
+    let racks_of = |seats: &mut dyn Iterator<Item = HostIndex>| {
+        BTreeSet::from_iter(seats.map(|seat| layout.hosts[seat].rack))
+    };
+    let led = racks_of(&mut (0..shares.len()).filter(|&seat| shares[seat].firsts > 0));
+    let mut leaderless = &racks_of(&mut queue.iter().map(|it| it.0.3).filter(|_| leads_in_every_rack)) - &led;
     let deal_one = |_| {
-        let Reverse((in_topic, firsts, turn, seat)) = queue.pop().expect("a host is not draining");
+        let mut passed_over = Vec::new();
+        let Reverse((in_topic, firsts, turn, seat)) = loop {
+            let next = queue.pop().expect("a host is not draining");
+            if leaderless.is_empty() || leaderless.remove(&layout.hosts[next.0.3].rack) {
+                break next;
+            }
+            passed_over.push(next);
+        };
+        queue.extend(passed_over);
         queue.push(Reverse((in_topic + 1, firsts + 1, turn, seat)));
         shares[seat].copies += 1;
         shares[seat].firsts += 1;

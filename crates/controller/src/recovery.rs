@@ -24,6 +24,7 @@ use smallvec::SmallVec;
 
 use crate::draft::Draft;
 use crate::resignation::Resignations;
+use crate::witnesses::Witnesses;
 use crate::{absentees, disks, election_histories, floors, health, leadership, words};
 
 const EPOCH_LEAP: u32 = 10_000;
@@ -60,16 +61,11 @@ impl Reports {
         self.heard.retain(|&id, _| image.partition(id).is_some_and(|partition| partition.leader.is_none()));
     }
 
-    /// None ends before it has lasted for `shortest`, or at all if that is `None`.
-    pub fn hold_elections(
-        &mut self,
-        draft: &mut Draft,
-        resignations: &Resignations,
-        shortest: Option<Duration>,
-    ) {
+    pub fn hold_elections(&mut self, draft: &mut Draft, resignations: &Resignations, witnesses: &Witnesses) {
+        let shortest = witnesses.shortest_election(draft);
         let (stirred, mut recovered) = (mem::take(&mut self.stirred), Vec::new());
         stirred.iter().for_each(|&id| self.find_old_disks(draft, id));
-        let held_by_unheard = draft.image().unheard_could_hold();
+        let held_by_unheard = witnesses.largest_unheard_isr(draft.image());
         for id in stirred {
             let before = draft.image().partition(id).filter(|it| it.epoch < LeaderEpoch::LAST);
             let Some(before) = before.cloned() else { continue };

@@ -3,14 +3,15 @@
 //! Nothing expires while one is [unheard](shoal_metadata::Image::unheard), however full the disks are. Restarted replicas elect no leader:
 //!
 //! - for a few seconds, while an unheard broker may be up;
-//! - while the unheard [could hold](shoal_metadata::Image::unheard_could_hold) a whole later ISR of the partition;
+//! - while the unheard [could hold](shoal_metadata::Image::unheard_could_hold) a whole later ISR of the partition, not counting
+//!   those that have answered and cannot register;
 //! - while any is down, if decisions are known to be lost.
 
 use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment};
-use shoal_metadata::{Broker, Record};
+use shoal_metadata::{Broker, Image, Record};
 
 use crate::draft::Draft;
 
@@ -26,6 +27,8 @@ pub struct Witnesses {
     called_at: Moment,
     heard: Vec<BrokerId>,
     last_heard_at: Moment,
+    /// These have said what they know, though some may not have registered.
+    pub answered: Vec<BrokerId>,
     due: Option<Moment>,
 }
 
@@ -79,6 +82,14 @@ impl Witnesses {
 
     fn answers_due(&self, draft: &Draft) -> Moment {
         self.called_at.max(draft.history.term_began) + TIME_TO_ANSWER
+    }
+
+    /// The largest ISR that may be wholly on brokers that we have yet to hear. Once decisions are known to be lost, a
+    /// broker must also tell of its logs, which takes its registration.
+    pub fn largest_unheard_isr(&self, image: &Image) -> usize {
+        let is_word_enough = !image.losses().are_settings_in_doubt();
+        let is_silent = |id: &BrokerId| !(is_word_enough && self.answered.contains(id));
+        image.could_hold(&Vec::from_iter(image.unheard().iter().copied().filter(is_silent)))
     }
 
     /// For how long an election among restarted replicas must have been held. `None` while none may end.

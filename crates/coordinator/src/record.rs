@@ -31,7 +31,7 @@ impl Unwritten {
         self.0.iter().map(BatchBuilder::size).sum()
     }
 
-    pub(crate) fn take(&mut self) -> Vec<NewBatch> {
+    pub fn take(&mut self) -> Vec<NewBatch> {
         self.0.drain(..).map(|batch| batch.finish(Codec::None, None)).collect()
     }
 }

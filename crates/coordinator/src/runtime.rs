@@ -230,6 +230,7 @@ impl<S: Shard> LedPartition<S> {
 
     fn restore(&mut self, batch: &Batch) -> Option<()> {
         let mut records = Records::of(batch).ok()?;
+        self.shard.restore_date(batch.header().max_timestamp());
         while let Some(record) = records.next_record().ok()? {
             self.shard.restore(batch.header().leader_epoch(), record.key?, record.value)?;
         }

@@ -45,6 +45,9 @@ pub trait Shard: Sized {
     /// Fails on a record that this version cannot read. Skipping it could bring back an older value.
     fn restore(&mut self, written_in: LeaderEpoch, key: &[u8], value: Option<&[u8]>) -> Option<()>;
 
+    /// The date by which the records that follow were written.
+    fn restore_date(&mut self, _unix_ms: i64) {}
+
     /// All of the log is committed, and has been restored.
     fn resume(&mut self, shared: &mut Self::Shared, now: Now, replicas: &ReplicaHandle);
 

@@ -279,7 +279,7 @@ enum Space {
 impl FolderFile {
     #[cfg(target_os = "linux")]
     fn sync_file_range(&self, flags: libc::c_uint) -> io::Result<()> {
-        let flags = flags | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        let flags = flags | libc::SYNC_FILE_RANGE_WRITE;
         // SAFETY: the descriptor is open, and the call touches no memory of ours.
         match unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } {
             0 => Ok(()),
@@ -290,7 +290,7 @@ impl FolderFile {
     /// Also the pages that were changed while they were on their way to the device.
     fn write_back_all(&self) -> io::Result<()> {
         #[cfg(target_os = "linux")]
-        return self.sync_file_range(libc::SYNC_FILE_RANGE_WAIT_BEFORE);
+        return self.sync_file_range(libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WAIT_AFTER);
         #[cfg(not(target_os = "linux"))]
         Err(io::ErrorKind::Unsupported.into())
     }
@@ -398,10 +398,15 @@ impl File for FolderFile {
 
     #[cfg(target_os = "linux")]
     fn write_back(&self) -> io::Result<()> {
-        match self.sync_file_range(0) {
+        match self.sync_file_range(libc::SYNC_FILE_RANGE_WAIT_AFTER) {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
             outcome => outcome,
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn begin_writing_back(&self) {
+        _ = self.sync_file_range(0);
     }
 
     fn has_writers(&self) -> bool {

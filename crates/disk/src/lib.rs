@@ -88,6 +88,9 @@ pub trait File: Send + Sync {
         Ok(())
     }
 
+    /// The same without waiting. A failure shows at the next sync.
+    fn begin_writing_back(&self) {}
+
     /// Waits for leave to give the device old data, of which so many bytes are wanted. A thread holds one turn at a time.
     fn take_turn(&self, wanted: usize) -> Turn<'_> {
         Turn::free(wanted)

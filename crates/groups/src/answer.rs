@@ -39,6 +39,10 @@ pub enum Answer {
     Described(Description),
     /// The groups of this partition of the topic.
     Listed(u32, Vec<(String, Summary)>),
+    ShareBeat(shoal_shares::Membership),
+    ShareProgress(BTreeMap<PartitionId, shoal_shares::Progress>),
+    /// The topics in which the share group had any progress.
+    Forgotten(BTreeSet<shoal_base::TopicId>),
 }
 
 impl Answer {
@@ -64,7 +68,9 @@ impl Answer {
                 + PARTITION * (member.assigned.len() + member.target.len())
         };
         match self {
-            Self::Done | Self::Named(_) | Self::Left(_) | Self::DeletedExcept(_) => 0,
+            Self::Done | Self::Named(_) | Self::Left(_) | Self::DeletedExcept(_) | Self::Forgotten(_) => 0,
+            Self::ShareBeat(it) => PARTITION * it.assignment.as_ref().map_or(0, Partitions::len),
+            Self::ShareProgress(all) => all.values().map(|it| ENTRY + it.bytes()).sum(),
             Self::Joined(joined) => joined.members.iter().map(classic).sum(),
             Self::Synced { assignment, .. } => assignment.len(),
             Self::Beat { assignment, .. } => PARTITION * assignment.as_ref().map_or(0, Partitions::len),
@@ -75,6 +81,10 @@ impl Answer {
             Self::Described(description) => match &description.members {
                 Members::Classic { members, .. } => members.iter().map(classic).sum(),
                 Members::Consumer { members, .. } => members.iter().map(consumer).sum(),
+                Members::Share { members, .. } => members
+                    .iter()
+                    .map(|it| ENTRY * (2 + it.topics.len()) + PARTITION * it.assigned.len())
+                    .sum(),
             },
             Self::Listed(_, groups) => {
                 groups.iter().map(|(id, summary)| ENTRY + id.len() + summary.protocol_type.len()).sum()
@@ -102,8 +112,12 @@ pub enum Refusal {
     InvalidGroupId,
     #[error("The group does not exist.")]
     UnknownGroup,
-    #[error("The group has members of the other rebalance protocol. Stop them all before changing it.")]
-    OtherKind,
+    #[error("{0} To change its rebalance protocol, stop all its members first.")]
+    OtherKind(&'static str),
+    #[error("The group changes its protocol once its classic members have ended their rebalance. Ask again.")]
+    Unsettled,
+    #[error("A share group and a consumer group cannot have the same name.")]
+    OtherType,
     #[error("The group still has members.")]
     NotEmpty,
     #[error("The group, or its coordinator, has no room for more.")]
@@ -136,6 +150,12 @@ pub enum Refusal {
     Invalid(&'static str),
 }
 
+impl Refusal {
+    pub(crate) const OWN_ASSIGNOR: Self = Self::OtherKind(
+        "The group's classic members use an assignor that the coordinator cannot stand in for.",
+    );
+}
+
 #[derive(Debug, PartialEq)]
 pub struct Joined {
     pub generation: i32,
@@ -154,6 +174,8 @@ pub enum Kind {
     #[default]
     Classic,
     Consumer,
+    /// Since cluster version 12.
+    Share,
 }
 
 /// Under Kafka's names, which tools show and filter by.
@@ -183,6 +205,7 @@ pub struct Description {
 pub enum Members {
     Classic { protocol: String, members: Vec<ClassicMember> },
     Consumer { epoch: i32, assignor: Assignor, members: Vec<ConsumerMember> },
+    Share { epoch: i32, members: Vec<shoal_shares::Described> },
 }
 
 #[derive(Debug, PartialEq)]
@@ -206,6 +229,7 @@ pub struct ConsumerMember {
     pub pattern: Option<String>,
     pub assigned: Partitions,
     pub target: Partitions,
+    pub is_classic: bool,
 }
 
 #[cfg(test)]

@@ -35,6 +35,7 @@ impl<'a> World<'a> {
 pub enum Output {
     Answer(Ticket, Outcome),
     Notice(TransactionNotice),
+    ToLeader(shoal_shares::Post, shoal_shares::Message),
 }
 
 impl Output {
@@ -102,7 +103,7 @@ impl Context<'_, '_> {
         format!("{prefix:.100}-{unique}")
     }
 
-    fn write(&mut self, key: Key<'_>, value: Option<&[u8]>) {
+    pub fn write(&mut self, key: Key<'_>, value: Option<&[u8]>) {
         self.reshaped |= !matches!(key, Key::Offset(_) | Key::Pending(..));
         self.turn.records.push(self.world.time.unix_ms, &(self.group, key), value);
     }

@@ -9,6 +9,7 @@ use shoal_base::{BrokerId, Marker, Moment, Now, PartitionId, earliest, mark};
 use shoal_coordinator::{Readiness, Runtime};
 use shoal_metadata::{Delta, Image};
 use shoal_partitions::{ReplicaHandle, Waiter};
+use shoal_shares::{Message, Post, ToCoordinator};
 
 use crate::context::World;
 use crate::hosted::{FormerTerm, Hosted};
@@ -30,6 +31,7 @@ pub struct Shared {
     pub doubts: Vec<(u64, Doubt)>,
     pub answers: VecDeque<(Ticket, Outcome)>,
     pub notices: VecDeque<TransactionNotice>,
+    pub to_leaders: Vec<(Post, Message)>,
     /// Grows when a topic is created, grown or deleted, and when an ACL changes.
     pub topics_version: u64,
     pub rng: SmallRng,
@@ -41,6 +43,25 @@ pub struct Shared {
     pub effort: usize,
 }
 
+impl Shared {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            former_terms: BTreeMap::new(),
+            long_silent: BTreeMap::new(),
+            tick: Tick::default(),
+            doubts: Vec::new(),
+            answers: VecDeque::new(),
+            notices: VecDeque::new(),
+            to_leaders: Vec::new(),
+            topics_version: 0,
+            rng: SmallRng::seed_from_u64(seed),
+            room: Room::default(),
+            wants_time_confirmed: false,
+            effort: 0,
+        }
+    }
+}
+
 pub struct Coordinator {
     runtime: Runtime<Hosted>,
     shared: Shared,
@@ -50,20 +71,7 @@ pub struct Coordinator {
 
 impl Coordinator {
     pub fn new(seed: u64) -> Self {
-        let shared = Shared {
-            former_terms: BTreeMap::new(),
-            long_silent: BTreeMap::new(),
-            tick: Tick::default(),
-            doubts: Vec::new(),
-            answers: VecDeque::new(),
-            notices: VecDeque::new(),
-            topics_version: 0,
-            rng: SmallRng::seed_from_u64(seed),
-            room: Room::default(),
-            wants_time_confirmed: false,
-            effort: 0,
-        };
-        Self { runtime: Runtime::default(), shared, early_beats: VecDeque::new() }
+        Self { runtime: Runtime::default(), shared: Shared::new(seed), early_beats: VecDeque::new() }
     }
 
     /// Exactly one answer follows. That to a join or a sync waits for the other members.
@@ -77,7 +85,12 @@ impl Coordinator {
             Some((Readiness::Serving, hosted)) => {
                 return hosted.put(&mut World::new(now, replicas, &mut self.shared), asked);
             }
-            Some((Readiness::Loading, _)) if matches!(asked.question, Question::Beat(_)) => {
+            Some((Readiness::Loading, _))
+                if matches!(
+                    asked.question,
+                    Question::Beat(_) | Question::Share(crate::ShareQuestion::Beat(_))
+                ) =>
+            {
                 self.early_beats.push_back((now.at + LOADING_IS_TOLD_AFTER, ticket));
                 None
             }
@@ -158,6 +171,41 @@ impl Coordinator {
         if let Some((Readiness::Serving, hosted)) = self.runtime.shard_mut(replicas, index) {
             hosted.mark(&mut World::new(now, replicas, &mut self.shared), from, markers);
         }
+    }
+
+    /// From the leader of a partition that a share group reads. If we serve the group, the answer goes `back` once it is durable.
+    pub fn handle_share_leader(
+        &mut self,
+        now: Now,
+        replicas: &ReplicaHandle,
+        back: Post,
+        (group, partition): (String, PartitionId),
+        question: ToCoordinator,
+    ) {
+        let home = home_of(replicas.image(), &group);
+        if let Some((Readiness::Serving, hosted)) =
+            home.and_then(|id| self.runtime.shard_mut(replicas, id.index))
+        {
+            hosted.shard.visit(&mut World::new(now, replicas, &mut self.shared), &group, None, |it, cx| {
+                let answer = crate::share::host(cx, &mut it.share, |it, host| {
+                    it.handle_leader(host, partition, question)
+                });
+                let message =
+                    answer.map(|answer| Message::ToLeader { group: group.clone(), partition, answer });
+                cx.turn.outputs.extend(message.map(|it| crate::context::Output::ToLeader(back, it)));
+            });
+        }
+    }
+
+    /// Those in which a share group has progress, as that is in memory.
+    pub fn share_partitions(&self, image: &Image, group: &str) -> Vec<PartitionId> {
+        let shard = home_of(image, group).and_then(|id| self.runtime.shard(id.index));
+        shard
+            .into_iter()
+            .flat_map(|it| it.shard.share_of(group))
+            .flat_map(|it| it.progress())
+            .map(|it| it.0)
+            .collect()
     }
 
     /// The producer's transactions that have pending offsets in a partition of our topic, if we serve that.
@@ -260,6 +308,7 @@ impl Coordinator {
         }
         self.shared.effort = 0;
         self.runtime.poll(&mut self.shared, now, replicas);
+        self.shared.to_leaders.drain(..).for_each(|(post, message)| post.send(now, replicas, &message));
         if std::mem::take(&mut self.shared.wants_time_confirmed) {
             replicas.confirm_time(now);
         }

@@ -1,10 +1,12 @@
-//! One group: its offsets, and members of one protocol or the other. Only an empty group changes protocol.
+//! One group: its offsets, and its members, which are in a classic group or in a consumer group.
 
 use std::collections::BTreeSet;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Account, LeaderEpoch, Moment, PartitionId, TopicId, Undecodable, decode, or_default};
+use shoal_base::{
+    Account, LeaderEpoch, Moment, PartitionId, TopicId, Undecodable, Version, decode, mark, or_default,
+};
 use shoal_metadata::{Image, Topic};
 
 use crate::classic::Classic;
@@ -15,10 +17,11 @@ use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::{Entry, Offsets};
 use crate::pending::{Pending, PendingOffset, TransactionKey};
 use crate::record::Key;
+use crate::share;
 use crate::silence::{Session, Silences};
 use crate::since::Since;
 use crate::{
-    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Summary,
+    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Step, Summary,
     Ticket, Transaction,
 };
 
@@ -42,6 +45,7 @@ pub struct Group {
     standing: Option<Standing>,
     classic: Classic,
     consumer: Consumer,
+    pub share: shoal_shares::Group,
     pub offsets: Offsets,
     pending: Pending,
     pub silences: Silences,
@@ -56,7 +60,10 @@ impl Group {
     }
 
     pub fn exists(&self) -> bool {
-        self.standing.is_some() || !self.offsets.is_empty() || !self.pending.is_empty()
+        self.standing.is_some()
+            || !self.offsets.is_empty()
+            || !self.pending.is_empty()
+            || !self.share.is_blank()
     }
 
     /// Roughly what it takes in memory.
@@ -64,7 +71,11 @@ impl Group {
         if self.is_blank() {
             0
         } else {
-            2 * LONGEST_ID + self.member_bytes + self.offsets.bytes() + self.pending.bytes()
+            2 * LONGEST_ID
+                + self.member_bytes
+                + self.offsets.bytes()
+                + self.pending.bytes()
+                + self.share.bytes()
         }
     }
 
@@ -117,6 +128,7 @@ impl Group {
         if let Some(outcome) = decided.transpose() {
             cx.answer(ticket, outcome);
         }
+        self.return_to_classic(cx);
         self.forget_ended_silences(cx);
     }
 
@@ -130,7 +142,21 @@ impl Group {
     ) -> Result<Option<Answer>, Refusal> {
         let answer = match question {
             Question::Join(_) | Question::Beat(_) if cx.group.is_empty() => Err(Refusal::InvalidGroupId),
-            Question::Join(_) if !self.consumer.is_empty() => Err(Refusal::NoCommonProtocol),
+            Question::Share(question)
+                if question.founds_group() && !self.has_consumers() || self.kind() == Kind::Share =>
+            {
+                share::decide(cx, &mut self.share, question)
+            }
+            Question::Share(_) if self.exists() => Err(Refusal::OtherType),
+            Question::Share(_) => Err(Refusal::UnknownGroup),
+            Question::Join(_) if !self.share.is_blank() => Err(Refusal::NoCommonProtocol),
+            _ if question.founds_groups() && !self.share.is_blank() => Err(Refusal::OtherType),
+            Question::Join(_) if !self.consumer.is_empty() && !may_mix(cx) => Err(Refusal::NoCommonProtocol),
+            Question::Join(join) if !self.consumer.is_empty() => {
+                self.classic.join_consumers(cx, &mut self.consumer, join)
+            }
+            Question::Sync(sync) if !self.consumer.is_empty() => self.consumer.sync(cx, sync),
+            Question::Heartbeat(caller) if !self.consumer.is_empty() => self.consumer.heartbeat(cx, &caller),
             Question::Join(join) => return self.classic.join(cx, ticket, join),
             Question::Sync(sync) => return self.classic.sync(cx, ticket, sync).map(|()| None),
             Question::Heartbeat(caller) => self.classic.heartbeat(cx, &caller),
@@ -139,8 +165,12 @@ impl Group {
             }
             Question::Leave(callers) if !self.consumer.is_empty() => Ok(self.consumer.remove(cx, &callers)),
             Question::Leave(callers) => Ok(self.classic.leave(cx, &callers)),
-            Question::Beat(_) if !self.classic.is_empty() => Err(Refusal::OtherKind),
-            Question::Beat(beat) => self.consumer.beat(cx, beat),
+            Question::Beat(beat) => {
+                if beat.step == Step::Join && !self.classic.is_empty() {
+                    self.leave_classic(cx)?;
+                }
+                self.consumer.beat(cx, beat)
+            }
             Question::Copy(warrant, copies) => self.offsets.copy(cx, warrant, copies).map(|()| Answer::Done),
             Question::CopyTermless(copies) => self.offsets.copy_termless(cx, copies).map(|()| Answer::Done),
             // It was let in before a promotion closed the topic, which may since have had its last look at the offsets.
@@ -204,10 +234,42 @@ impl Group {
         answer.map(Some)
     }
 
+    /// See [`crate::migration`] for the order of the records.
+    fn leave_classic(&mut self, cx: &mut Context) -> Result<(), Refusal> {
+        if !may_mix(cx) {
+            return Err(Refusal::OtherKind(
+                "The group has classic members, and the cluster's version is below 12.",
+            ));
+        }
+        let (generation, migrants) = self.classic.migrants(cx)?;
+        self.consumer.take_in(cx, generation, migrants)?;
+        mark!("groups: a classic group becomes a consumer group");
+        self.stand_as(cx, Kind::Consumer, None);
+        self.classic.clear(cx);
+        Ok(())
+    }
+
+    fn return_to_classic(&mut self, cx: &mut Context) {
+        if let Some((epoch, migrants)) = self.consumer.migrants() {
+            mark!("groups: a consumer group becomes a classic group");
+            self.classic.take_in(cx, epoch, migrants);
+            self.stand_as(cx, Kind::Classic, None);
+            self.consumer.clear(cx);
+        }
+    }
+
+    fn stand_as(&mut self, cx: &mut Context, kind: Kind, empty: Option<Since>) {
+        let standing = Standing { kind, empty, owner: self.owner };
+        if self.standing.replace(standing) != Some(standing) {
+            cx.save(Key::Group, &standing);
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Context) {
         self.classic.tick(cx);
         self.consumer.tick(cx);
         self.pending.tick(cx);
+        share::host(cx, &mut self.share, shoal_shares::Group::tick);
         self.forget_ended_silences(cx);
         self.silences.note(cx, self.classic.sessions().chain(self.consumer.sessions()));
     }
@@ -262,7 +324,8 @@ impl Group {
             is_expired || image.topic(id.topic).is_none()
         });
         cx.world.shared.wants_time_confirmed |= is_any_spared;
-        let has_offsets = !self.offsets.is_empty() || !self.pending.is_empty();
+        share::host(cx, &mut self.share, shoal_shares::Group::sweep);
+        let has_offsets = !self.offsets.is_empty() || !self.pending.is_empty() || !self.share.is_blank();
         if !has_offsets && !self.has_members() && !self.classic.expects_newcomers() {
             self.delete(cx);
         }
@@ -282,18 +345,15 @@ impl Group {
     pub fn take_stock(&mut self, cx: &mut Context) {
         self.consumer.take_stock();
         self.member_bytes = self.classic.bytes() + self.consumer.bytes();
-        let occupied = |kind| Some(Standing { kind, empty: None, owner: self.owner });
-        let standing = match self.standing {
-            _ if !self.classic.is_empty() => occupied(Kind::Classic),
-            _ if !self.consumer.is_empty() => occupied(Kind::Consumer),
+        assert!(self.classic.is_empty() || self.consumer.is_empty(), "a group has members of one kind");
+        match self.standing {
+            _ if !self.classic.is_empty() => self.stand_as(cx, Kind::Classic, None),
+            _ if !self.consumer.is_empty() => self.stand_as(cx, Kind::Consumer, None),
+            _ if !self.share.is_blank() => self.stand_as(cx, Kind::Share, None),
             Some(Standing { kind, empty: None, .. }) => {
-                Some(Standing { kind, empty: Some(cx.clock.at(cx.world.time)), owner: self.owner })
+                self.stand_as(cx, kind, Some(cx.clock.at(cx.world.time)))
             }
-            unchanged => unchanged,
-        };
-        if let Some(standing) = standing.filter(|&standing| Some(standing) != self.standing) {
-            self.standing = Some(standing);
-            cx.save(Key::Group, &standing);
+            _ => {}
         }
     }
 
@@ -330,6 +390,7 @@ impl Group {
             Key::Consumer => self.consumer.restore(read(value)?),
             Key::ConsumerMember(id) => self.consumer.restore_member(id, read(value)?, fence),
             Key::Silence(id) => self.silences.restore(id, read(value)?),
+            Key::Share(key) => self.share.restore(written_in, key, value)?,
             Key::Clock => unreachable!("the shard keeps the clock"),
         }
         Ok(())
@@ -353,8 +414,16 @@ impl Group {
         self.offsets.delete_if(cx, |id, _| is_forgotten(id));
         let unknown = self.pending.partitions().into_iter().filter(|&id| is_forgotten(id));
         self.pending.drop_partitions(cx, &unknown.collect());
+        // A change of protocol was cut short.
+        if !self.classic.is_empty() && !self.consumer.is_empty() {
+            match self.kind() {
+                Kind::Classic | Kind::Share => self.consumer.clear(cx),
+                Kind::Consumer => self.classic.clear(cx),
+            }
+        }
         self.classic.resume(cx);
         self.consumer.resume(cx);
+        share::host(cx, &mut self.share, shoal_shares::Group::resume);
         if !self.pending.is_empty() {
             self.pending.resume(cx);
         }
@@ -371,6 +440,7 @@ impl Group {
         match self.kind() {
             Kind::Classic => self.classic.summary(),
             Kind::Consumer => self.consumer.summary(),
+            Kind::Share => share::summary(&self.share),
         }
     }
 
@@ -378,16 +448,33 @@ impl Group {
         let members = match self.kind() {
             Kind::Classic => self.classic.describe(),
             Kind::Consumer => self.consumer.describe(),
+            Kind::Share => {
+                let (epoch, members) = self.share.describe();
+                crate::Members::Share { epoch, members }
+            }
         };
         Description { summary: self.summary(), members }
     }
 
     fn kind(&self) -> Kind {
-        self.standing.map(|standing| standing.kind).unwrap_or_default()
+        match self.standing.map(|standing| standing.kind) {
+            _ if !self.share.is_blank() => Kind::Share,
+            // An outsider's commit takes a name that a share group has left.
+            Some(Kind::Share) if self.has_consumers() => Kind::Classic,
+            kind => kind.unwrap_or_default(),
+        }
     }
 
     fn has_members(&self) -> bool {
-        !self.classic.is_empty() || !self.consumer.is_empty()
+        !self.classic.is_empty() || !self.consumer.is_empty() || self.share.has_members()
+    }
+
+    /// Whether it has anything of a consumer group's, which keeps its name from a share group.
+    fn has_consumers(&self) -> bool {
+        !(self.classic.is_empty()
+            && self.consumer.is_empty()
+            && self.offsets.is_empty()
+            && self.pending.is_empty())
     }
 
     /// An outsider may commit only while the group is empty.
@@ -401,6 +488,7 @@ impl Group {
             _ if caller.epoch.is_none() && !self.has_members() => Ok(()),
             Kind::Classic => self.classic.check_committer(cx, caller),
             Kind::Consumer => self.consumer.check_committer(caller, partitions),
+            Kind::Share => Err(Refusal::OtherType),
         }
     }
 
@@ -426,6 +514,7 @@ impl Group {
         let in_use: BTreeSet<TopicId> = match self.kind() {
             Kind::Classic => self.classic.topics(image)?,
             Kind::Consumer => self.consumer.topics(image)?,
+            Kind::Share => BTreeSet::new(),
         };
         Some(partitions.iter().partition(|id| in_use.contains(&id.topic)))
     }
@@ -441,11 +530,16 @@ impl Group {
     fn delete(&mut self, cx: &mut Context) {
         self.offsets.delete_if(cx, |_, _| true);
         self.pending.drop_partitions(cx, &self.pending.partitions());
+        share::host(cx, &mut self.share, |it, host| it.forget(host, None)).expect("it has no members");
         if self.standing.is_some() {
             [Key::Classic, Key::Consumer, Key::Group].into_iter().for_each(|key| cx.erase(key));
         }
         *self = Self { alarm: self.alarm, owner: self.owner, ..Self::default() };
     }
+}
+
+fn may_mix(cx: &Context) -> bool {
+    cx.world.image.version >= Version::V12
 }
 
 fn has_reused_offsets(cx: &Context, id: PartitionId) -> bool {

@@ -128,6 +128,7 @@ impl shoal_coordinator::Shard for Hosted {
                 shared.answers.push_back((ticket, outcome));
             }
             Output::Notice(notice) => shared.notices.push_back(notice),
+            Output::ToLeader(post, message) => shared.to_leaders.push((post, message)),
         }
     }
 

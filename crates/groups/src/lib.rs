@@ -12,12 +12,14 @@ mod consumer;
 mod context;
 mod coordinator;
 mod early_commits;
+mod embedded;
 mod epoch;
 mod fence;
 mod fenced;
 mod group;
 mod hosted;
 mod limits;
+mod migration;
 mod offsets;
 mod pending;
 mod producer_connections;
@@ -25,6 +27,7 @@ mod question;
 mod record;
 mod roster;
 mod shard;
+mod share;
 mod silence;
 mod since;
 mod topic;
@@ -33,13 +36,14 @@ pub use answer::{
     Answer, ClassicMember, Committed, ConsumerMember, Description, Joined, Kind, Members, Outcome, Refusal,
     State, Summary,
 };
-pub use consumer::Assignor;
+pub use consumer::{Assignor, NamePattern};
 pub use context::TransactionNotice;
 pub use coordinator::Coordinator;
-pub use limits::LONGEST_NOTE;
+pub use limits::{LONGEST_ID, LONGEST_NOTE};
 pub use question::{
     Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Transaction,
 };
+pub use share::ShareQuestion;
 pub use shoal_coordinator::{Doubt, Sender, Tick};
 pub use shoal_coordinator::{PARTITIONS, Ticket};
 pub use topic::{TOPIC, creation, home_of};

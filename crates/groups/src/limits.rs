@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use shoal_base::{Shares, Threshold, threshold};
 
 /// Of a group, member or instance.
@@ -33,6 +34,11 @@ pub const SHARD_BYTES: usize = 128 << 20;
 const BROKER_BYTES: usize = 256 << 20;
 /// What the groups of one broker take, by their owners. An owner who has little may grow past the last two limits.
 pub type Room = Shares<BROKER_BYTES>;
+
+/// What a classic member's protocols count for.
+pub fn bytes_of_protocols(protocols: &[(String, Bytes)]) -> usize {
+    protocols.iter().map(|(name, metadata)| 64 + name.len() + metadata.len()).sum()
+}
 
 /// Unless the cluster's settings name another.
 pub const CONSUMER_SESSION: Threshold<Duration> =

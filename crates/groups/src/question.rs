@@ -52,6 +52,7 @@ pub enum Question {
     DeleteOffsets(Partitions),
     Describe,
     Delete,
+    Share(crate::ShareQuestion),
 }
 
 impl Question {
@@ -77,7 +78,7 @@ impl Question {
                 | Self::Copy(..)
                 | Self::CopyTermless(_)
                 | Self::CommitInTransaction(..)
-        )
+        ) || matches!(self, Self::Share(it) if it.founds_group())
     }
 }
 

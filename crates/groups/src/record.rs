@@ -24,4 +24,6 @@ pub enum Key<'a> {
     Clock,
     /// Since cluster version 10. Since 11 a [slot](crate::pending::Place) stands for the number.
     Pending(TransactionKey, PartitionId),
+    /// Since cluster version 12.
+    Share(#[serde(borrow)] shoal_shares::Key<'a>),
 }

@@ -144,6 +144,10 @@ impl Shard {
         Some(&self.groups.get(group)?.offsets)
     }
 
+    pub fn share_of(&self, group: &str) -> Option<&shoal_shares::Group> {
+        Some(&self.groups.get(group)?.share)
+    }
+
     pub fn run_timers(&mut self, world: &mut World) {
         let now = world.now.at;
         while world.shared.effort < EFFORT_IN_A_POLL
@@ -216,7 +220,7 @@ impl Shard {
 
     /// Lets a group act, and then brings the books up to date. One that does not exist acts as a blank one. One
     /// that has no owner becomes the `user`'s.
-    fn visit(
+    pub fn visit(
         &mut self,
         world: &mut World,
         name: &str,

@@ -117,7 +117,9 @@ fn broker(page: &mut Page, sample: &Sample, status: &Status) {
     for (reason, count) in &sample.load.closed_connections {
         page.value(format!("shoal_client_connections_closed_total{{reason=\"{reason}\"}}"), count);
     }
-    page.gauge("shoal_unerased_seconds", "The age of the oldest deletion whose records its files may still hold, or 0.", sample.load.unerased_seconds);
+    if sample.has_recovered {
+        page.gauge("shoal_unerased_seconds", "The age of the oldest deletion whose records its files may still hold, or 0. Absent during a start.", sample.load.unerased_seconds);
+    }
     page.gauge("shoal_producer_state_bytes", "Its memory for recognising producers' retries.", sample.load.producer_state_bytes);
     page.counter("shoal_evicted_producers_total", "Producers that a partition forgot early, for lack of that memory.", sample.load.evicted_producers);
     page.counter("shoal_refused_after_eviction_total", "Batches refused because they may have been retries of those.", sample.load.refused_after_eviction);
@@ -137,6 +139,8 @@ fn modes(page: &mut Page, modes: &Modes) {
     page.counter("shoal_stretched_gatherings_total", "Tenths of a second in which writes queued, so work could gather longer.", modes.stretched_gatherings);
     page.counter("shoal_congested_turns_total", "Turns that held producers back for the disk.", modes.congested_turns);
     page.counter("shoal_socket_jobs_total", "Lots of socket work that the data thread gave to others.", modes.socket_jobs);
+    page.gauge("shoal_deciders", "Among so many deciders its partitions are dealt.", modes.deciders);
+    page.counter("shoal_decider_thread_turns_total", "Turns in which the deciders had threads of their own.", modes.turns_with_deciders_away);
     page.counter("shoal_io_thread_fetches_total", "Fetches that an I/O thread answered without the data thread.", modes.io_thread_fetches);
     page.counter("shoal_transferred_bytes_total", "Bytes of segments that replicas here have been sent whole, to catch up.", modes.bytes_transferred);
     page.counter("shoal_written_once_bytes_total", "Bytes of large batches that need no second write.", modes.bytes_written_once);

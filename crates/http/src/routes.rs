@@ -17,7 +17,7 @@ use serde_json::Value;
 use shoal_client::{BrokerId, Login, Security};
 use shoal_metadata::Operation;
 use shoal_node::Policy;
-use shoal_status::Roster;
+use shoal_status::{Roster, Sample};
 use tokio::sync::Semaphore;
 
 use crate::door::{Door, Visitor};
@@ -124,8 +124,11 @@ impl Site {
                 None => say(StatusCode::OK, "ready"),
             },
             "/can-stop" => match snapshot.sample.obstacles_to_stopping() {
-                obstacles if obstacles.is_empty() => say(StatusCode::OK, "it can stop"),
-                obstacles => say(StatusCode::SERVICE_UNAVAILABLE, &obstacles.join("; ")),
+                obstacles if !obstacles.is_empty() => {
+                    say(StatusCode::SERVICE_UNAVAILABLE, &obstacles.join("; "))
+                }
+                _ if snapshot.sample.is_in_maintenance() => say(StatusCode::OK, Sample::HAS_LEAVE),
+                _ => say(StatusCode::OK, "it can stop"),
             },
             "/metrics" => {
                 let certificate_expires = self.tls.as_ref().map(|tls| tls.served().expires);

@@ -62,6 +62,7 @@ impl Caller {
             Admin::ConfigureTopic { topic, .. } | Admin::EditTopicLists { topic, .. } => {
                 on_topic(AlterConfigs, *topic)
             }
+            Admin::ConfigureGroup { group, .. } => lacks(AlterConfigs, ResourceKind::Group, group),
             Admin::DeleteRecords { partition, .. } => on_topic(Delete, partition.topic),
             Admin::ConfigureCluster { .. } | Admin::ChangeQuotas { .. } => on_cluster(AlterConfigs),
             Admin::Rehearse(admin) => self.lacks_right(image, admin),

@@ -66,6 +66,8 @@ pub struct Image {
     pub first_epochs: FirstEpochs,
     pub tiers: Tiers,
     pub copies: Copies,
+    /// None has only defaults.
+    pub(crate) group_configs: OrdMap<String, Arc<crate::GroupConfig>>,
 }
 
 shoal_base::stored_form! {
@@ -97,7 +99,7 @@ shoal_base::stored_form! {
         partition_count: usize,
     }
     without drained_disks, awaited_disks, cramped_logs, gone, unheard, displaced_disks, version, fences,
-        first_epochs, tiers, copies
+        first_epochs, tiers, copies, group_configs
 }
 
 impl Image {
@@ -139,6 +141,8 @@ impl Image {
         records.extend(self.tiers.changes().map(|change| Record::Tiering(change.into())));
         records.extend(self.topics().filter_map(|it| Some(Record::TopicMirrored(it.id, it.mirror.clone()?))));
         records.extend(self.copies.records(self.version));
+        let groups = self.group_configs.iter();
+        records.extend(groups.map(|(name, it)| Record::GroupConfigured(name.clone(), (**it).clone().into())));
         records
     }
 
@@ -488,6 +492,8 @@ impl Image {
             }
             Record::DiskDrained(id, Some(disk)) => _ = self.drained_disks.insert(id, disk),
             Record::DiskDrained(id, None) => _ = self.drained_disks.remove(&id),
+            Record::GroupConfigured(name, it) if it.given.is_empty() => _ = self.group_configs.remove(&name),
+            Record::GroupConfigured(name, it) => _ = self.group_configs.insert(name, it.into()),
             Record::CrampedLogReported(id, Some(log)) => _ = self.cramped_logs.insert(id, log),
             Record::CrampedLogReported(id, None) => _ = self.cramped_logs.remove(&id),
             Record::TopicBeganNarrow(id) => self.edit_topic(id, |topic| topic.began_narrow = true),

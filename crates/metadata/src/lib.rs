@@ -44,8 +44,8 @@ pub use access::{Access, Acl, AclFilter, NameFilter, Operation, ResourceKind, Ru
 pub use age::AgeClock;
 pub use broker::{Broker, ClockState, Endpoint, Listeners, Refusals, Registration};
 pub use config::{
-    ConfigKey, ConfigKind, Settings, TieringConfig, TopicConfig, TopicDefault, check_keys_exist_in,
-    tidy_config_name, tidy_config_value,
+    ConfigKey, ConfigKind, GroupConfig, OffsetReset, Settings, TieringConfig, TopicConfig, TopicDefault,
+    check_keys_exist_in, tidy_config_name, tidy_config_value,
 };
 pub use deleted_names::{DeletedNames, DeletionReport, NameHold};
 pub use delta::Delta;

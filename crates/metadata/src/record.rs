@@ -120,13 +120,16 @@ pub enum Record {
     UnreadableDated(BrokerId, Duration),
     Copying(Box<crate::CopyRecord>),
     MaintenanceChanged(BrokerId, bool),
+    GroupConfigured(String, Box<crate::GroupConfig>),
 }
 
 impl Record {
     /// The cluster version from which it may be written. An older broker could not read it.
     pub fn since(&self) -> Version {
         match self {
-            Self::UnreadableDated(..) | Self::MaintenanceChanged(..) => Version::V12,
+            Self::UnreadableDated(..) | Self::MaintenanceChanged(..) | Self::GroupConfigured(..) => {
+                Version::V12
+            }
             Self::CrampedLogReported(..) | Self::NameAwaitsDisk(..) => Version::V11,
             Self::UnheardChanged(_) | Self::DisplacedDisksChanged(_) | Self::CommitsCountFrom(..) => {
                 Version::V11

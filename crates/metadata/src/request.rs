@@ -338,6 +338,12 @@ pub enum Admin {
         broker: BrokerId,
         begins: bool,
     },
+    /// From cluster version 12. As `ConfigureTopic`.
+    ConfigureGroup {
+        group: String,
+        changes: BTreeMap<String, Option<String>>,
+        replace: bool,
+    },
 }
 
 impl Admin {

@@ -32,6 +32,7 @@ enum Subject<'a> {
     /// Besides its `Config`, if a list was set and not merely edited.
     WholeList(TopicId, &'a str),
     Maintenance(BrokerId),
+    ConfigOfGroup(&'a str, &'a str),
 }
 
 impl Subject<'_> {
@@ -77,6 +78,10 @@ impl Subjects {
                     keys(TopicConfig::KEYS, |name| changes.contains_key(name) || edits.contains_key(name));
                 Self::overwritten(named.map(|name| Config(*topic, name)))
             }
+            Admin::ConfigureGroup { group, changes, replace } => {
+                let named = keys(crate::GroupConfig::KEYS, |name| *replace || changes.contains_key(name));
+                Self::overwritten(named.map(|name| ConfigOfGroup(group, name)))
+            }
             Admin::Reassign { partition, .. } => Self::overwritten([Replicas(*partition)]),
             Admin::Drain { broker, .. } => Self::overwritten([Draining(*broker)]),
             Admin::Maintenance { broker, .. } => Self::overwritten([Maintenance(*broker)]),
@@ -114,7 +119,10 @@ impl Subjects {
     pub fn are_overwritten(image: &Image, admin: &Admin, author: Author, after: u64) -> bool {
         let sets_values = matches!(
             admin.bare(),
-            Admin::ConfigureCluster { .. } | Admin::ConfigureTopic { .. } | Admin::ChangeQuotas { .. }
+            Admin::ConfigureCluster { .. }
+                | Admin::ConfigureTopic { .. }
+                | Admin::ConfigureGroup { .. }
+                | Admin::ChangeQuotas { .. }
         );
         let mut indexes =
             Self::of(image, admin).decided.into_iter().map(|it| image.fences.known_against(author, it));

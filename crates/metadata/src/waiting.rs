@@ -47,13 +47,18 @@ impl Image {
     /// An ISR of two is not on one broker, nor in one rack of three or more. So one dead machine or rack stops only the
     /// partitions that have a single copy.
     pub fn unheard_could_hold(&self) -> usize {
-        let mut racks = self.unheard().iter().filter_map(|&id| self.broker(id)).map(Broker::rack);
+        self.could_hold(&Vec::from_iter(self.unheard().iter().copied()))
+    }
+
+    /// The same for some of them.
+    pub fn could_hold(&self, brokers: &[BrokerId]) -> usize {
+        let mut racks = brokers.iter().filter_map(|&id| self.broker(id)).map(Broker::rack);
         let Some(first) = racks.next() else { return 0 };
         let has_three_racks = || {
             let present = self.brokers().filter(|it| !self.is_gone(it.id()));
             BTreeSet::from_iter(present.map(Broker::rack)).len() >= 3
         };
-        if self.unheard().len() == 1 || racks.all(|it| it == first) && has_three_racks() { 1 } else { 2 }
+        if brokers.len() == 1 || racks.all(|it| it == first) && has_three_racks() { 1 } else { 2 }
     }
 
     /// The absent brokers that elections wait for, each with the number of partitions that wait for it.

@@ -146,6 +146,12 @@ fn one_of_each_kind() -> Vec<Record> {
         Record::UnreadableDated(broker, Duration::from_secs(46)),
         Record::Copying(shoal_metadata::CopyRecord::LastTerm(shoal_metadata::Term(46)).into()),
         Record::MaintenanceChanged(broker, true),
+        Record::GroupConfigured(
+            "queue".into(),
+            shoal_metadata::GroupConfig::parse([("share.delivery.count.limit".into(), "7".into())].into())
+                .unwrap()
+                .into(),
+        ),
     ]
 }
 
@@ -218,6 +224,7 @@ fn records_and_images_keep_their_bytes() {
         kind 55: ab19753e
         kind 56: 45162ad8
         kind 57: b9bc3ab2
+        kind 58: 6ab11693
         image: 44fbd9b3
     "#]]
     .assert_eq(&checksums);

@@ -9,8 +9,13 @@ use shoal_metadata::words::count;
 
 use crate::cluster::Cluster;
 
-const SHARE: &str = "not copied, since Shoal has no share groups; let it finish its records at the source";
+const SHARE: &str =
+    "neither its progress nor its configs are copied; let it finish its records at the source";
 const STREAMS: &str = "its commits are copied, but Shoal lacks its protocol; start the application here with group.protocol=classic";
+
+fn of_share_group(name: &str) -> String {
+    format!("share group {name:?}: {SHARE}")
+}
 
 impl Cluster {
     /// A sentence for each thing, and for each kind that this source does not tell of.
@@ -26,7 +31,7 @@ impl Cluster {
         };
         let in_words = |(kind, name): (String, String)| match kind.as_str() {
             "" | "classic" | "consumer" => None,
-            "share" => Some(format!("share group {name:?}: {SHARE}")),
+            "share" => Some(of_share_group(&name)),
             "streams" => Some(format!("Streams group {name:?}: {STREAMS}")),
             _ => Some(format!(
                 "group {name:?}: only its commits are copied, since Shoal has no groups of the type {kind:?}"
@@ -37,6 +42,16 @@ impl Cluster {
             Err(error) => untold("share groups", error),
         };
         [quotas, groups].concat()
+    }
+
+    /// For a backup, which has just listed the groups: a sentence for each share group.
+    pub(crate) async fn uncopied_share_groups(&self) -> Vec<String> {
+        match self.kinds_of_groups().await {
+            Ok(groups) => {
+                groups.iter().filter(|it| it.0 == "share").map(|it| of_share_group(&it.1)).collect()
+            }
+            Err(error) => vec![format!("share groups are not copied, and could not be listed ({error})")],
+        }
     }
 
     /// Of a target: a sentence for each group that it has released.

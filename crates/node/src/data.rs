@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_api::{self as api, Api, ConnectionId};
-use shoal_base::{BrokerId, Frame, Moment, Now, PeerHealth, earliest, mark};
+use shoal_base::{BrokerId, Decider, Frame, Moment, Now, PeerHealth, earliest, mark};
 use shoal_disk::Disk;
 use shoal_metadata::{DiskMark, LogDisk};
-use shoal_partitions::Partitions;
-use shoal_replication::{self as replication, LOOK_AHEAD, LinkId, Replicas};
+use shoal_partitions::{Deciding, Partitions};
+use shoal_replication::{self as replication, LOOK_AHEAD, LinkId, LinkOutput, Replicas};
 use shoal_status::Modes;
 use shoal_storage::{Done, Identity, Job, Limits, Store};
 
@@ -49,8 +49,9 @@ pub enum DataInput {
     BulkDialed(SocketAddr, Option<LinkId>),
     /// From any bulk connection that another broker has dialled.
     BulkFrame(Bytes),
-    Disk(Done),
-    ObjectStore(shoal_tier::Done),
+    /// With the decider whose job it was.
+    Disk(Decider, Done),
+    ObjectStore(Decider, shoal_tier::Done),
     CheckedPassword(api::CheckedPassword),
     Control(ToData),
     /// From the fetch sessions of an I/O thread.
@@ -95,9 +96,9 @@ pub enum DataOutput {
     DialBulk(SocketAddr),
     LinkSend(LinkId, Frame),
     Hangup(LinkId),
-    Disk(Job),
+    Disk(Decider, Job),
     /// Only after [`DataPlane::use_object_store`]. They may all run at once.
-    ObjectStore(shoal_tier::Job),
+    ObjectStore(Decider, shoal_tier::Job),
     /// Slow: for another thread.
     CheckPassword(api::PasswordCheck),
     Control(FromData),
@@ -120,7 +121,8 @@ pub struct DataPlane {
     modes: Modes,
     outputs: Vec<DataOutput>,
     from_api: Vec<api::Output>,
-    from_replicas: Vec<replication::Output>,
+    from_replicas: Vec<(Decider, replication::Output)>,
+    for_links: Vec<LinkOutput>,
 }
 
 impl DataPlane {
@@ -135,10 +137,12 @@ impl DataPlane {
         let sealed_by =
             Some(Identity::sealed_by(disk, mark.frames)?).filter(|runs| has_seals || !runs.is_empty());
         let disk = LogDisk { overtaken: Identity::overtaken(disk, mark.frames)?, ..LogDisk::new(mark) };
+        let me = config.registration.sender();
+        let stores = store.split(config.deciders, |id| Decider::index_of(id, config.deciders));
         Ok(Self {
             api: Api::new(config.registration.id, config.seed, config.policy.clone())
                 .supporting(config.versions),
-            replicas: Partitions::new(Replicas::new(config.registration.sender(), store), config.seed),
+            replicas: Partitions::new(me, stores, config.seed),
             writes: Vec::new(),
             serving: false,
             me: config.registration.id,
@@ -147,15 +151,20 @@ impl DataPlane {
             explain_at: None,
             congested: false,
             is_shedding: false,
-            modes: Modes::default(),
+            modes: Modes { deciders: config.deciders as u64, ..Modes::default() },
             outputs: vec![DataOutput::Control(FromData::Recovered { disk, heir_of, sealed_by })],
             from_api: Vec::new(),
             from_replicas: Vec::new(),
+            for_links: Vec::new(),
         })
     }
 
     pub fn use_object_store(&mut self, location: String) {
-        self.replicas.use_object_store(location);
+        self.replicas
+            .all_mut(Now::default())
+            .1
+            .into_iter()
+            .for_each(|it| it.use_object_store(location.clone()));
     }
 
     pub fn handle(&mut self, now: Now, input: DataInput) {
@@ -171,6 +180,7 @@ impl DataPlane {
                 self.handle_at_once(now, input);
             }
         }
+        self.replicas.give_back();
     }
 
     /// A quota must have been charged for one write before the next is let in.
@@ -201,74 +211,72 @@ impl DataPlane {
             DataInput::ClientGone(connection) => api.handle_gone(now, connection, replicas.handle()),
             DataInput::Borrower(report) => api.handle_borrower(now, *report, replicas.handle()),
             DataInput::CheckedPassword(checked) => api.handle_checked_password(now, checked),
-            DataInput::LinkUp { link, dialed } => replicas.handle_link_up(now, link, dialed),
-            DataInput::LinkFrame(link, frame) => replicas.handle_frame(now, link, frame),
-            DataInput::LinkProgress(link) => replicas.handle_link_progress(now, link),
-            DataInput::LinkDown(link) => replicas.handle_link_down(now, link),
-            DataInput::DialFailed(address) => replicas.handle_dial_failed(now, address),
-            DataInput::BulkDialed(address, link) => replicas.handle_bulk_dialed(now, address, link),
-            DataInput::BulkFrame(frame) => replicas.handle_bulk_frame(now, frame),
-            DataInput::Disk(done) => replicas.handle_disk(now, done),
-            DataInput::ObjectStore(done) => replicas.handle_object_store(now, done),
+            DataInput::LinkUp { link, dialed } => {
+                replicas.tell_switchboard(now, |it| it.handle_link_up(link, dialed))
+            }
+            DataInput::LinkFrame(link, frame) => {
+                replicas.tell_switchboard(now, |it| it.handle_frame(now, link, frame))
+            }
+            DataInput::LinkProgress(link) => {
+                replicas.tell_switchboard(now, |it| it.handle_link_progress(now, link))
+            }
+            DataInput::LinkDown(link) => replicas.tell_switchboard(now, |it| it.handle_link_down(link)),
+            DataInput::DialFailed(address) => {
+                replicas.tell_switchboard(now, |it| it.handle_dial_failed(address))
+            }
+            DataInput::BulkDialed(address, link) => {
+                replicas.tell_switchboard(now, |it| it.handle_bulk_dialed(address, link))
+            }
+            DataInput::BulkFrame(frame) => replicas.tell_switchboard(now, |it| it.handle_bulk_frame(frame)),
+            DataInput::Disk(decider, done) => replicas.handle_disk(now, decider, done),
+            DataInput::ObjectStore(decider, done) => replicas.handle_object_store(now, decider, done),
             DataInput::Control(ToData::Image(image, delta)) => {
                 replicas.handle_image(now, *image, &delta);
                 api.handle_image(now, replicas.image(), &delta);
-                self.outputs.extend(replicas.last_frames().map(FromData::Ask).map(DataOutput::Control));
+                self.outputs.extend(
+                    replicas.first_mut(now).last_frames().map(FromData::Ask).map(DataOutput::Control),
+                );
                 if !std::mem::replace(&mut self.serving, true) {
                     self.outputs.push(DataOutput::Serve);
                 }
             }
             DataInput::Control(ToData::Quorum(status)) => {
-                replicas.handle_controller(now, status.controller);
+                let (now, all) = replicas.all_mut(now);
+                all.into_iter().for_each(|it| it.handle_controller(now, status.controller));
                 api.handle_quorum(status);
             }
             DataInput::Control(ToData::AdminReply(token, reply)) => api.handle_admin_reply(token, reply),
             DataInput::Control(ToData::ReadIndex { number, index, issued }) => {
-                replicas.handle_read_index(now, number, index, issued)
+                replicas.tell_switchboard(now, |it| it.handle_read_index(number, index, issued))
             }
-            DataInput::Control(ToData::Date(date)) => replicas.handle_date(date),
-            DataInput::Control(ToData::Inquiry(from, inquiry)) => replicas.handle_inquiry(now, from, inquiry),
-            DataInput::Control(ToData::HealthCheck(troubles)) => {
-                let lost = replicas.check_links(now);
-                if !lost.is_empty() {
-                    let peers = PeerHealth { lost, ..PeerHealth::default() };
-                    self.outputs.push(DataOutput::Control(FromData::PeerHealth(peers)));
-                }
-                replicas.report_owed_compactions();
-                let of_old_logs = replicas.review_strays(now);
-                api.handle_troubles(troubles);
-                let tiering = replicas.tiering_counts();
-                let modes = Modes {
-                    uploads: tiering.uploads,
-                    bytes_uploaded: tiering.bytes_uploaded,
-                    bytes_not_uploaded: tiering.bytes_not_uploaded,
-                    bytes_downloaded: tiering.bytes_read,
-                    object_store_failures: tiering.failures,
-                    has_due_objects: tiering.has_due_objects,
-                    bytes_transferred: replicas.store().bytes_transferred(),
-                    bytes_written_once: replicas.store().bytes_written_once(),
-                    cold_reads: replicas.store().cold_reads(),
-                    ..self.modes
-                };
-                let health_check = FromData::HealthCheck(
-                    replicas.disk_health(now),
-                    Box::new(api.load(now, replicas.handle(), modes)),
-                );
-                self.outputs.push(DataOutput::Control(health_check));
-                let reports = replicas.unreported_set_aside().into_iter().chain(replicas.unreported_damage());
-                let reports = reports.chain(replicas.unreported_cramped_log());
-                let reports = reports.chain(replicas.unreported_skips());
-                let reports = reports.chain(replicas.unreported_frames()).chain(of_old_logs);
-                self.outputs.extend(reports.map(FromData::Ask).map(DataOutput::Control));
-                if self.has_floating_ip {
-                    self.outputs
-                        .extend(api.clients_if_changed().map(FromData::Clients).map(DataOutput::Control));
-                }
-                self.outputs.extend(replicas.report_usage(now).map(FromData::Usage).map(DataOutput::Control));
-                if !self.serving && *self.explain_at.get_or_insert(now.at + SLOW_START) <= now.at {
-                    self.outputs.push(DataOutput::Listen);
-                }
+            DataInput::Control(ToData::Date(date)) => replicas.handle_date(now, &date),
+            DataInput::Control(ToData::Inquiry(from, inquiry)) => {
+                replicas.tell_switchboard(now, |it| it.handle_inquiry(from, inquiry))
             }
+            DataInput::Control(ToData::HealthCheck(troubles)) => self.check_health(now, troubles),
+        }
+    }
+
+    fn check_health(&mut self, now: Now, troubles: api::Troubles) {
+        let (now, mut all) = self.replicas.all_mut(now);
+        let replication::Checkup { lost, requests, usage } = Replicas::check(now, &mut all);
+        if !lost.is_empty() {
+            let peers = PeerHealth { lost, ..PeerHealth::default() };
+            self.outputs.push(DataOutput::Control(FromData::PeerHealth(peers)));
+        }
+        self.api.handle_troubles(troubles);
+        let health = all[0].disk_health(now);
+        let modes = all.iter().fold(self.modes, |modes, replicas| add_counts(modes, replicas));
+        let load = Box::new(self.api.load(now, self.replicas.handle(), modes));
+        self.outputs.push(DataOutput::Control(FromData::HealthCheck(health, load)));
+        self.outputs.extend(requests.into_iter().map(FromData::Ask).map(DataOutput::Control));
+        if self.has_floating_ip {
+            self.outputs
+                .extend(self.api.clients_if_changed().map(FromData::Clients).map(DataOutput::Control));
+        }
+        self.outputs.extend(usage.map(FromData::Usage).map(DataOutput::Control));
+        if !self.serving && *self.explain_at.get_or_insert(now.at + SLOW_START) <= now.at {
+            self.outputs.push(DataOutput::Listen);
         }
     }
 
@@ -276,10 +284,11 @@ impl DataPlane {
         self.handle_writes(now);
         self.replicas.settle(now);
         self.api.poll(now, self.replicas.handle(), &mut self.from_api);
-        self.replicas.poll(now, &mut self.from_replicas);
+        self.replicas.poll(now, &mut self.from_replicas, &mut self.for_links);
         let gathers = !self.pace(now.at).is_zero();
         mark!("node: a turn lets work gather for the next", if gathers);
         self.modes.gathering_turns += u64::from(gathers);
+        self.modes.turns_with_deciders_away += u64::from(self.replicas.are_away());
         // Once the disk is overwhelmed, writes are read again in order to be refused.
         let health = self.replicas.disk_health(now);
         self.congested = health.congested && !health.overwhelmed;
@@ -292,18 +301,22 @@ impl DataPlane {
             self.outputs.push(DataOutput::Control(FromData::NewClients(clients)));
         }
         work.append(&mut self.outputs);
-        work.extend(self.from_replicas.drain(..).map(|output| match output {
-            replication::Output::Dial(address) => DataOutput::Dial(address),
-            replication::Output::DialBulk(address) => DataOutput::DialBulk(address),
-            replication::Output::Send(link, frame) => DataOutput::LinkSend(link, frame),
-            replication::Output::Hangup(link) => DataOutput::Hangup(link),
-            replication::Output::Disk(job) => DataOutput::Disk(job),
-            replication::Output::ObjectStore(job) => DataOutput::ObjectStore(job),
+        work.extend(self.from_replicas.drain(..).map(|(decider, output)| match output {
+            replication::Output::Switchboard(_) => unreachable!("the switchboard has had its orders"),
+            replication::Output::Disk(job) => DataOutput::Disk(decider, job),
+            replication::Output::ObjectStore(job) => DataOutput::ObjectStore(decider, job),
             replication::Output::Ask(request) => DataOutput::Control(FromData::Ask(request)),
-            replication::Output::Suspect(broker) => DataOutput::Control(FromData::Suspect(broker)),
             replication::Output::Reverted => DataOutput::Control(FromData::Reverted),
             replication::Output::Inquiry(to, inquiry) => DataOutput::Control(FromData::Inquiry(to, inquiry)),
             replication::Output::Health(peers) => DataOutput::Control(FromData::PeerHealth(peers)),
+        }));
+        work.extend(self.for_links.drain(..).map(|output| match output {
+            LinkOutput::Dial(address) => DataOutput::Dial(address),
+            LinkOutput::DialBulk(address) => DataOutput::DialBulk(address),
+            LinkOutput::Send(link, frame) => DataOutput::LinkSend(link, frame),
+            LinkOutput::Hangup(link) => DataOutput::Hangup(link),
+            LinkOutput::Suspect(broker) => DataOutput::Control(FromData::Suspect(broker)),
+            LinkOutput::Ask(request) => DataOutput::Control(FromData::Ask(request)),
         }));
         for output in self.from_api.drain(..) {
             match output {
@@ -328,7 +341,7 @@ impl DataPlane {
 
     /// No poll starts a sync. The driver calls [`Self::next_sync`] in every turn, and takes another turn while this says so.
     pub fn wants_sync(&self) -> bool {
-        self.replicas.store().wants_sync()
+        self.replicas.wants_sync()
     }
 
     /// Best called between a turn's links and its clients. The same turn can then confirm what the links have brought.
@@ -342,12 +355,7 @@ impl DataPlane {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        earliest([
-            self.api.deadline(),
-            self.replicas.requests_due(),
-            self.replicas.deadline(),
-            self.new_clients_due(),
-        ])
+        earliest([self.api.deadline(), self.replicas.deadline(), self.new_clients_due()])
     }
 
     /// See [`Api::large_answers`].
@@ -373,6 +381,7 @@ impl DataPlane {
     /// See [`Api::review_pace`].
     pub fn review_pace(&mut self, now: Moment, times: impl FnOnce() -> api::ThreadTimes) {
         self.api.review_pace(now, self.replicas.handle(), times);
+        self.replicas.give_back();
     }
 
     /// While writes are shed, little is in flight, and letting it gather would leave the broker idle.
@@ -384,11 +393,11 @@ impl DataPlane {
     pub fn pressure(&self) -> Pressure {
         let image = self.replicas.image();
         let is_demoted = image.broker_state(self.me).is_some_and(|it| it.is_demoted());
-        let bearable_bytes = Some(self.replicas.store().bearable_backlog());
+        let bearable_bytes = Some(self.replicas.wal().bearable_backlog());
         Pressure {
             is_congested: self.congested,
             bearable_bytes,
-            useful_bytes: Some(self.replicas.store().useful_room()),
+            useful_bytes: Some(self.replicas.wal().useful_room()),
             may_shed: image.settings().shed_load,
             is_demoted,
         }
@@ -396,7 +405,9 @@ impl DataPlane {
 
     /// For how long the request must be held back, before this is asked again. See [`Api::delay`].
     pub fn delay(&mut self, now: Moment, connection: ConnectionId, request: &api::Request) -> Duration {
-        self.api.delay(now, connection, request, self.replicas.handle())
+        let delay = self.api.delay(now, connection, request, self.replicas.handle());
+        self.replicas.give_back();
+        delay
     }
 
     /// See [`Api::delay_of_unread`].
@@ -424,7 +435,37 @@ impl DataPlane {
         self.modes.socket_jobs += count as u64;
     }
 
-    pub fn replicas(&self) -> &Replicas {
+    pub fn replicas(&self) -> &Partitions {
         &self.replicas
     }
+
+    /// One for each thread that is to take a decider's turns while those are away.
+    pub fn deciding(&self) -> Vec<Deciding> {
+        self.replicas.deciding()
+    }
+
+    /// Sends the deciders to their threads, or brings them home.
+    pub fn set_deciders_away(&mut self, now: Now, are_away: bool) {
+        self.replicas.set_away(now, are_away);
+    }
+
+    /// Lets the deciders that are away begin with what has come for them. Each poll does so too.
+    pub fn send_orders(&mut self) {
+        self.replicas.send_orders();
+    }
+}
+
+/// Adds what one decider has counted.
+fn add_counts(mut modes: Modes, replicas: &Replicas) -> Modes {
+    let (tiering, store) = (replicas.tiering_counts(), replicas.store());
+    modes.uploads += tiering.uploads;
+    modes.bytes_uploaded += tiering.bytes_uploaded;
+    modes.bytes_not_uploaded += tiering.bytes_not_uploaded;
+    modes.bytes_downloaded += tiering.bytes_read;
+    modes.object_store_failures += tiering.failures;
+    modes.has_due_objects |= tiering.has_due_objects;
+    modes.bytes_transferred += store.bytes_transferred();
+    modes.bytes_written_once += store.bytes_written_once();
+    modes.cold_reads += store.cold_reads();
+    modes
 }

@@ -34,6 +34,7 @@ pub use shoal_api::{
 use shoal_base::{ClusterId, Versions};
 pub use shoal_membership::Knock;
 use shoal_metadata::Registration;
+pub use shoal_partitions::{Deciding, Syncs};
 pub use shoal_quorum::{self as quorum, StartError};
 pub use shoal_replication::{Inquiry, LARGEST_FRAME, LinkId};
 pub use shoal_status::{Load, Traffic};
@@ -60,4 +61,6 @@ pub struct Config {
     pub leases_addresses: bool,
     pub policy: Policy,
     pub seed: u64,
+    /// A power of two, up to [`shoal_base::Decider::MAX_COUNT`].
+    pub deciders: usize,
 }

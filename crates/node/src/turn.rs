@@ -48,6 +48,7 @@ pub struct Parts<'a, H: Host> {
 
 /// Serves clients, polls the data plane once, and carries out what that asks. `outputs` only lends its memory.
 pub fn serve<H: Host>(host: &mut H, now: Now, outputs: &mut DataOutputs) -> Result<(), H::Error> {
+    host.parts().plane.send_orders();
     host.visit_clients(now);
     while let Some(job) = host.parts().clients.scheduler.next_parse_job(now.at) {
         host.parse(job);
@@ -86,6 +87,7 @@ fn poll(host: &mut impl Host, now: Now, outputs: &mut DataOutputs) {
     }
     let Parts { plane, clients, .. } = host.parts();
     clients.scheduler.set_pressure(plane.pressure());
+    plane.send_orders();
 }
 
 /// Writes each socket once. Links go first, since what they carry has further to go.
@@ -109,6 +111,7 @@ pub fn pause(host: &mut impl Host, now: Moment, unfinished: Option<Moment>) -> P
     let Parts { plane, clients, .. } = host.parts();
     let undone = earliest([unfinished, clients.flush_deadline(), clients.scheduler.deadline()]);
     let syncing = plane.wants_sync().then_some(Moment::START);
+    plane.send_orders();
     Pause {
         gathering: if undone.is_none_or(|due| due > now) { plane.pace(now) } else { Duration::ZERO },
         deadline: earliest([plane.deadline(), undone, syncing]),

@@ -1,105 +1,120 @@
 //! Facts about the whole broker, and its ways to other brokers. No log is read for any of them.
 //!
-//! Each method is that of [`Replicas`](shoal_replication::Replicas) with the same name, and is described there.
+//! Each method is that of [`Replicas`] with the same name, and is described there.
 
 use shoal_base::{BrokerId, ClusterTime, Now, Timekeeper, TransactionMessage};
 use shoal_metadata::{Broker, Image, Issued, Partition};
-use shoal_replication::Arrival;
+use shoal_replication::{Arrival, Replicas};
 use shoal_status::Load;
 
 use crate::ReplicaHandle;
+use crate::deciders::Order;
 
 impl ReplicaHandle {
     #[inline]
     pub fn image(&self) -> &Image {
-        self.replicas.image()
+        &self.image
     }
 
     #[inline]
     pub fn timekeeper(&self) -> &Timekeeper {
-        self.replicas.timekeeper()
+        if self.deciders.are_away() { &self.timekeeper } else { self.first().timekeeper() }
     }
 
     pub fn own_registration(&self) -> Option<&Broker> {
-        self.replicas.own_registration()
+        self.image.broker(self.me.id).filter(|broker| broker.incarnation() == self.me.incarnation)
     }
 
     pub fn partners(&self) -> &[BrokerId] {
-        self.replicas.partners()
+        self.first().partners()
     }
 
     pub fn is_cut_off(&self) -> bool {
-        self.replicas.is_cut_off()
+        self.first().is_cut_off()
     }
 
     pub fn beyond_a_cut(&self) -> &[BrokerId] {
-        self.replicas.beyond_a_cut()
+        self.first().beyond_a_cut()
     }
 
     pub fn is_led_in_vain(&self, partition: &Partition) -> bool {
-        self.replicas.is_led_in_vain(partition)
+        self.first().is_led_in_vain(partition)
     }
 
     pub fn is_wholly_on_our_side(&self, partition: &Partition) -> bool {
-        self.replicas.is_wholly_on_our_side(partition)
+        self.first().is_wholly_on_our_side(partition)
     }
 
     pub fn may_be_replaced(&self) -> bool {
-        self.replicas.may_be_replaced()
+        self.first().may_be_replaced()
     }
 
     pub fn lacks_link_to(&self, broker: BrokerId) -> bool {
-        self.replicas.lacks_link_to(broker)
+        self.first().lacks_link_to(broker)
     }
 
     pub fn refuses_overdue_writes(&self) -> bool {
-        self.replicas.refuses_overdue_writes()
+        self.deciders.all().any(|it| it.replicas.refuses_overdue_writes())
     }
 
     pub fn note_arrival(&mut self) -> Arrival {
-        self.replicas.note_arrival()
+        self.deciders.note_arrival()
     }
 
     pub fn ask_for_read_index(&mut self, arrival: Arrival) {
-        self.replicas.ask_for_read_index(arrival);
+        self.deciders.get_mut(0).replicas.ask_for_read_index(arrival);
     }
 
     pub fn read_index_for(&self, arrival: Arrival) -> Option<Issued> {
-        self.replicas.read_index_for(arrival)
+        self.first().read_index_for(arrival)
     }
 
     pub fn confirm_time(&mut self, now: Now) {
-        self.replicas.confirm_time(now);
+        let first = self.deciders.get_mut(0);
+        let now = first.advance(now);
+        first.replicas.confirm_time(now);
     }
 
     pub fn confirmed_time(&self) -> Option<ClusterTime> {
-        self.replicas.confirmed_time()
+        self.first().confirmed_time()
     }
 
     pub fn send_transaction(&mut self, now: Now, to: BrokerId, message: TransactionMessage) {
-        self.replicas.send_transaction(now, to, message);
+        self.order_transaction(now, to, message, false);
     }
 
     pub fn send_transaction_around(&mut self, now: Now, to: BrokerId, message: TransactionMessage) {
-        self.replicas.send_transaction_around(now, to, message);
+        self.order_transaction(now, to, message, true);
     }
 
     pub fn next_transaction(&mut self) -> Option<(BrokerId, TransactionMessage)> {
-        self.replicas.next_transaction()
+        let reported = self.deciders.report.transactions.pop_front();
+        reported.or_else(|| self.deciders.stirred_at_home().find_map(|it| it.replicas.next_transaction()))
+    }
+
+    fn order_transaction(&mut self, now: Now, to: BrokerId, message: TransactionMessage, is_around: bool) {
+        self.deciders.order(now, 0, Order::SendTransaction { to, message: Box::new(message), is_around });
+    }
+
+    fn first(&self) -> &Replicas {
+        &self.deciders.get(0).replicas
     }
 
     /// The partitions' part of a health check.
     pub fn load(&mut self, now: Now) -> Load {
-        let replicas = &mut self.replicas;
-        let producers = replicas.producer_usage();
-        Load {
-            unerased_seconds: replicas.store().unerased_for().map_or(0, |time| time.as_secs().max(1)),
-            producer_state_bytes: producers.bytes,
-            evicted_producers: producers.evictions,
-            slow_peers: replicas.slow_peers_if_near(now),
-            refuses_overdue_writes: replicas.refuses_overdue_writes(),
-            has_long_write_stall: replicas.has_long_write_stall(now),
-            ..Load::default()
+        let unerased = self.first().store().unerased_for();
+        let mut load =
+            Load { unerased_seconds: unerased.map_or(0, |time| time.as_secs().max(1)), ..Load::default() };
+        let (now, portions) = self.deciders.all_caught_up(now);
+        let mut all = Vec::from_iter(portions.map(|it| &mut it.replicas));
+        load.slow_peers = Replicas::slow_peers_if_near(now, &mut all);
+        for replicas in all {
+            let producers = replicas.producer_usage();
+            load.producer_state_bytes += producers.bytes;
+            load.evicted_producers += producers.evictions;
+            load.refuses_overdue_writes |= replicas.refuses_overdue_writes();
+            load.has_long_write_stall |= replicas.has_long_write_stall(now);
         }
+        load
     }
 }

@@ -17,7 +17,8 @@ pub struct Deletion {
 impl ReplicaHandle {
     /// For the records before an offset that is at most the high watermark. It changes nothing.
     pub fn plan_deletion(&self, partition: PartitionId, before: Offset) -> Result<Deletion, Refusal> {
-        let (replicas, leading) = (&self.replicas, self.replicas.leading(partition)?);
+        let replicas = self.deciders.of(partition);
+        let leading = replicas.leading(partition)?;
         if let Some(remote) = leading.log.remote() {
             // Every leader goes on from what its predecessors have uploaded, so only the present one's word is needed.
             let floor = Floor { offset: before.max(remote.start), epoch: leading.epoch };

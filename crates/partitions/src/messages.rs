@@ -2,13 +2,14 @@
 
 use shoal_base::{
     BrokerId, LeaderEpoch, Marker, Moment, NewBatch, Now, Offset, PartitionId, Query, Ruling, Sequence,
-    Traces,
+    Traces, TransactionMessage,
 };
 use shoal_kafka_codec::ErrorCode;
-use shoal_replication::{Notice, Owner, Reader, Shown, Waiter};
+use shoal_replication::{Notice, Shown, Waiter};
 use smol_str::SmolStr;
 
-use crate::{Answer, Lookup, Rejection, ReplicaHandle, transactions};
+use crate::deciders::Order;
+use crate::{Answer, Lookup, Rejection, ReplicaHandle};
 
 const _: () = {
     const fn may_cross_threads<T: Send + 'static>() {}
@@ -34,6 +35,8 @@ pub enum Message {
     /// The client is told to send this batch of the explicit flow again.
     Owes {
         connection: ConnectionId,
+        /// Without it, every decider notes the debt.
+        id: Option<PartitionId>,
         key: OwedKey,
         batch: Sequence,
     },
@@ -170,88 +173,79 @@ impl ReplicaHandle {
     /// The caller must then read the [replies](Self::next_reply) before its turn ends.
     #[inline]
     pub fn send(&mut self, now: Now, message: Message) {
-        let Self { replicas, writes, lookups, .. } = self;
-        match message {
-            Message::Write(write) => writes.handle_write(now, write, replicas),
-            Message::Copies(copies) => writes.handle_copies(now, copies, replicas),
-            Message::ExplainGap { waiter, id, batch, owed } => {
-                writes.explain_gap(waiter, id, batch, owed, replicas)
+        let Self { deciders, lookups, .. } = self;
+        let id = match message {
+            Message::Write(Write { id, .. })
+            | Message::Copies(Copies { id, .. })
+            | Message::ExplainGap { id, .. }
+            | Message::Owes { id: Some(id), .. }
+            | Message::Failed { id, .. }
+            | Message::Ruling { partition: id, .. }
+            | Message::Markers { partition: id, .. }
+            | Message::IsOpen { query: Query { partition: id, .. }, .. }
+            | Message::LastMarker { query: Query { partition: id, .. }, .. } => id,
+            Message::Owes { connection, id: None, key, batch } => {
+                let owes = || Order::Message(Message::Owes { connection, id: None, key, batch });
+                return (0..deciders.count()).for_each(|index| deciders.order(now, index, owes()));
             }
-            Message::Owes { connection, key, batch } => writes.note_owed(connection, key, batch),
-            Message::Failed { connection, id, batch } => {
-                if let Some(log) = replicas.log(id) {
-                    writes.participant.writers.note_failure(id, batch, connection, log);
-                }
-            }
-            Message::Lookup(lookup) => lookups.begin(now, lookup, replicas),
-            Message::CancelLookup(connection) => lookups.forget(connection),
+            Message::Lookup(lookup) => return lookups.begin(now, lookup, deciders),
+            Message::CancelLookup(connection) => return lookups.forget(connection),
             Message::Closed(connection) => {
                 lookups.forget(connection);
-                writes.forget(connection);
-                replicas.forget_reader(Reader::Client(connection.0));
+                return (0..deciders.count())
+                    .for_each(|index| deciders.order(now, index, Order::Forget(connection)));
             }
-            Message::Ruling { serial, partition, ruling } => {
-                writes.handle_answer(now, serial, partition, ruling, replicas)
+            Message::Traces { from, producer, after, asked, mut found } => {
+                for (id, epoch) in asked {
+                    let portion = deciders.caught_up(now, deciders.index_of(id));
+                    let (now, participant) = (portion.advance(now), &mut portion.writes.participant);
+                    let traces =
+                        participant.traces_in(now, (id, epoch), (producer, after), &mut portion.replicas);
+                    found.extend(traces.map(|traces| (id, traces)));
+                }
+                let traces = TransactionMessage::Traces { producer, after, partitions: found };
+                return self.send_transaction(now, from, traces);
             }
-            Message::Markers { from, partition, markers } => {
-                writes.participant.markers.handle_mark(now, from, partition, &markers, replicas)
-            }
-            Message::IsOpen { from, query, may_yet_open } => {
-                writes.participant.tell_if_open(now, from, query, may_yet_open, replicas)
-            }
-            Message::Traces { from, producer, after, asked, found } => {
-                writes.participant.tell_traces(now, from, (producer, after), asked, found, replicas)
-            }
-            Message::LastMarker { from, query } => transactions::tell_last_marker(now, from, query, replicas),
-        }
+        };
+        deciders.order(now, deciders.index_of(id), Order::Message(message));
+    }
+
+    /// Whether a message is carried out as it is sent. Otherwise its replies come in a later turn.
+    #[inline]
+    pub fn replies_at_once(&self) -> bool {
+        !self.deciders.are_away()
     }
 
     #[inline]
     pub fn next_reply(&mut self) -> Option<Reply> {
-        self.writes.replies.pop_front().or_else(|| self.lookups.replies.pop_front())
+        self.deciders.report.replies.pop_front().or_else(|| self.lookups.replies.pop_front())
     }
 
-    /// The partitions' side has acted on the notice first, which may have brought replies.
+    /// The replies must have been read. The partitions' side has acted on the notice first, which may have brought more.
     #[inline]
     pub fn next_notice(&mut self, now: Now) -> Option<Notice> {
-        let Self { replicas, writes, lookups, feed } = self;
-        let notice = replicas.next_notice()?;
+        let notice = self.deciders.next_notice(now)?;
         match notice {
-            Notice::Written(waiter, outcome) if waiter.owner == Owner::Markers => {
-                writes.participant.markers.handle_written(now, waiter, outcome.is_ok(), replicas)
-            }
             Notice::Written(..) | Notice::Confirmed(..) => {}
-            Notice::Readable(id) | Notice::AtBarrier(id) => {
-                lookups.wake(id);
-                feed.wake(id, matches!(notice, Notice::Readable(_)));
-            }
-            Notice::Elected(id) => {
-                writes.participant.watch(now, id, replicas);
-                writes.participant.writers.handle_elected(id, replicas);
-                lookups.wake(id);
-                feed.wake(id, true);
-            }
-            Notice::Deposed(id) => {
-                writes.turn_away_parked(id);
-                lookups.wake(id);
-                feed.wake(id, true);
+            Notice::Readable(id) | Notice::AtBarrier(id) | Notice::Elected(id) | Notice::Deposed(id) => {
+                self.lookups.wake(id)
             }
         }
         Some(notice)
     }
 
-    /// Those that [`Self::next_notice`] is about to give.
+    /// Some of those that [`Self::next_notice`] is about to give.
     pub fn coming_notices(&self) -> impl Iterator<Item = Notice> {
-        self.replicas.coming_notices().copied()
+        self.deciders.coming_notices()
     }
 
     /// Gives parked writes their part of a poll, which may bring replies.
     pub fn poll_writes(&mut self, now: Now) {
-        self.writes.poll(now, &mut self.replicas);
+        self.deciders.poll_writes(now);
     }
 
     /// The same for look-ups.
     pub fn poll_lookups(&mut self, now: Now) {
-        self.lookups.poll(now, &mut self.replicas);
+        self.lookups.poll(now, &mut self.deciders);
     }
 }

@@ -1,11 +1,11 @@
-//! Questions about one partition, which are answered at once and with owned values.
+//! Questions about one partition, which are answered at once and with owned values. A decider that is away is borrowed for them.
 //!
 //! A method without a comment is that of [`Replicas`] with the same name, and is described there.
 
 use std::cmp::Ordering;
 use std::task::Poll;
 
-use shoal_base::{BrokerId, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId};
+use shoal_base::{BrokerId, ClusterTime, LeaderEpoch, Moment, NewBatch, Now, Offset, PartitionId};
 use shoal_kafka_codec::ErrorCode;
 use shoal_replication::{Arrival, Claim, Leading, Offsets, Passage, Read, Refusal, Replicas, Waiter};
 use shoal_storage::{Log, Span};
@@ -63,19 +63,22 @@ pub struct Leadership {
 impl ReplicaHandle {
     /// Fails unless this broker may serve the consumer. A [`Notice::Readable`](crate::Notice) comes whenever the answer may have changed.
     pub fn examine(&mut self, now: Now, at: FetchPosition) -> Result<Extent, ErrorCode> {
-        examine(now, &mut self.replicas, at)
+        let (now, replicas) = self.deciders.at(now, at.id);
+        examine(now, replicas, at)
     }
 
     /// A quicker [`Self::examine`], which ignores the consumer's epoch.
     pub fn offsets_for(&mut self, now: Now, at: FetchPosition) -> Option<Offsets> {
-        match self.replicas.leading(at.id) {
-            Err(_) if at.may_follow => self.replicas.read_as_follower(now, at.id, at.offset).map(Offsets::of),
+        let (now, replicas) = self.deciders.at(now, at.id);
+        match replicas.leading(at.id) {
+            Err(_) if at.may_follow => replicas.read_as_follower(now, at.id, at.offset).map(Offsets::of),
             leading => leading.ok().map(|it| Offsets::of(it.log)),
         }
     }
 
     pub fn serves_as_follower(&mut self, now: Now, id: PartitionId, from: Offset) -> bool {
-        self.replicas.read_as_follower(now, id, from).is_some()
+        let (now, replicas) = self.deciders.at(now, id);
+        replicas.read_as_follower(now, id, from).is_some()
     }
 
     /// `None` once the read has passed, and otherwise until when it may wait.
@@ -86,32 +89,33 @@ impl ReplicaHandle {
         arrival: Arrival,
         claim: Claim,
     ) -> Result<Option<Moment>, ErrorCode> {
-        pass_barrier(now, &mut self.replicas, id, arrival, claim)
+        let (now, replicas) = self.deciders.at(now, id);
+        pass_barrier(now, replicas, id, arrival, claim)
     }
 
     /// Whether a read from there would need no disk.
     pub fn is_in_memory(&self, id: PartitionId, from: Offset) -> bool {
-        self.replicas.log(id).is_some_and(|log| log.is_in_memory(from))
+        self.deciders.of(id).log(id).is_some_and(|log| log.is_in_memory(from))
     }
 
     /// The batches share the log's memory, and stay whole whatever becomes of the log.
     pub fn read(&mut self, read: Read) -> Result<Poll<Span>, Refusal> {
-        self.replicas.read(read)
+        self.deciders.of_mut(read.id).read(read)
     }
 
     pub fn read_ahead(&mut self, read: Read) -> bool {
-        self.replicas.read_ahead(read)
+        self.deciders.of_mut(read.id).read_ahead(read)
     }
 
     pub fn followers_for_readers(&mut self, id: PartitionId) -> Vec<BrokerId> {
-        self.replicas.followers_for_readers(id)
+        self.deciders.of_mut(id).followers_for_readers(id)
     }
 }
 
 /// What responses and tools say about a partition.
 impl ReplicaHandle {
     pub fn leading(&self, id: PartitionId) -> Result<Leadership, Refusal> {
-        let leading @ Leading { epoch, high_watermark, log, .. } = self.replicas.leading(id)?;
+        let leading @ Leading { epoch, high_watermark, log, .. } = self.deciders.of(id).leading(id)?;
         Ok(Leadership {
             epoch,
             is_settled: leading.is_settled(),
@@ -123,29 +127,39 @@ impl ReplicaHandle {
     }
 
     pub fn leader_of(&self, id: PartitionId) -> Option<(BrokerId, LeaderEpoch)> {
-        self.replicas.leader_of(id)
+        self.deciders.of(id).leader_of(id)
     }
 
     pub fn settled_start(&self, now: Now, id: PartitionId) -> Option<Offset> {
-        self.replicas.settled_start(now, id)
+        self.deciders.of(id).settled_start(now, id)
     }
 
     pub fn predecessors_serve_until(&self, id: PartitionId) -> Moment {
-        self.replicas.predecessors_serve_until(id)
+        self.deciders.of(id).predecessors_serve_until(id)
     }
 
     /// In bytes. It is zero where this broker has no replica.
     pub fn size_of(&self, id: PartitionId) -> u64 {
-        self.replicas.log(id).map_or(0, Log::bytes)
+        self.deciders.of(id).log(id).map_or(0, Log::bytes)
+    }
+
+    /// When this broker's replica got its last batch.
+    pub fn last_arrival(&self, id: PartitionId) -> Option<ClusterTime> {
+        self.deciders.of(id).log(id)?.last_arrival()
+    }
+
+    /// How many more bytes of batches the disk could take, as last measured.
+    pub fn usable_bytes(&self) -> u64 {
+        self.deciders.get(0).replicas.store().usable_bytes()
     }
 
     /// The bytes of each of this broker's replicas.
     pub fn sizes(&self) -> impl Iterator<Item = (PartitionId, u64)> {
-        self.replicas.logs().map(|(id, log)| (id, log.bytes()))
+        self.deciders.all().flat_map(|it| it.replicas.logs()).map(|(id, log)| (id, log.bytes()))
     }
 }
 
-/// For a coordinator, which runs on the thread that has its topic's partitions.
+/// For a coordinator. It must know of a refusal at once, so it borrows the decider.
 impl ReplicaHandle {
     pub fn append(
         &mut self,
@@ -154,11 +168,13 @@ impl ReplicaHandle {
         batch: NewBatch,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
-        self.replicas.append(now, id, batch, waiter)
+        let (now, replicas) = self.deciders.at(now, id);
+        replicas.append(now, id, batch, waiter)
     }
 
     pub fn confirm(&mut self, now: Now, id: PartitionId, waiter: Waiter) -> Result<(), Refusal> {
-        self.replicas.confirm(now, id, waiter)
+        let (now, replicas) = self.deciders.at(now, id);
+        replicas.confirm(now, id, waiter)
     }
 }
 

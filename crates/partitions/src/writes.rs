@@ -1,15 +1,21 @@
 //! Takes a produced batch to its log. Only a transactional one can be held up on the way.
 
 use rustc_hash::FxHashMap;
-use shoal_base::{About, BatchHeader, Now, PartitionId, ProducerEpoch, Sequence};
+use shoal_base::{
+    About, BatchHeader, Decider, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, prefetch_value,
+};
 use shoal_replication::{Replicas, Shown, Waiter};
 use shoal_storage::{Log, SequenceCheck};
 
+use crate::deciders::Deciders;
 use crate::transactions::{Owed, Participant, Retry};
 use crate::{
     ConnectionId, Copies, ExplicitFlow, Gap, OwedKey, Rejection, ReplicaHandle, Replies, Reply, Transaction,
     Write,
 };
+
+/// Of a batch. The processor streams the rest of a longer one by itself.
+const PREFETCHED_BYTES: usize = 512;
 
 pub(crate) struct Writes {
     pub participant: Participant,
@@ -31,8 +37,12 @@ impl Write {
 }
 
 impl Writes {
-    pub fn new(seed: u64) -> Self {
-        Self { participant: Participant::new(seed), owed: FxHashMap::default(), replies: Replies::new() }
+    pub fn new(decider: Decider, seed: u64) -> Self {
+        Self {
+            participant: Participant::new(decider, seed),
+            owed: FxHashMap::default(),
+            replies: Replies::new(),
+        }
     }
 
     pub fn handle_write(&mut self, now: Now, write: Write, replicas: &mut Replicas) {
@@ -216,23 +226,33 @@ fn follows_abort(log: &Log, batch: Sequence) -> bool {
 
 /// A hint that some writes will soon be sent. In one pass their cache misses overlap.
 pub struct Prefetch<'a> {
-    replicas: &'a Replicas,
+    deciders: &'a Deciders,
     appends: Vec<(&'a Log, BatchHeader<'a>)>,
 }
 
 impl ReplicaHandle {
     pub fn prefetch(&self, writes: usize) -> Prefetch<'_> {
-        Prefetch { replicas: &self.replicas, appends: Vec::with_capacity(writes) }
+        Prefetch { deciders: &self.deciders, appends: Vec::with_capacity(writes) }
     }
 }
 
 impl<'a> Prefetch<'a> {
+    /// Deciders that are away give themselves such hints, and the front reads only the batch's header.
     #[inline]
-    pub fn add(&mut self, id: PartitionId, batch: BatchHeader<'a>) {
-        self.appends.extend(self.replicas.expect(id).map(|log| (log, batch)));
+    pub fn add(&mut self, batch: &'a NewBatch, id: impl FnOnce() -> Option<PartitionId>) {
+        if self.deciders.are_away() {
+            return prefetch_value(&batch[..BatchHeader::SIZE]);
+        }
+        prefetch_batch(batch);
+        self.appends
+            .extend(id().and_then(|id| self.deciders.of(id).expect(id)).map(|log| (log, batch.header())));
     }
 
     pub fn finish(self) {
         Log::expect_appends(&self.appends);
     }
+}
+
+pub(crate) fn prefetch_batch(batch: &NewBatch) {
+    prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
 }

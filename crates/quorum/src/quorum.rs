@@ -185,6 +185,11 @@ impl Quorum {
         self.member().map(Member::heard_witnesses).unwrap_or_default()
     }
 
+    /// While we lead: those of [`Image::unheard`] that have said what they know, even if they cannot register.
+    pub fn answered_witnesses(&self) -> Vec<BrokerId> {
+        self.member().map(Member::answered_witnesses).unwrap_or_default()
+    }
+
     pub fn lost_history(&self) -> Option<&crate::LostHistory> {
         self.member()?.lost_history.as_ref()
     }
@@ -306,6 +311,13 @@ impl Quorum {
     pub fn handle_lost(&mut self, now: Now, id: BrokerId) {
         if let Some(member) = self.input() {
             member.handle_lost(now.at, id);
+        }
+    }
+
+    /// Writers have long waited for this broker. If it is the controller, and silent, an election starts at once.
+    pub fn handle_overdue(&mut self, now: Now, id: BrokerId) {
+        if let Some(member) = self.input() {
+            member.consensus.handle_overdue(now.at, id);
         }
     }
 

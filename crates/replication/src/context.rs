@@ -1,6 +1,4 @@
-//! What replicas work with, by its owner: the broker, a disk, or one set of partitions.
-//!
-//! A broker has one of each today. Several sets would share the [`BrokerContext`], and those on one disk the [`DiskContext`].
+//! What one decider's replicas work with.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,15 +9,19 @@ use shoal_storage::{Log, Lsn, Store};
 use shoal_tier::Tiering;
 
 use crate::barrier::{Barrier, Waiting};
-use crate::catch_up::pace::Pace;
+use crate::catch_up::shared_pace::SharedPace;
 use crate::expiry::Expiries;
 use crate::link::Links;
+use crate::link::channels::Way;
 use crate::message::Session;
 use crate::notice::{LinkId, Notice, Refusal, Waiter};
+use crate::seat::{Rounds, Seat};
+use crate::switchboard::post::Order;
 use crate::timeouts::{ASK_AGAIN, Stopwatch};
 
 /// One set of partitions, which one thread decides for.
 pub struct Context {
+    pub seat: Seat,
     pub broker: BrokerContext,
     pub disk: DiskContext,
 
@@ -43,23 +45,20 @@ pub struct Context {
     pub tiering: Tiering,
 }
 
-/// What a broker has only once: its links, its contact with the controller, and its budgets.
-#[derive(Default)]
+/// The decider's part in its broker's links, contact with the controller, and budgets.
 pub struct BrokerContext {
     pub links: Links,
-    pub pace: Pace,
-    /// Uploads have their own, so that no rebuild starves them until the disk is full.
-    pub upload_pace: Pace,
+    pub pace: SharedPace,
+    pub upload_pace: SharedPace,
     pub controller: Option<BrokerId>,
     pub controller_since: Moment,
     /// A follower has shown that this run has forgotten records, and it is about to exit.
     pub is_reverted: bool,
     /// Pays for comparing retries with their originals.
     pub comparisons: TokenBucket<1000>,
-    /// Numbers this broker's sessions.
+    /// Numbers this decider's sessions.
     pub attempts: u32,
-    /// Numbers the moments at which we came to need word that our metadata is not out of date.
-    pub rounds: u64,
+    pub rounds: Rounds,
     pub barrier: Barrier,
 }
 
@@ -96,15 +95,29 @@ pub enum AfterSync {
     LeaderSaved(PartitionId, LeaderEpoch, Offset),
     FollowerSaved(BrokerId, Session, Offset),
     FollowerDeleted(BrokerId, Session, Offset),
-    Credit(LinkId, usize),
+    Credit(Way, usize),
     Probed(LinkId),
     Reverted,
 }
 
 impl Context {
-    pub fn new(me: Sender, store: Store) -> Self {
+    pub fn new(me: Sender, store: Store, seat: Seat) -> Self {
+        let (decider, common) = (seat.decider, &seat.common);
         Self {
-            broker: BrokerContext { upload_pace: Pace::for_uploads(), ..BrokerContext::default() },
+            broker: BrokerContext {
+                links: Links::new(decider),
+                pace: SharedPace::new(&common.pace, decider),
+                upload_pace: SharedPace::new(&common.upload_pace, decider),
+                controller: None,
+                controller_since: Moment::START,
+                is_reverted: false,
+                comparisons: TokenBucket::default(),
+                attempts: 0,
+                rounds: common.rounds.clone(),
+                barrier: Barrier::default(),
+            },
+            tiering: Tiering::new(me, decider, common.tier_budgets.clone()),
+            seat,
             disk: DiskContext {
                 store,
                 is_full: false,
@@ -123,7 +136,6 @@ impl Context {
             parked: Vec::new(),
             owed_compactions: Vec::new(),
             expiries: Expiries::default(),
-            tiering: Tiering::new(me),
         }
     }
 
@@ -144,8 +156,7 @@ impl Context {
     }
 
     pub fn next_round(&mut self) -> u64 {
-        self.broker.rounds += 1;
-        self.broker.rounds
+        self.broker.rounds.next()
     }
 
     /// This run has forgotten records. Our next one is a suspect, and must outrank no replica that has them.
@@ -153,6 +164,7 @@ impl Context {
         self.disk.store.clear_stamp(id);
         self.after_sync(AfterSync::Reverted);
         self.broker.is_reverted = true;
+        self.broker.links.order(Order::Reverted);
     }
 
     /// Waits for all that has been written so far.

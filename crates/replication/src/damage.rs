@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment, Offset, PartitionId};
-use shoal_metadata::{Fitness, ReassignmentRole, Replica, ReplicaState, Request, Unreadable};
+use shoal_metadata::{Fitness, ReassignmentRole, Replica, ReplicaState, Unreadable};
 use shoal_storage::{Cutoffs, Log, Lookup, Unfitting};
 
 use crate::asks::Asks;
@@ -225,7 +225,7 @@ impl Repairs {
             if !damage.is_old(now) && sources.iter().any(is_current) {
                 sources.retain(is_current);
             }
-            if awaited >= MOST_AWAITED || sources.is_empty() {
+            if awaited >= MOST_AWAITED.div_ceil(cx.seat.decider.count()) || sources.is_empty() {
                 continue;
             }
             let wanted = cx.disk.store.wanted_patches(id);
@@ -289,9 +289,8 @@ impl Repairs {
         }
     }
 
-    /// What to tell the controller, if the metadata does not show what we cannot read.
-    pub fn unreported(&self, cx: &Context, reported: &Unreadable) -> Option<Request> {
-        let mut found = Unreadable::default();
+    /// Adds what we cannot read. `reported` is what the metadata shows of that.
+    pub fn add_unreadable(&self, cx: &Context, reported: &Unreadable, found: &mut Unreadable) {
         for (&id, damage) in &self.damaged {
             let Some((log, partition)) = cx.disk.store.log(id).zip(cx.image.partition(id)) else { continue };
             // What has raised its alarm stays listed, so that no restart or election raises another.
@@ -321,9 +320,6 @@ impl Repairs {
             found.copies += u32::from(log.is_damaged());
             found.caught_up.extend((log.is_damaged() && log.stamp() == Some(partition.epoch)).then_some(id));
         }
-        found.caught_up.truncate(Unreadable::MOST_LISTED);
-        found.lost.truncate(Unreadable::MOST_LISTED);
-        (found != *reported).then_some(Request::ReportUnreadable { found, as_of: cx.now.at - Moment::START })
     }
 }
 

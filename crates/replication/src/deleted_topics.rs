@@ -1,6 +1,7 @@
 //! Telling the controller that we know of a topic's deletion, so that it can give the name out again.
 //!
-//! This thread says it, and not the control thread, since it is the one that confirms leaders and coordinates groups.
+//! The data plane says it, and not the control thread, since it is the one that confirms leaders and coordinates groups.
+//! All deciders act on an image in one step, so the first speaks for them.
 
 use shoal_metadata::{DeletionReport, Request};
 

@@ -9,6 +9,8 @@
 //! costs no timer and no byte. No rule that protects data reads the time. Timers only decide when to stop
 //! waiting for a replica, and the controller has the last word on that.
 //!
+//! A broker has one [`Replicas`] for each of its deciders, and one [`Switchboard`] between those and its links.
+//!
 //! This crate knows nothing of Kafka's requests, sockets or files.
 
 mod asks;
@@ -33,9 +35,11 @@ mod replacing;
 mod replicas;
 mod role;
 mod safekeeping;
+mod seat;
 mod skips;
 mod soundness;
 mod strays;
+mod switchboard;
 mod timeouts;
 mod usage;
 mod verification;
@@ -45,6 +49,10 @@ pub use link::LARGEST_FRAME;
 pub use message::Inquiry;
 pub use notice::{LinkId, Notice, Output, Owner, Refusal, Shown, Waiter, Written};
 pub use replicas::read::{Isolation, Offsets, Read};
+pub use replicas::reports::Checkup;
 pub use replicas::serve::Leading;
 pub use replicas::{LOOK_AHEAD, Replicas};
+pub use seat::{Rounds, Seat};
 pub use shoal_storage::{Pick, Reader};
+pub use switchboard::Switchboard;
+pub use switchboard::post::{LinkOutput, Mail, Order};

@@ -73,6 +73,52 @@ pub enum Message {
         pairing: u32,
         end: Offset,
     },
+    /// Since version 12, in place of `Hello`, with a count. If both ends say this, and either has several, frames have
+    /// [sections](crate::switchboard::sections).
+    HelloFromDeciders(ClusterId, BrokerId, Incarnation, u8),
+}
+
+impl Message {
+    /// The one that it is about, and on whose channel it travels.
+    pub fn partition(&self) -> Option<PartitionId> {
+        match self {
+            Self::Append { session, .. }
+            | Self::Point(session, _)
+            | Self::ToFollower(session, _)
+            | Self::ToLeader(session, _)
+            | Self::Repairing(session, _)
+            | Self::Transfer(session, ..)
+            | Self::FellowSynced { session, .. } => Some(session.partition),
+            Self::Superseded { partition, .. } | Self::TopicDeleted { partition, .. } => Some(*partition),
+            Self::Hello(..)
+            | Self::HelloFromDeciders(..)
+            | Self::Ping
+            | Self::Credit(_)
+            | Self::Confirmed(_)
+            | Self::Declined(_)
+            | Self::AnyNews { .. }
+            | Self::News(_)
+            | Self::Dismissed(_)
+            | Self::Probe
+            | Self::Probed
+            | Self::Examine(_)
+            | Self::Transaction(_)
+            | Self::Sounded => None,
+        }
+    }
+
+    pub fn is_point(&self) -> bool {
+        matches!(self, Self::Append { is_point: true, .. } | Self::Point(..))
+    }
+
+    /// What the receiver gives credit for once it has synced the message, besides a batch that follows.
+    pub fn credited_bytes(&self) -> usize {
+        match self {
+            Self::Point(..) => 1,
+            Self::ToFollower(_, said) => said.credited_bytes(),
+            _ => 0,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,12 +1,11 @@
 //! What replication tells its callers, and what it asks of its driver.
 
-use std::net::SocketAddr;
-
-use shoal_base::{BrokerId, Frame, Offset, PartitionId, PeerHealth, Sender};
+use shoal_base::{Offset, PartitionId, PeerHealth, Sender};
 use shoal_metadata::Request;
 use shoal_storage::Job;
 
 use crate::message::Inquiry;
+use crate::switchboard::post::Order;
 
 /// The driver's name for a connection. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,6 +31,8 @@ pub enum Owner {
     LogEnds,
     GroupCoordinator,
     TransactionCoordinator,
+    /// A share group's dead letters.
+    DeadLetters,
 }
 
 impl Waiter {
@@ -44,6 +45,8 @@ pub struct Written {
     pub max_timestamp: i64,
     /// False for a retry of what the log held already, which shows nothing about who leads now.
     pub is_new: bool,
+    /// Where the log started when the batch was taken, if that was [settled](crate::Replicas::settled_start).
+    pub log_start: Option<Offset>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -109,16 +112,10 @@ pub enum Notice {
 }
 
 pub enum Output {
-    Dial(SocketAddr),
-    /// A further connection, for old data.
-    DialBulk(SocketAddr),
-    Send(LinkId, Frame),
-    Hangup(LinkId),
+    Switchboard(Order),
     Disk(Job),
     ObjectStore(shoal_tier::Job),
     Ask(Request),
-    /// The link to this broker broke or went quiet.
-    Suspect(BrokerId),
     /// For the voters: these peers answer later than our others.
     Health(PeerHealth),
     /// This machine was put back to a snapshot with its memory, and the run must end.

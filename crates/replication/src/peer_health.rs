@@ -5,6 +5,8 @@
 //! hiccups never. A peer is late only beside the others, so whatever slows them all, such as overload, a slow network or
 //! our own illness, names nobody.
 //!
+//! Only the first decider judges. The others tell it how long they have waited, whenever it would look.
+//!
 //! A hung disk or a cut link shows only to what waits for it. So every few seconds a broker that holds any partition
 //! makes one small write and pings each peer, however many partitions it has.
 
@@ -16,10 +18,11 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::link::harm::OVERDUE;
-use crate::link::{AnswerTimes, Links, Peer};
+use crate::link::{AnswerTimes, Links, Peer, Timing};
 use crate::message::Message;
 use crate::notice::Output;
 use crate::role::{Role, Roles};
+use crate::switchboard::post::Order;
 use crate::timeouts::{REVIEW, SLOW, Stopwatch, UNREACHABLE};
 
 /// A peer is to blame for a late answer that took this many times the longest recent wait for the median peer. A host
@@ -60,20 +63,36 @@ impl Comparison {
         self.look_at
     }
 
-    pub fn poll(&mut self, clock: &Stopwatch, image: &Image, links: &mut Links, outputs: &mut Vec<Output>) {
+    pub fn handle_timings(&mut self, cx: &mut Context, from: usize, timings: Vec<(BrokerId, Timing)>) {
+        let (now, tolerated) = (cx.now.at, cx.image.settings().tolerated_wait.min(OVERDUE));
+        for (peer, timing) in timings {
+            let Some(times) = cx.broker.links.answer_times(peer) else { continue };
+            times.add_timing(now, from, &timing);
+            if times.owed(now) >= Some(tolerated) {
+                self.look_at = Some(now);
+            }
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, outputs: &mut Vec<Output>) {
+        let (clock, image, links) = (&cx.clock, &cx.image, &mut cx.broker.links);
         let now = clock.now();
         match self.look_at {
             Some(at) if now < at => return,
-            Some(_) => self.look(clock, image, links, outputs),
+            Some(_) if cx.seat.decider.is_first() => self.look(clock, image, links, outputs),
+            Some(_) => tell_first(now, links),
             None => {}
         }
-        let is_busy = |peer: &mut Peer| peer.answer_times().is_some_and(|times| !times.is_idle());
+        let is_busy = |peer: &mut Peer| peer.answer_times().is_some_and(|times| !times.is_idle(now));
         // The pause of a peer that is usually prompt is reported the moment that it becomes one, or a long one.
         let tolerated = image.settings().tolerated_wait.min(OVERDUE);
         let prompt = links.peers().filter(|peer| peer.harm.typical < tolerated / 2);
         let owed_since = prompt.filter_map(|peer| peer.answer_times()?.oldest());
         let marks = owed_since.flat_map(|since| [since + tolerated, since + long_pause(tolerated)]);
-        let next = marks.filter(|&at| at > now).fold(now + REVIEW, Moment::min).max(now + REVIEW / 8);
+        let next = marks
+            .filter(|&at| at > now)
+            .fold(cx.seat.next_beat(now, REVIEW), Moment::min)
+            .max(now + REVIEW / 8);
         self.look_at = links.peers().any(is_busy).then_some(next);
     }
 
@@ -95,7 +114,7 @@ impl Comparison {
             // A link that was cut gave its last answer promptly, and owes none once it works again.
             let is_queued = |times: &&mut AnswerTimes| {
                 times.last_took > tolerated
-                    && times.oldest().is_some_and(|since| clock.since(since) > tolerated)
+                    && times.owed(now).is_some_and(|owed| owed.min(clock.since(Moment::START)) > tolerated)
             };
             are_most_queued =
                 2 * links.peers().filter_map(Peer::answer_times).filter(is_queued).count() > waits.len();
@@ -161,10 +180,18 @@ impl Comparison {
     }
 }
 
+fn tell_first(now: Moment, links: &mut Links) {
+    let timing = |peer: &mut Peer| Some((peer.who.id, peer.answer_times()?.take_timing(now)?));
+    let timings = Vec::from_iter(links.peers().filter_map(timing));
+    if !timings.is_empty() {
+        links.order(Order::Timings(timings));
+    }
+}
+
 /// `waits` has every peer that has been timed lately.
 fn judge(now: Moment, tolerated: Duration, peer: &mut Peer, waits: &[Waits]) -> Option<LatePeer> {
     let (who, times) = (peer.who, peer.answer_times()?);
-    let (answered, owed) = (times.take_longest(), times.oldest().map_or(Duration::ZERO, |since| now - since));
+    let (answered, owed) = (times.take_longest(), times.owed(now).unwrap_or_default());
     let is_of_note = answered > Some(tolerated) || owed >= OVERDUE.min(tolerated);
     let median = |measure| {
         is_of_note.then(|| median_of_others(who.id, waits, measure)).flatten().unwrap_or(Duration::MAX)

@@ -8,10 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_base::{Moment, PartitionId, mark};
-use shoal_metadata::Request;
 use shoal_storage::Certainty;
 
-use crate::asks::{report_of, request_with};
+use crate::asks::{Asks, report_of};
 use crate::context::Context;
 use crate::fingerprints::Fingerprints;
 use crate::inquiry::Inquiries;
@@ -77,10 +76,10 @@ impl Strays {
         self.expected.extend(changed.filter(|&id| image.strays(id).any(|(holder, _)| holder == me)));
     }
 
-    /// To be called about twice a second. Returns what to tell the controller.
-    pub fn review(&mut self, cx: &mut Context, inquiries: &mut Inquiries) -> Vec<Request> {
+    /// To be called about twice a second. Adds what to tell the controller.
+    pub fn review(&mut self, cx: &mut Context, inquiries: &mut Inquiries, asks: &mut Asks) {
         self.inquire(cx, inquiries);
-        let mut dropped = Vec::new();
+        let dropped = &mut asks.dropped;
         self.expected.retain(|&id| {
             let removal = cx.image.strays(id).find(|&(holder, _)| holder == cx.me.id);
             dropped.extend(removal.filter(|_| cx.disk.store.log(id).is_none()).map(|(_, epoch)| (id, epoch)));
@@ -91,9 +90,7 @@ impl Strays {
             let log = cx.disk.store.log(id).filter(|log| !is_of_another_topic(&cx.image, id, log))?;
             Some(report_of(id, partition.epoch, log))
         };
-        let reports = Vec::from_iter(self.removed_at.keys().filter_map(report));
-        let dropped = (!dropped.is_empty()).then_some(Request::ReportDropped(dropped));
-        dropped.into_iter().chain((!reports.is_empty()).then(|| request_with(cx, reports))).collect()
+        self.removed_at.keys().filter_map(report).for_each(|report| asks.report(cx, report));
     }
 
     /// The log has a replica again.

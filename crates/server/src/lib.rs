@@ -37,6 +37,7 @@ mod workers;
 
 pub use certificates::TlsFiles;
 pub use control::{Console, NoReport, Probe};
+pub use data::DeciderOptions;
 pub use error::Error;
 pub use floating::FloatingIp;
 pub use listeners::{ClientListener, Protocol};

@@ -40,6 +40,8 @@ pub enum DataMail {
     Untrusted(ConnectionId),
     /// From an I/O thread.
     Reports(Box<Reports>),
+    /// A decider has left a report on its desk.
+    Decided,
     /// Send what is queued, and end.
     Stop {
         until: Moment,

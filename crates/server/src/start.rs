@@ -60,6 +60,7 @@ pub struct Config {
     pub audit: std::sync::Arc<shoal_node::AuditProgress>,
     /// For tiered topics.
     pub object_store: Option<shoal_bucket::Bucket>,
+    pub deciders: crate::DeciderOptions,
 }
 
 /// Runs a broker until a signal or an error ends it. It takes over the process, which should exit
@@ -121,6 +122,7 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
         leases_addresses: mover.as_ref().is_some_and(Mover::leases),
         policy,
         seed: clock::random(),
+        deciders: config.deciders.count(),
     };
     let join = JoinNames::resolve(config.join, peer_address, peer_port.tcp.address.port(), || {
         ControlPlane::recover(&node, &*metadata, clock::now()).is_ok_and(|plane| plane.cluster().is_some())
@@ -182,6 +184,7 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
             DataLoop::new(plane, data_reactor, control.clone(), logs, ports, certificates, limits)
                 .with_floating_port(floating_port.map(|port| (port, first_terms)))
                 .with_object_store(config.object_store)
+                .with_deciders(config.deciders)
                 .only_in_an_open_cluster(openness == Openness::OpenByDefault)
                 .run()
         });

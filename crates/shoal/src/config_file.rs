@@ -27,7 +27,8 @@ const OF_LIBRARIES: [&str; 4] = ["AWS_", "GOOGLE_", "AZURE_", "SSL_CERT_"];
 /// # Safety
 /// No other thread may be running.
 pub unsafe fn load(command: &clap::Command, arguments: &[OsString]) -> Result<()> {
-    let Some(path) = only_one_in(arguments)?.or_else(|| env::var_os(VARIABLE).map(Into::into)) else {
+    let Some(path) = only_one_in("--config", arguments)?.or_else(|| env::var_os(VARIABLE).map(Into::into))
+    else {
         return Ok(());
     };
     let text = fs::read_to_string(&path).with_context(|| match path.to_string_lossy() {
@@ -43,16 +44,16 @@ pub unsafe fn load(command: &clap::Command, arguments: &[OsString]) -> Result<()
     Ok(())
 }
 
-fn only_one_in(arguments: &[OsString]) -> Result<Option<PathBuf>> {
+pub fn only_one_in(flag: &str, arguments: &[OsString]) -> Result<Option<PathBuf>> {
     let mut arguments = arguments.iter().cloned();
-    let mut named = BTreeSet::from_iter(std::iter::from_fn(|| named_in(&mut arguments)));
-    ensure!(named.len() <= 1, "only one --config is read; put all settings into one file");
+    let mut named = BTreeSet::from_iter(std::iter::from_fn(|| named_in(flag, &mut arguments)));
+    ensure!(named.len() <= 1, "only one {flag} is read; put all settings into one file");
     Ok(named.pop_first())
 }
 
-fn named_in(mut arguments: impl Iterator<Item = OsString>) -> Option<PathBuf> {
+fn named_in(flag: &str, mut arguments: impl Iterator<Item = OsString>) -> Option<PathBuf> {
     while let Some(argument) = arguments.next() {
-        match argument.to_str().and_then(|text| text.strip_prefix("--config")) {
+        match argument.to_str().and_then(|text| text.strip_prefix(flag)) {
             Some("") => return arguments.next().map(Into::into),
             Some(rest) if rest.starts_with('=') => return Some(rest[1..].into()),
             _ => {}
@@ -102,7 +103,7 @@ mod tests {
     fn a_second_file_is_refused_however_it_is_named() {
         assert!(parse("SHOAL_CONFIG=b.env", &[VARIABLE].into()).is_err());
         let arguments = ["--config", "a.env", "broker", "--config=b.env"].map(OsString::from);
-        assert!(only_one_in(&arguments).is_err());
-        assert_eq!(only_one_in(&arguments[..3]).unwrap(), Some("a.env".into()));
+        assert!(only_one_in("--config", &arguments).is_err());
+        assert_eq!(only_one_in("--config", &arguments[..3]).unwrap(), Some("a.env".into()));
     }
 }

@@ -66,6 +66,10 @@ pub struct Connect {
     #[arg(long, global = true, help_heading = "Connection", env = "SHOAL_MECHANISM", value_name = "NAME")]
     #[arg(default_value = "SCRAM-SHA-256", value_parser = mechanism)]
     pub mechanism: Mechanism,
+    // `client_properties` has read it before the parser runs.
+    /// Take these from Kafka's client.properties, in place of the variables
+    #[arg(long, global = true, help_heading = "Connection", value_name = "FILE")]
+    command_config: Option<PathBuf>,
 }
 
 impl Connect {

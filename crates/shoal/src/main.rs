@@ -1,5 +1,6 @@
 //! The `shoal` command: reads the command line, runs one subcommand, and reports a failure in one line.
 
+mod client_properties;
 mod commands;
 mod config_file;
 mod connect;
@@ -61,7 +62,9 @@ fn main() -> ExitCode {
     use_only_built_in_resolvers();
     let arguments = kafka_flags::translate(std::env::args_os());
     // SAFETY: no other thread has been started.
-    if let Err(error) = unsafe { config_file::load(&Cli::command(), &arguments) } {
+    if let Err(error) = unsafe {
+        config_file::load(&Cli::command(), &arguments).and_then(|()| client_properties::load(&arguments))
+    } {
         return report(&error);
     }
     match Cli::try_parse_from(arguments).map(|cli| cli.command.run()) {

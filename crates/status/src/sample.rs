@@ -27,6 +27,8 @@ pub struct Sample {
     /// How long ago it was last on record as slower than its peers, if it has served ever since.
     pub lagged_ago: Option<Duration>,
     pub load: Load,
+    /// Until its logs are recovered, `load` says nothing.
+    pub has_recovered: bool,
     /// What it has moved for their load as the controller, in its present term.
     pub leaders_moved_for_load: usize,
     pub copies_moved_for_load: usize,
@@ -161,6 +163,10 @@ pub struct Modes {
     pub congested_turns: u64,
     /// How often the data thread gave socket work to another thread.
     pub socket_jobs: u64,
+    /// Among so many its partitions are dealt.
+    pub deciders: u64,
+    /// Turns of the data thread in which those had threads of their own.
+    pub turns_with_deciders_away: u64,
     /// Fetches that an I/O thread has answered from what was pushed to it.
     pub io_thread_fetches: u64,
     /// Of batches that were large enough to stay where the WAL put them.
@@ -192,6 +198,13 @@ impl Sample {
             true => self.image.obstacles_to_stopping(self.me, &self.quorum.voter_ids()).in_words(None),
             false => vec!["its metadata may be out of date".to_owned()],
         }
+    }
+
+    /// What `/can-stop` says in place of a plain yes, if the controller has given leave. The Helm chart's guard reads it.
+    pub const HAS_LEAVE: &str = "it can stop, and is in maintenance";
+
+    pub fn is_in_maintenance(&self) -> bool {
+        self.image.broker(self.me).is_some_and(|it| it.in_maintenance)
     }
 
     /// Ready means that the next broker may be stopped, which is what a rolling restart needs to know.

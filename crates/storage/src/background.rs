@@ -13,16 +13,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shoal_base::{Moment, Offset, Threshold, threshold};
+use shoal_base::{Moment, Offset, PartitionId, Threshold, threshold};
 use shoal_disk::{Disk, Reserve, is_full};
 
 use crate::bookmark::Bookmark;
 use crate::bundle::{self, Bundle, Unbundling, View};
 use crate::checkpoint::{self, Checkpoint};
 use crate::memo::Memo;
-use crate::segment::{FileId, Piece, Segment, WriteBack, blames_the_file, make_holes};
+use crate::segment::{FileId, Piece, Segment, Slices, WriteBack, blames_the_file, make_holes};
 use crate::trouble::Trouble;
-use crate::wal::Wipe;
+use crate::wal::{Border, Wipe};
 
 const CHECKPOINT_STEPS_A_ROUND: Threshold<usize> =
     threshold!("storage: steps of a checkpoint in a round", 16, 1);
@@ -44,6 +44,15 @@ impl Garbage {
     pub fn of(segment: &Segment) -> Self {
         Self::Segment(segment.file)
     }
+
+    pub fn partition(&self) -> Option<PartitionId> {
+        match self {
+            Self::Segment(file) | Self::End(file, _) | Self::SharedBatches(Segment { file, .. }, _) => {
+                Some(file.partition)
+            }
+            Self::File(_) => None,
+        }
+    }
 }
 
 enum Step {
@@ -60,9 +69,9 @@ enum Step {
     Bookmark(Bookmark),
     /// A checkpoint may hold frames that found no room, and writes are then acknowledged on it.
     Memo(Memo, u64),
-    /// Holds the checkpoint until it is encoded, and then the copies that are still to be written.
+    /// Holds each store's logs until they are encoded, and then the copies that are still to be written.
     Save {
-        checkpoint: Option<Box<Checkpoint>>,
+        logs: Vec<Checkpoint>,
         bytes: Vec<u8>,
         copies: Vec<usize>,
         /// Whether zeros follow it, over all that earlier ones have left.
@@ -71,6 +80,16 @@ enum Step {
         before: Bundle,
         named: BTreeSet<Bundle>,
     },
+}
+
+/// What the keeper needs in order to save a checkpoint.
+pub(crate) struct Gathered {
+    /// Of each store. The first also says what is true of the whole folder.
+    pub logs: Vec<Checkpoint>,
+    pub unsynced: BTreeSet<String>,
+    pub border: Border,
+    /// It has ended the bundles before this one.
+    pub bundle: Bundle,
 }
 
 #[derive(Default)]
@@ -83,8 +102,11 @@ pub(crate) struct Background {
     unsynced: BTreeSet<String>,
     /// The same, of the segments that pieces went to directly, by their numbers.
     written: FxHashSet<u64>,
-    /// The next pieces go to this one, and whether any has.
+    /// The next pieces go to this one, and whether any of this store's has.
     bundle: (Bundle, bool),
+    /// How many rounds have begun, and the number of the last that did all its steps.
+    rounds: u64,
+    last_whole_round: u64,
     unbundling: Option<Unbundling>,
     /// The newest, until a round takes it.
     bookmark: Option<Bookmark>,
@@ -101,6 +123,45 @@ pub(crate) struct Background {
 impl Background {
     pub fn new(first_copy: usize, reserve: Reserve, last_resort: u64) -> Self {
         Self { first_copy, reserve, last_resort, ..Self::default() }
+    }
+
+    /// Gives each of so many stores the steps for its logs, and the first all the rest.
+    pub fn deal(mut self, count: usize, owner: &dyn Fn(PartitionId) -> usize) -> Vec<Self> {
+        assert!(!self.in_flight && self.checkpoint.is_empty(), "the work is dealt before it begins");
+        let steps = mem::take(&mut self.steps);
+        let another = |_| Self {
+            bundle: self.bundle,
+            retry_at: self.retry_at,
+            ..Self::new(self.first_copy, self.reserve.clone(), self.last_resort)
+        };
+        let mut all = Vec::from_iter((1..count).map(another));
+        all.insert(0, self);
+        for step in steps {
+            let partition = match step {
+                Step::Bundle(_, pieces) => {
+                    pieces.into_iter().for_each(|piece| all[owner(piece.file.partition)].bundle(piece));
+                    continue;
+                }
+                Step::Write(ref piece) => Some(piece.file.partition),
+                Step::Remove(ref garbage) => garbage.partition(),
+                _ => None,
+            };
+            all[partition.map_or(0, owner)].steps.push_back(step);
+        }
+        all
+    }
+
+    /// Once [`Self::has_done`] this round, all steps so far are done.
+    pub fn last_round_needed(&self) -> u64 {
+        self.rounds + u64::from(!self.steps.is_empty())
+    }
+
+    pub fn has_done(&self, round: u64) -> bool {
+        round <= self.last_whole_round
+    }
+
+    pub fn reserve(&self) -> &Reserve {
+        &self.reserve
     }
 
     pub fn is_in_flight(&self) -> bool {
@@ -135,16 +196,16 @@ impl Background {
         self.steps.push_back(Step::Write(piece));
     }
 
-    /// Whether the next checkpoint would sync no more segments for a piece of this one, or else no more than so many.
-    pub fn would_sync_at_most(&self, most: usize, file: FileId) -> bool {
-        self.written.len() < most || self.written.contains(&file.number)
+    /// Whether the next checkpoint syncs this segment anyway.
+    pub fn has_written(&self, file: FileId) -> bool {
+        self.written.contains(&file.number)
     }
 
     pub fn current_bundle(&self) -> Bundle {
         self.bundle.0
     }
 
-    /// For a start: all earlier numbers may be in use.
+    /// All earlier numbers may be in use.
     pub fn begin_bundles_at(&mut self, first: Bundle) {
         self.bundle = (first, false);
     }
@@ -199,36 +260,22 @@ impl Background {
         }
     }
 
-    /// The checkpoint covers so many frames, and must name no piece that has not been handed in by now.
-    pub fn begin_checkpoint(&mut self, frames: u64, memo: &Memo, is_padded: bool) {
-        let memo = Step::Memo(memo.clone(), frames);
-        let copies = vec![1 - self.first_copy, self.first_copy];
-        if let (ended, true) = self.bundle {
-            self.bundle = (ended.next(), false);
-        }
-        let (checkpoint, before, named) = (None, self.bundle.0, BTreeSet::new());
-        let save = Step::Save { checkpoint, bytes: Vec::new(), copies, is_padded, before, named };
+    /// Gives the files that the checkpoint must sync, and whether the current bundle is among them. It must name no piece
+    /// that has not been handed in by now.
+    pub fn join_checkpoint(&mut self) -> (BTreeSet<String>, bool) {
         self.written.clear();
-        let syncs = mem::take(&mut self.unsynced).into_iter().map(Step::Sync);
-        self.checkpoint = syncs.chain([Step::SyncNames, save, memo]).collect();
+        (mem::take(&mut self.unsynced), self.bundle.1)
     }
 
-    /// It must come before the checkpoint is [advanced](Self::advance_checkpoint).
-    pub fn fill_checkpoint(&mut self, filled: Checkpoint) {
-        let place = self.checkpoint.iter_mut().find_map(|step| match step {
-            Step::Save { checkpoint, .. } => Some(checkpoint),
-            _ => None,
-        });
-        *place.expect("a checkpoint has begun") = Some(Box::new(filled));
-    }
-
-    pub fn wipe_with_checkpoint(&mut self, wipes: impl Iterator<Item = Wipe>) {
-        self.checkpoint.extend(wipes.map(Step::Wipe));
-    }
-
-    /// Has a file cut once the checkpoint in progress is saved.
-    pub fn shrink_with_checkpoint(&mut self, name: &'static str, size: u64) {
-        self.checkpoint.push_back(Step::Shrink(name, size));
+    /// The other stores must have written all the pieces that it names.
+    pub fn begin_checkpoint(&mut self, Gathered { logs, unsynced, border, bundle }: Gathered, memo: Memo) {
+        let memo = Step::Memo(memo, border.replay_from.frames_before());
+        let (copies, is_padded) = (vec![1 - self.first_copy, self.first_copy], border.wipes.is_some());
+        let save =
+            Step::Save { logs, bytes: Vec::new(), copies, is_padded, before: bundle, named: BTreeSet::new() };
+        self.checkpoint = unsynced.into_iter().map(Step::Sync).chain([Step::SyncNames, save, memo]).collect();
+        self.checkpoint.extend(border.wipes.into_iter().flatten().map(Step::Wipe));
+        self.checkpoint.extend(border.kept_bytes.map(|size| Step::Shrink(border.freed, size)));
     }
 
     /// Gives the next round a few more steps of the checkpoint.
@@ -244,11 +291,12 @@ impl Background {
         self.steps.extend(self.bookmark.take().map(Step::Bookmark));
         self.in_flight =
             even_if_empty || self.is_stuck() || !self.steps.is_empty() || self.unbundling.is_some();
+        self.rounds += u64::from(self.in_flight);
         let steps = mem::take(&mut self.steps);
         self.in_flight.then(|| {
             Box::new(Round {
                 began: now,
-                writes_back: false,
+                slices: None,
                 steps,
                 unbundling: self.unbundling.take().map(|step| (step, false)),
                 unneeded: Vec::new(),
@@ -276,14 +324,17 @@ impl Background {
             trouble => trouble,
         };
         self.retry_at = matches!(trouble, Some(Trouble::Passing(_))).then_some(now + RETRY);
+        if trouble.is_none() {
+            self.last_whole_round = self.rounds;
+        }
         trouble.map_or(Ok(()), Err)
     }
 }
 
 pub(crate) struct Round {
     pub began: Moment,
-    /// Whether each piece goes to the device now, or is left for the next checkpoint.
-    pub writes_back: bool,
+    /// How much it gives the device at once. Without it, that is left to the next checkpoint.
+    pub slices: Option<Slices>,
     /// Those not done yet.
     steps: VecDeque<Step>,
     /// With whether it went well.
@@ -301,10 +352,11 @@ pub(crate) struct Round {
 
 impl Round {
     pub fn run(&mut self, disk: &View<'_>) {
-        let mut buffer = Vec::new();
+        let (mut buffer, slices) = (Vec::new(), self.slices.take());
+        let when = slices.as_ref().map_or(WriteBack::Later, WriteBack::InSlices);
         while let Some(step) = self.steps.front_mut() {
             let keep = if matches!(step, Step::Write(_) | Step::Bundle(..)) { self.last_resort } else { 0 };
-            let run = || step.run(disk, &mut buffer, self.writes_back);
+            let run = || step.run(disk, &mut buffer, when);
             self.trouble = self.reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, run).err();
             if self.trouble.is_some() {
                 break;
@@ -339,7 +391,7 @@ impl Step {
         }
     }
 
-    fn run(&mut self, disk: &View<'_>, buffer: &mut Vec<u8>, writes_back: bool) -> Result<(), Trouble> {
+    fn run(&mut self, disk: &View<'_>, buffer: &mut Vec<u8>, when: WriteBack<'_>) -> Result<(), Trouble> {
         let unless_gone = |error: io::Error| match error.kind() {
             ErrorKind::NotFound => Ok(()),
             _ => Err(Trouble::Passing(error)),
@@ -352,7 +404,6 @@ impl Step {
             }
             unless_gone(error)
         };
-        let when = if writes_back { WriteBack::AtOnce } else { WriteBack::Later };
         match self {
             Self::Write(piece) => piece.write(disk, buffer, when),
             Self::Bundle(bundle, pieces) => bundle::write(disk, *bundle, pieces, buffer, when),
@@ -392,18 +443,19 @@ impl Step {
                 memo.note(disk, *frames);
                 Ok(())
             }
-            Self::Save { checkpoint, bytes, copies, is_padded, before, named } => {
-                if let Some(mut checkpoint) = checkpoint.take() {
+            Self::Save { logs, bytes, copies, is_padded, before, named } => {
+                let mut logs = logs.drain(..);
+                if let Some(mut checkpoint) = logs.next() {
+                    logs.for_each(|more| checkpoint.absorb(more));
                     checkpoint.bundled = disk.table.save(*before);
                     *named = checkpoint.bundled.bundles();
                     *bytes = checkpoint.encode();
                 }
-                assert!(!bytes.is_empty(), "a checkpoint is filled before it is saved");
                 while let Some(&copy) = copies.last() {
                     if *is_padded {
                         checkpoint::pad_for_copy(disk, copy, bytes).map_err(Trouble::Passing)?;
                     }
-                    checkpoint::write_copy(disk, copy, bytes)?;
+                    checkpoint::write_copy(disk, copy, bytes, when)?;
                     copies.pop();
                 }
                 Ok(())

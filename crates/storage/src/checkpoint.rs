@@ -12,7 +12,7 @@ use shoal_disk::{Disk, File};
 use crate::bundle;
 use crate::log::{Fingerprint, Log, Provenance, SavedLog, SharedTransactions};
 use crate::lost;
-use crate::segment::SealKeys;
+use crate::segment::{SealKeys, WriteBack};
 use crate::trouble::{OtherVersion, Trouble};
 use crate::wal::Mark;
 
@@ -100,6 +100,41 @@ impl Checkpoint {
         self.seal_keys.add(log.segments());
     }
 
+    /// Takes in the logs of another store, as they were at the same place in the WAL.
+    pub fn absorb(&mut self, other: Self) {
+        let Self {
+            number: _,
+            replay_from: _,
+            next_file,
+            producer_budget,
+            uptime_ms,
+            logs,
+            further_damage,
+            provenances,
+            unerased_since_ms: _,
+            transactions,
+            tier_starts,
+            fingerprints,
+            untiered_starts,
+            skips,
+            seal_keys,
+            bundled: _,
+        } = other;
+        self.next_file = self.next_file.max(next_file);
+        self.producer_budget = self.producer_budget.max(producer_budget);
+        self.uptime_ms = self.uptime_ms.max(uptime_ms);
+        self.logs.extend(logs);
+        self.further_damage.extend(further_damage);
+        self.further_damage.truncate(MOST_FURTHER_DAMAGE);
+        self.provenances.extend(provenances);
+        self.transactions.extend(transactions);
+        self.tier_starts.extend(tier_starts);
+        self.fingerprints.extend(fingerprints);
+        self.untiered_starts.extend(untiered_starts);
+        self.skips.extend(skips);
+        self.seal_keys.absorb(seal_keys);
+    }
+
     /// A checksum, a length, and that many bytes: the format and the checkpoint.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![0; 8];
@@ -142,7 +177,7 @@ impl Checkpoint {
         let best = usize::from(number(1) > number(0));
         let Some((checkpoint, bytes)) = copies.into_iter().nth(best).flatten() else { return Ok((None, 0)) };
         for copy in [best, 1 - best] {
-            write_copy(disk, copy, &bytes).or_else(Trouble::unless_full)?;
+            write_copy(disk, copy, &bytes, WriteBack::Later).or_else(Trouble::unless_full)?;
         }
         Ok((Some(checkpoint), 1 - best))
     }
@@ -164,9 +199,14 @@ pub(crate) fn pad_for_copy(disk: &dyn Disk, copy: usize, bytes: &mut Vec<u8>) ->
     Ok(())
 }
 
-pub(crate) fn write_copy(disk: &dyn Disk, copy: usize, bytes: &[u8]) -> Result<(), Trouble> {
+pub(crate) fn write_copy(
+    disk: &dyn Disk,
+    copy: usize,
+    bytes: &[u8],
+    when: WriteBack<'_>,
+) -> Result<(), Trouble> {
     let file = disk.open(COPIES[copy]).map_err(Trouble::Passing)?;
-    file.write_at(0, bytes).map_err(Trouble::of_write)?;
+    when.write(&*file, 0, bytes)?;
     file.sync().map_err(Trouble::Fatal)
 }
 

@@ -41,6 +41,12 @@ pub(crate) enum Work {
 /// A job that has run, with its outcome inside.
 pub struct Done(pub(crate) Job);
 
+impl Done {
+    pub fn lane(&self) -> Lane {
+        self.0.lane()
+    }
+}
+
 impl Job {
     pub fn lane(&self) -> Lane {
         match self.work {

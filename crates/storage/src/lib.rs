@@ -18,6 +18,8 @@
 //!
 //! Records that must leave their log, but may exist nowhere else, are first *set aside* in a file of their own.
 //!
+//! A folder's logs can be [split](Store::split) among several stores, for as many threads. These share the WAL and the checkpoints.
+//!
 //! [`Store`] never touches the disk after recovery. It hands out [`Job`]s, and hears how they went.
 
 mod background;
@@ -55,7 +57,10 @@ pub use log::{
 pub use reads::Reader;
 pub use repair::Patch;
 pub use set_aside::{Certainty, SetAsideFile};
-pub use store::{Health, Lookup, Notice, Pick, PlannedRange, ProducerUsage, Query, Span, Store, Unfitting};
+pub use store::{
+    Health, Lookup, Notice, Pick, PlannedRange, ProducerUsage, Query, SharedWal, Span, Store, Stores,
+    Unfitting,
+};
 pub use transfer::{LoadedRange, ReceivedRange};
 pub use trouble::OtherVersion;
 pub use wal::Lsn;

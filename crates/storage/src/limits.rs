@@ -15,7 +15,7 @@ pub struct Limits {
     pub(crate) unflushed_of_a_log: u64,
     /// Memory for batches that segments already hold, kept for readers who are just behind.
     pub(crate) cached: u64,
-    /// Memory for batches read back from segments. It grows up to 16 times while readers trail each other.
+    /// Memory for batches read back from segments, in each store. It grows up to 16 times while readers trail each other.
     pub(crate) loaded: u64,
     /// How long cached and loaded batches stay.
     pub(crate) linger: Duration,
@@ -68,6 +68,8 @@ pub struct Limits {
     /// A folder whose files have small numbers goes on from this one.
     pub(crate) first_file: u64,
     pub(crate) seal_secret: Secret,
+    /// So many share the folder, and these limits.
+    pub(crate) stores: usize,
 }
 
 impl Default for Limits {
@@ -104,6 +106,7 @@ impl Default for Limits {
             margin: 8 * MB,
             first_file: 0,
             seal_secret: Secret::default(),
+            stores: 1,
         }
     }
 }
@@ -154,6 +157,7 @@ impl Limits {
             margin: 32 * KB,
             first_file: 0,
             seal_secret: Secret::default(),
+            stores: 1,
         }
     }
 

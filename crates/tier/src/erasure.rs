@@ -57,7 +57,7 @@ impl Place<'_> {
                 for other in due.iter().filter(|&&it| it.is_form_of(&old) && it != old) {
                     self.delete(&[other.key(self.folder)])?;
                 }
-            } else if page.holder_of(start).is_none_or(|it| due.contains(&it.name) || it.until < old.end) {
+            } else if !self.are_sound(other_holders(&page, start..old.end, &due))? {
                 // It waits to be put back.
                 continue;
             }
@@ -85,6 +85,12 @@ impl Place<'_> {
         Ok(found)
     }
 
+    /// The corrupt object that they stand in for may have the only sound copy of some record.
+    fn are_sound(&self, holders: Option<Vec<Name>>) -> Result<bool, Failure> {
+        let Some(holders) = holders else { return Ok(false) };
+        holders.iter().try_fold(true, |all, it| Ok(all && self.is_sound(it)?))
+    }
+
     fn is_sound(&self, name: &Name) -> Result<bool, Failure> {
         self.find_marker()?;
         let object = self.get_object(name, None)?;
@@ -99,6 +105,17 @@ impl Place<'_> {
         })?;
         Ok(if is_replaced { Outcome::Replaced } else { Outcome::Bad { is_missing: true } })
     }
+}
+
+/// The objects that together hold all these offsets, if none of them is `due`.
+fn other_holders(page: &Listing, mut offsets: Range<Offset>, due: &[Name]) -> Option<Vec<Name>> {
+    let mut holders = Vec::new();
+    while !offsets.is_empty() {
+        let holder = page.holder_of(offsets.start).filter(|it| !due.contains(&it.name))?;
+        holders.push(holder.name);
+        offsets.start = holder.until;
+    }
+    Some(holders)
 }
 
 /// `None` if what is to stay is corrupt.
@@ -122,4 +139,41 @@ pub fn thin(name: &mut Name, pieces: &mut Vec<Batches>) {
     pieces.splice(..0, first.split().map(thinned));
     let bytes = pieces.iter().map(|it| it.len() as u64).sum();
     (name.bytes, name.bytes_before) = (bytes, name.totals().0.saturating_sub(bytes));
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_base::ClusterTime;
+    use shoal_storage::Vintage;
+
+    use super::*;
+    use crate::listing::Listed;
+
+    fn listed(Range { start, end }: Range<Offset>, epoch: i32) -> Listed {
+        let name = Name {
+            base: start,
+            end,
+            upload: (LeaderEpoch(epoch), 0),
+            last: None,
+            bytes: 1,
+            index_bytes: 1,
+            index_checksum: 0,
+            vintage: Vintage { timestamp: 0, has_undated: false, arrived: ClusterTime::default() },
+            bytes_before: 0,
+            max_timestamp_before: 0,
+            rewrite: None,
+            timeline: TimelineId::LEGACY,
+        };
+        Listed { name, until: end, has_its_size: true, is_unknown: false, is_next: false }
+    }
+
+    /// `journal/bugs/garbled-leftover-is-never-erased.md`
+    #[test]
+    fn a_leftover_is_not_needed_if_several_later_objects_hold_its_records_without_a_gap() {
+        for (second_begins, is_held) in [(110, true), (111, false)] {
+            let objects = vec![listed(109..110, 2), listed(97..125, 1), listed(second_begins..128, 2)];
+            let (due, page) = ([objects[1].name], Listing { objects, ..Listing::default() });
+            assert_eq!(other_holders(&page, 109..125, &due).map(|it| it.len()), is_held.then_some(2));
+        }
+    }
 }

@@ -14,6 +14,7 @@
 //! [`Tiering`] never touches the store. It hands out [`Job`]s, and hears how they went. No write waits for one.
 
 mod access;
+mod colleagues;
 mod deletion;
 mod erasure;
 mod job;
@@ -29,6 +30,7 @@ mod tiering;
 mod timelines;
 mod upkeep;
 
+pub use colleagues::{Budgets, Word};
 pub use job::{Done, Job, MOST_JOBS, ObjectStore};
 pub use leading::Shortfall;
 pub use reads::Remote;

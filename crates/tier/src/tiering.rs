@@ -1,4 +1,4 @@
-//! All the tiered partitions of one broker: inputs only take note, and `poll` acts on them.
+//! All the tiered partitions of one decider: inputs only take note, and `poll` acts on them.
 
 use std::collections::BTreeMap;
 use std::mem::{self, discriminant};
@@ -7,11 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, ClusterTime, Moment, Now, Offset, PartitionId, Sender, Version, earliest};
+use shoal_base::{
+    BrokerId, ClusterTime, Decider, Moment, Now, Offset, PartitionId, Sender, Version, earliest,
+};
 use shoal_metadata::{Floor, Image, StoreId, StoreTrouble, Tier, TierRequest};
 use shoal_storage::{Lsn, Pick, Query, Reader, Store};
 
 use crate::access::{Access, Rights};
+use crate::colleagues::{Budgets, Colleagues, Word};
 use crate::job::{Done, Job, Outcome};
 use crate::lanes::{Lane, Lanes};
 use crate::leading::{Clock, Leading};
@@ -33,6 +36,8 @@ pub enum Output {
     Readable(PartitionId),
     /// So many bytes have been read for uploads.
     Gathered(usize),
+    /// For [`Tiering::handle_word`], of each of the broker's deciders.
+    Word(Word),
 }
 
 /// Since the broker started.
@@ -50,6 +55,7 @@ pub struct Counts {
 
 pub struct Tiering {
     me: Sender,
+    colleagues: Colleagues,
     /// Of this broker's store, if it has one.
     location: Option<String>,
     is_controller: bool,
@@ -74,12 +80,13 @@ pub struct Tiering {
 }
 
 impl Tiering {
-    pub fn new(me: Sender) -> Self {
+    pub fn new(me: Sender, decider: Decider, budgets: Budgets) -> Self {
         let (lanes, leading, reads, upkeep, clocks, written, counts) = Default::default();
         let (location, is_controller, is_stirred) = (None, false, false);
         let (trouble, stir_at, ask_at, test_at) = (None, None, None, None);
         Self {
             me,
+            colleagues: Colleagues::new(decider, budgets),
             location,
             is_controller,
             lanes,
@@ -111,6 +118,11 @@ impl Tiering {
 
     pub fn handle_controller(&mut self, controller: Option<BrokerId>) {
         (self.is_controller, self.is_stirred) = (controller == Some(self.me.id), true);
+    }
+
+    pub fn handle_word(&mut self, word: Word) {
+        self.colleagues.hear(word);
+        self.is_stirred = true;
     }
 
     pub fn handle_image(&mut self) {
@@ -277,8 +289,14 @@ impl Tiering {
         if is_stirred && self.has_store() {
             self.poll_store(now.at, image);
         }
+        let Colleagues { me, budgets, .. } = &self.colleagues;
+        self.leading.uploads.share(|is_busy| budgets.uploads.note(*me, is_busy));
+        self.reads.share(|is_busy| budgets.reads.note(*me, is_busy));
         self.leading.poll(now, image, store, self.location.is_some().then_some(&mut self.lanes));
-        if self.test_at.take_if(|at| *at <= now.at).is_some() {
+        // A test takes a listing, an index and a block, which the next epoch forgets. So each follows the last at once.
+        let has_bad_objects = |id| self.leading.led.get(id).is_some_and(|it| !it.bad_objects.is_empty());
+        let goes_on = self.test_at.is_some() && self.reads.loads.woken.iter().any(has_bad_objects);
+        if self.test_at.take_if(|at| *at <= now.at).is_some() || goes_on {
             self.test_bad_objects(now.at, store);
         }
         self.reads.poll(now.at, &mut self.lanes);
@@ -305,6 +323,7 @@ impl Tiering {
         if let bytes @ 1.. = mem::take(&mut self.leading.uploads.bytes_gathered) {
             output(Output::Gathered(bytes as usize));
         }
+        self.colleagues.words.drain(..).map(Output::Word).for_each(&mut output);
         self.lanes.jobs.drain(..).map(Output::Job).for_each(&mut output);
         self.reads.loads.woken.drain(..).map(Output::Readable).for_each(output);
     }
@@ -326,17 +345,24 @@ impl Tiering {
         let is_in_place = is_known && !is_between_timelines && self.elsewhere(image).is_none();
         // The job for the cards needs the new metadata, and the rights need the cards' new state.
         self.grant(now, image, own, self.lanes.access.rights);
-        match is_in_place {
+        let is_first = self.colleagues.me.is_first();
+        match is_in_place && is_first {
             true => self.sharing.poll(now, image, self.me, &mut self.lanes),
             false => (self.sharing.look_at, self.sharing.trouble) = (None, None),
         }
+        if is_first {
+            self.colleagues.note_cards(image, self.sharing.is_shared());
+        }
         let may_change = is_in_place && !sharing::is_in_dispute(image);
-        let is_shared = may_change && self.sharing.is_shared();
+        let is_shared = may_change && self.colleagues.is_shared(image);
         let rights = Rights {
             delete: may_change && ownership.location.is_some(),
             upload: is_shared && (ownership.is_open || image.version < Version::V12),
         };
         self.grant(now, image, own, rights);
+        if !is_first {
+            return;
+        }
         if is_shared && sharing::is_among_first(image, self.me.id) {
             self.timelines.open(now, image, self.me.id, &mut self.lanes);
         }
@@ -383,7 +409,15 @@ impl Tiering {
 
     /// An error's words may differ each time, so those on record stay for as long as the trouble does.
     fn review_trouble(&mut self, now: Moment, image: &Image) {
-        let trouble = match (self.lanes.trouble(now), self.elsewhere(image)) {
+        let own = self.lanes.trouble(now);
+        if !self.colleagues.me.is_first() {
+            if own.as_ref().map(discriminant) != self.trouble.as_ref().map(discriminant) {
+                self.colleagues.words.push(Word::Trouble(self.colleagues.me.index(), own.clone()));
+                self.trouble = own;
+            }
+            return;
+        }
+        let trouble = match (self.colleagues.gravest(own), self.elsewhere(image)) {
             _ if !self.has_store() => Some(StoreTrouble::NotConfigured),
             (Some(StoreTrouble::OtherStore), _) => Some(StoreTrouble::OtherStore),
             (_, Some(location)) => Some(StoreTrouble::Elsewhere(location.clone())),
@@ -399,7 +433,8 @@ impl Tiering {
     }
 
     fn requests(&self, image: &Image) -> impl Iterator<Item = TierRequest> {
-        let is_news = image.tiers.troubles.get(&self.me.id) != self.trouble.as_ref();
+        let is_news =
+            self.colleagues.me.is_first() && image.tiers.troubles.get(&self.me.id) != self.trouble.as_ref();
         let trouble = is_news.then(|| TierRequest::ReportTrouble(self.trouble.clone()));
         let starts = Vec::from_iter(self.forgotten_starts.iter().map(|(&id, &start)| (id, start)));
         let starts = (!starts.is_empty()).then_some(TierRequest::RecallStarts(starts));

@@ -240,10 +240,16 @@ impl State {
         self.endings.iter().any(|ending| ending.marker.commits)
     }
 
-    /// For how long the open transaction may go on. The date may be wrong, but that costs no more than an abort.
+    /// For how long the open transaction may go on.
     pub fn time_left(&self, unix_ms: i64) -> Duration {
         let age_ms = unix_ms.saturating_sub(self.began_unix_ms.unwrap_or(unix_ms));
         self.timeout.saturating_sub(Duration::from_millis(age_ms.max(0).cast_unsigned()))
+    }
+
+    /// After a leap of the date, so that the open transaction keeps its age.
+    pub fn redate(&mut self, unix_ms: i64, time_left: Duration) {
+        let age_ms = self.timeout.saturating_sub(time_left).as_millis() as i64;
+        self.began_unix_ms = Some(unix_ms.saturating_sub(age_ms));
     }
 
     /// Roughly what it takes in memory. An open partition will be both ending and usual.

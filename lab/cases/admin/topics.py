@@ -127,7 +127,7 @@ def configs_do_what_their_page_says(cluster):
     (last,) = Reply(fetched(cluster, 1, 1 << 20, 1 << 20)).batches()
     if last.attributes & (CODEC | APPEND_TIME) != GZIP | APPEND_TIME or last.records[0].value != b"last":
         return f"the last batch is {last}"
-    refused = "unclean.leader.election.enable=true", "remote.copy.lag.ms=5", "errors.deadletterqueue.group.enable=true"
+    refused = "unclean.leader.election.enable=true", "remote.copy.lag.ms=5"
     return (taken := [it for it in refused if cluster.cli(f"topic set t {it}").returncode == 0]) and f"it takes {taken}"
 
 

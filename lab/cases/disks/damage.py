@@ -252,3 +252,18 @@ def hung_log_keeps_a_deleted_batch(cluster):
         left
         and f"after twice the deadline the record is in {left}, and unerased_seconds is {cluster.metrics(6).get('unerased_seconds')}"
     )
+
+
+@case(ci=True)
+def unerased_seconds_is_zero_during_a_start(cluster):
+    """N66. A broker whose files still hold a deleted record starts with slow syncs. The control has no restart."""
+    cluster.grow(1), cluster.create("t")
+    assert until(15, lambda: cluster.write("t", batch(b"k", b"<secret>")))
+    do(cluster, "topic delete t --yes")
+    assert until(10, lambda: cluster.metrics(1).get("unerased_seconds"))
+    if FAULT:
+        cluster.stop(1), cluster.harm_of(1).set(sync_ms=100), cluster.start(1)
+    seen = [None]
+    assert until(40, lambda: seen.append(cluster.metrics(1).get("unerased_seconds")) or seen[-1])
+    assert files_with(cluster, 1, "secret")
+    return 0 in seen and f"the metric was 0 in {seen.count(0)} looks, while the files held the deleted record"

@@ -7,7 +7,7 @@ import threading
 import time
 from pathlib import Path
 
-from shoal_rig.codec import NO_ANSWER, about, batch
+from shoal_rig.codec import NO_ANSWER, about, batch, string
 from shoal_rig.disk import Disk
 from shoal_rig.shell import sh, until
 from support.commands import do
@@ -176,3 +176,23 @@ def full_cluster_cannot_end_a_transaction(cluster):
     FAULT and fill_by_writing(cluster)
     if not until(150, lambda: time.sleep(1) or cluster.write("t", batch(b"k", b"v"))):
         return "a minute after the transaction has timed out no write is taken"
+
+
+@case(fails="the broker does not serve", flaky=True)
+def start_on_a_full_disk_crawls(cluster):
+    """A broker with 2,000 partitions crashes under load, and its disk fills. A sync takes 5 ms. The control leaves it room."""
+    small_disks(cluster, 1, 2000)
+    cluster.grow(1)
+    cluster.create("t", "--partitions 2000")
+    records = batch(b"k", os.urandom(1200), 1)
+    entries = b"".join(struct.pack(">ii", index, len(records)) + records for index in range(2000))
+    for _ in range(70):
+        ask(1, 0, 3, struct.pack(">hhii", -1, -1, 30_000, 1) + string("t") + struct.pack(">i", 2000) + entries, 40)
+    cluster.end(1)
+    if FAULT:
+        sh(f"fallocate -l 2G {cluster.data(1)}/filler || true")
+    cluster.sync_ms[1] = 5
+    cluster.harm(1), cluster.start(1)
+    log = cluster.folder / "1.log"
+    is_up = until(30, lambda: log.read_text().count("listening for clients") == 2)
+    return not is_up and "the broker does not serve 30 s after its start"

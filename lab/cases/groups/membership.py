@@ -306,3 +306,29 @@ def second_load_renews_a_dead_members_session(cluster):
     time.sleep(52), live.kill()
     waits = [round(float(it.split()[0]) - back) for it in live.stdout if float(it.split()[0]) > back]
     return max(waits) > 30 and f"the groups waited {waits} s after the pause, where half a session is 22.5"
+
+
+@case(ci=True)
+def sticky_librdkafka_cannot_change_protocol(cluster):
+    """A rolling restart takes librdkafka's members from cooperative-sticky to the consumer protocol. The control begins with range."""
+    cluster.grow(1)
+    cluster.create("t", "--partitions 6")
+    errors = []
+
+    def join(**settings):
+        members.append(Consumer(stock(cluster, group_id="g", **settings)))
+        members[-1].subscribe(["t"])
+
+        def have_all_settled():
+            errors.extend(it.error() for member in members for it in member.consume(10, 0.1) if it.error())
+            return errors or all(len(member.assignment()) == 6 // len(members) for member in members)
+
+        assert until(60, have_all_settled)
+
+    members = []
+    for _ in range(2):
+        join(partition_assignment_strategy="cooperative-sticky" if FAULT else "range", heartbeat_interval_ms=500)
+    members.pop().close()
+    assert until(30, lambda: polled(0.2, members[0]) or len(members[0].assignment()) == 6)
+    join(group_protocol="consumer")
+    return errors and f"the restarted member ends: {errors[0].str()}"

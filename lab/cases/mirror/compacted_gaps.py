@@ -39,6 +39,8 @@ def unless_deleted_keys_go(cluster, source, settings, make_site):
     running.send_signal(signal.SIGCONT), write(["last"]), writer.flush(20)
     assert until(30, lambda: b"last" in last_values(second, "t")), "the mirror does not go on"
     verified, status = (second.cli(f"mirror {it} --from {source}") for it in ("verify", "status"))
+    # Until the next cut, a made-up tombstone rightly bars a promotion.
+    assert until(30, lambda: '"cut_unix_ms":1' in second.cli("mirror status --json").stdout.replace(" ", "")), "no cut"
     running.kill()
     done = force(second)
     if left := [it for it in range(10) if str(it).encode() in last_values(second, "t")]:

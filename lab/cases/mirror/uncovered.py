@@ -3,7 +3,6 @@
 import random
 import threading
 import time
-from contextlib import suppress
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
@@ -150,18 +149,20 @@ def output_after_a_transactions_offsets_is_lost(cluster):
         [plain.produce("out", "i" * 1000) for _ in range(100)]
         assert plain.flush(20) == 0
 
-    def commits():
-        with suppress(KafkaException):
+    def failure_of_commit():
+        try:
             writer.commit_transaction(20)
-            return True
+        except KafkaException as failure:
+            return failure.args[0]
 
     writer.begin_transaction(), FAULT or write_invoices()
     writer.send_offsets_to_transaction([TopicPartition("t", 0, 100)], worker.consumer_group_metadata(), 30)
     lag_from(2), FAULT and write_invoices()
-    assert commits() or FAULT, "a commit whose output is copied is not confirmed"
+    failure = failure_of_commit()
+    assert failure is None or FAULT and failure.retriable(), f"the commit failed: {failure}"
     worker.close(), time.sleep(2), running.kill(), cluster.end(1, 2, 3)
     done = force(second)
-    commits(), producer(second, "a")
+    failure_of_commit(), producer(second, "a")
     return unless_redone(second, done)
 
 

@@ -4,34 +4,42 @@ A container here is a process with its own network, /etc/hosts and /dev/shm, the
 HAProxy publishes its ports, and a client outside can reach nothing else.
 """
 
+import json
 import re
 import shutil
-import ssl
 import subprocess
-import urllib.request
 
 import yaml
 from shoal_rig.broker import SECRET, launch
 from shoal_rig.shell import sh, until
+from support.kubernetes import OF_THE_IMAGE, Kubernetes, render
 from support.rig import HERE, case, host
 
 DEPLOY, USER, OUTSIDER = HERE.parents[1] / "deploy", 10001, 65534
-OF_THE_IMAGE = dict(re.findall(r"^ENV (\w+)=(.+)", (DEPLOY / "Dockerfile").read_text(), re.MULTILINE))
+
+
+def keep_the_outsider_out():
+    chain = "add table ip outside; add chain ip outside out { type filter hook output priority 0; }"
+    sh(f"nft '{chain}; add rule ip outside out skuid {OUTSIDER} ip daddr {host(0)}/24 drop'")
+
+
+def publish(config, routes):
+    sections = [
+        f"listen p{number}\n bind {outer}\n server it {inner}\n" for number, (outer, inner) in enumerate(routes)
+    ]
+    config.write_text("".join(["global\n maxconn 100\n", *sections]))
+    subprocess.Popen(["haproxy", "-q", "-db", "-f", config])
 
 
 class Engine:
     def __init__(self, cluster, networks):
-        self.cluster, self.folder, self.containers, self.proxies = cluster, cluster.folder, {}, {}
+        self.cluster, self.folder, self.containers = cluster, cluster.folder, {}
         cluster.segment(networks)
-        self.folder.chmod(0o755), (self.folder / "etc/shoal/tls").mkdir(parents=True)
+        self.folder.chmod(0o755), (self.folder / "etc").mkdir()
         shutil.copy(cluster.shoal, self.folder / "shoal")
-        chain = "add table ip outside; add chain ip outside out { type filter hook output priority 0; }"
-        sh(f"nft '{chain}; add rule ip outside out skuid {OUTSIDER} ip daddr {host(0)}/24 drop'")
+        keep_the_outsider_out()
 
     def start(self, name, network, aliases, variables, published):
-        """Replaces the container of that name, and keeps its volume."""
-        for old in filter(None, [self.cluster.running.get(name), self.proxies.get(name)]):
-            old.terminate(), old.wait(30)
         self.containers[name] = network, aliases, {"PATH": "/usr/bin:/usr/sbin", **OF_THE_IMAGE, **variables}
         hosts = [f"{host(network)} {' '.join(aliases)}\n" for network, aliases, _ in self.containers.values()]
         (self.folder / "etc/hosts").write_text("".join(["127.0.0.1 localhost\n", *hosts]))
@@ -39,9 +47,7 @@ class Engine:
         self.cluster.running[name] = launch(
             self.inside(name, "broker"), self.folder / f"{name}.log", self.containers[name][2]
         )
-        routes = [f"listen p{port}\n bind {outer}\n server it {host(network)}:{port}\n" for outer, port in published]
-        (config := self.folder / f"{name}.cfg").write_text("".join(["global\n maxconn 100\n", *routes]))
-        self.proxies[name] = routes and subprocess.Popen(["haproxy", "-q", "-db", "-f", config])
+        publish(self.folder / f"{name}.cfg", [(outer, f"{host(network)}:{port}") for outer, port in published])
 
     def inside(self, name, words):
         mounts = f"mount -t tmpfs shm /dev/shm && mount -t tmpfs lib /var/lib && mount --bind {self.folder}/etc /etc"
@@ -52,7 +58,7 @@ class Engine:
 
     def follow(self, file):
         """Gives the commands that the file's comment gives in a container."""
-        commands = re.findall(r"^# .* exec (\S+) (?:-- )?shoal (\w+)", (DEPLOY / file).read_text(), re.MULTILINE)
+        commands = re.findall(r"^# .* exec (\S+) shoal (\w+)", (DEPLOY / file).read_text(), re.MULTILINE)
         assert [words for _, words in commands] == ["init", "status"]
         for name, words in commands:
             said = []
@@ -88,51 +94,80 @@ def compose_file(cluster):
     return from_outside("localhost:19092")
 
 
-def start_pod(engine, index, network, spec):
-    name, node = f"shoal-{index}", f"127.0.2.{index + 1}"
-    fields = {
-        "metadata.name": name, "metadata.namespace": "default", "metadata.labels['apps.kubernetes.io/pod-index']": str(index),
-        "status.podIP": host(network), "status.hostIP": node, "spec.nodeName": f"node{index}",
-    }  # fmt: skip
-    variables = dict(SECRET)
-    for it in spec["env"]:
-        if "value" in it:
-            variables[it["name"]] = re.sub(r"\$\((\w+)\)", lambda used: variables[used[1]], it["value"])
-        else:
-            field = it["valueFrom"].get("fieldRef")
-            variables[it["name"]] = fields[field["fieldPath"]] if field else "a-long-first-password"
-    published = [(f"{node}:{port['hostPort']}", port["containerPort"]) for port in spec["ports"] if "hostPort" in port]
-    engine.start(name, network, [f"{name}.shoal", f"{name}.shoal.default.svc"], variables, published)
+@case(ci=True)
+def helm_chart(cluster):
+    """The guard founds the cluster, holds an upgrade up while a topic needs every broker, and then makes each pod anew at
+    another address. The upgrade lets in a client outside, who needs a login."""
+    later = render("--set=outside.domain=log.test")
+    kubernetes = Kubernetes(cluster, later | {it: found for it, found in render().items() if it[0] != "Secret"}, 7)
+    keep_the_outsider_out()
 
+    def reaches(labels):
+        return until(60, lambda: kubernetes.turn() == labels)
 
-def is_ready(network, scheme):
-    """The kubelet checks no certificate."""
-    return urllib.request.urlopen(
-        f"{scheme}://{host(network)}:9094/readyz", timeout=4, context=ssl._create_unverified_context()
-    )
+    def shoal(words):
+        assert (ran := kubernetes.exec("shoal-0", words)).returncode == 0, ran
+        return ran.stdout
+
+    def logs():
+        return {it.name: it.read_text()[-600:] for it in cluster.folder.glob("*.log")}
+
+    kubernetes.turn()
+    assert not any(map(kubernetes.can_evict, kubernetes.pods)), "a pod can be evicted before the guard has seen it"
+    kubernetes.start("guard", later["Deployment", "shoal-guard"]["spec"]["template"]["spec"])
+    assert reaches(["yes"] * 3), logs()
+    status = json.loads(shoal("status --wait 60 --expect 3 --json"))
+    assert [it["rack"] for it in status["brokers"]] == [f"zone-of-node{it}" for it in range(3)], status
+    assert until(30, lambda: kubernetes.data("ConfigMap", "shoal-cluster")), logs()
+    kubernetes.start("agent", later["DaemonSet", "shoal-agent"]["spec"]["template"]["spec"])
+    assert until(30, lambda: "watching the cluster" in (cluster.folder / "agent.log").read_text()), logs()
+
+    shoal("topic create trips --partitions 6"), shoal("topic create pair --partitions 3 --replication-factor 2")
+    assert reaches(["no"] * 3), logs()
+    assert not any(map(kubernetes.can_evict, kubernetes.pods)), "a pod that is needed can be evicted"
+    kubernetes.objects, kubernetes.revision = kubernetes.objects | later, 2
+    shoal("maintenance start 1")
+    assert until(60, lambda: kubernetes.turn() and kubernetes.evicted), logs()
+    kubernetes.turn(), shoal("maintenance end 1"), shoal("topic delete pair --yes")
+    if not until(120, lambda: kubernetes.turn() == ["yes"] * 3 and kubernetes.is_current()):
+        return f"the upgrade stops after {kubernetes.evicted}: {logs()}"
+    if kubernetes.evicted != [("shoal-1", True), ("shoal-2", True), ("shoal-0", True)]:
+        return f"the pods, each with whether all were ready, were evicted so: {kubernetes.evicted}"
+
+    routes = []
+    for index, (name, pod) in enumerate(kubernetes.pods.items(), 1):
+        (port,) = [it["port"] for it in later["Service", f"{name}-outside"]["spec"]["ports"]]
+        kubernetes.hosts[f"{name}.log.test"] = f"127.0.2.{index}"
+        routes.append((f"127.0.2.{index}:{port}", f"{pod['status']['podIP']}:{port}"))
+    kubernetes.publish(), publish(cluster.folder / "outside.cfg", routes)
+    trust, password = f"{cluster.folder}/guard/authority/ca.crt", kubernetes.data("Secret", "shoal-secrets")
+    login = ["sasl.mechanism=SCRAM-SHA-256", "sasl.username=admin", f"sasl.password={password['SHOAL_ADMIN_PASSWORD']}"]
+    for address in ["shoal-0.log.test:9095", "shoal-0.shoal.default.svc:9092"]:
+        stranger = [cluster.shoal, "topic", "list", "--bootstrap", address, "--tls-ca", trust]
+        assert until(30, lambda: b"needs a login" in subprocess.run(stranger, capture_output=True).stderr), address  # noqa: B023
+    return from_outside("shoal-0.log.test:9095", "security.protocol=SASL_SSL", f"ssl.ca.location={trust}", *login)
 
 
 @case(ci=True)
-def stateful_set(cluster):
-    """The patch makes each pod anew at another address, the last first, and goes on once that one is ready."""
-    *_, stateful = yaml.safe_load_all((DEPLOY / "kubernetes.yaml").read_text())
-    patch = yaml.safe_load((DEPLOY / "kubernetes-outside.yaml").read_text())
-    spec, more = (it["spec"]["template"]["spec"]["containers"][0] for it in (stateful, patch))
-    engine, pods = Engine(cluster, 6), range(stateful["spec"]["replicas"])
-    for index in pods:
-        start_pod(engine, index, index + 1, spec)
-    engine.follow("kubernetes.yaml")
-    assert until(30, lambda: all(is_ready(index + 1, "http") for index in pods)), "the pods are not ready"
-    assert engine.give("shoal-0", "topic create trips --partitions 6", said := []), said
-
-    tls, names = engine.folder / "etc/shoal/tls", ",".join(f"IP:127.0.2.{index + 1}" for index in pods)
-    sh(
-        f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=shoal -addext subjectAltName={names} -keyout {tls}/tls.key -out {tls}/tls.crt"
-    )
-    (tls / "tls.key").chmod(0o644)
-    for index in reversed(pods):
-        start_pod(engine, index, index + 4, {key: more[key] + spec[key] for key in ("env", "ports")})
-        if not until(60, lambda: is_ready(index + 4, more["readinessProbe"]["httpGet"]["scheme"])):  # noqa: B023
-            return f"the rollout stops at shoal-{index}: {(engine.folder / f'shoal-{index}.log').read_text()[-1500:]!r}"
-    login = ["sasl.mechanism=SCRAM-SHA-256", "sasl.username=admin", "sasl.password=a-long-first-password"]
-    return from_outside("127.0.2.1:9095", "security.protocol=SASL_SSL", f"ssl.ca.location={tls}/tls.crt", *login)
+def helm_values(cluster):
+    """The chart has this version and every alert, makes no secret if it is given them, and refuses wrong values."""
+    objects = render("--api-versions=monitoring.coreos.com/v1", "--set=existingSecret=mine,existingTlsSecret=my-tls")
+    assert objects["PrometheusRule", "shoal"]["spec"] == yaml.safe_load((DEPLOY / "alerts.yaml").read_text())
+    assert "Secret" not in dict(objects.keys()) and "shoal-secrets" not in str(objects), objects.keys()
+    version = subprocess.check_output([cluster.shoal, "--version"], text=True).split()[1]
+    chart = yaml.safe_load((DEPLOY / "chart/Chart.yaml").read_text())
+    assert chart["version"] == chart["appVersion"] == version, f"give deploy/chart/Chart.yaml the version {version}"
+    for wrong in [
+        "brokers=2",
+        "drained={2}",
+        "broker=6",
+        "outside.domain=https://example.com",
+        "outside.type=NodePort",
+        "rackLabel=",
+    ]:
+        try:
+            render(f"--set={wrong}")
+        except ValueError as refusal:
+            assert wrong.split("=")[0].split(".")[-1] in str(refusal), refusal
+        else:
+            return f"the chart takes {wrong}"

@@ -70,7 +70,7 @@ def revoked_fetch(cluster):
 
 
 def probes_failed():
-    """The time-out is that of deploy/kubernetes.yaml."""
+    """The time-out is that of the Helm chart's probes."""
     failed = failures(10, lambda _: is_served(http_request("/livez")))
     return failed > 2 and f"{failed} of 10 calls of /livez, from another address, had no answer within 4 s"
 

@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import time
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 from confluent_kafka import KafkaException
@@ -86,6 +87,9 @@ def start_three_kafkas(cluster):
 class KafkaCluster(Cluster):
     """Kafka under an unchanged case. As in Shoal, the first three brokers vote, and topics have three replicas with two in sync."""
 
+    jvm = (*JAVA, "-Xmx512m", "-XX:+UseSerialGC")
+    more_configs: Mapping[str, object] = {}
+
     def grow(self, size):
         new, self.size = range(self.size + 1, size + 1), size
         with ThreadPoolExecutor(size) as pool:
@@ -121,6 +125,7 @@ class KafkaCluster(Cluster):
             "log.initial.task.delay.ms": 2000,
             "leader.imbalance.check.interval.seconds": 5,
             "log.cleaner.dedupe.buffer.size": 4 << 20,
+            **self.more_configs,
         }
         self.properties(broker).write_text("".join(f"{name}={value}\n" for name, value in configs.items()))
         format_kafka(self.properties(broker))
@@ -129,8 +134,7 @@ class KafkaCluster(Cluster):
         return self.folder / f"{broker}.properties"
 
     def start(self, broker):
-        small = ["-Xmx512m", "-XX:+UseSerialGC"]
-        words = [*self.inside(broker).split(), *JAVA, *small, "kafka.Kafka", str(self.properties(broker))]
+        words = [*self.inside(broker).split(), *self.jvm, "kafka.Kafka", str(self.properties(broker))]
         self.running[broker] = launch(words, self.folder / f"{broker}.log", os.environ)
 
     def healthy(self, seconds=90):

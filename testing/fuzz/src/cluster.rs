@@ -109,6 +109,7 @@ impl<'a> Cluster<'a> {
             pinned: None,
             logs_of: None,
             take_over: None,
+            deciders: 1,
             client_port: 9092,
             leases_addresses: false,
             policy: Default::default(),
@@ -267,11 +268,14 @@ impl<'a> Cluster<'a> {
         let mut outputs = DataOutputs::default();
         self.brokers[broker].iter_mut().for_each(|it| it.data.poll(self.now, &mut outputs));
         outputs.work.extend(
-            self.brokers[broker].as_mut().and_then(|it| it.data.next_sync(self.now)).map(DataOutput::Disk),
+            self.brokers[broker]
+                .as_mut()
+                .and_then(|it| it.data.next_sync(self.now))
+                .map(|sync| DataOutput::Disk(shoal_base::Decider::ONLY, sync)),
         );
         for output in outputs.work {
             match output {
-                DataOutput::ObjectStore(_) => unreachable!("no broker here has one"),
+                DataOutput::ObjectStore(..) => unreachable!("no broker here has one"),
                 DataOutput::Serve => self.brokers[broker].iter_mut().for_each(|it| it.serving = true),
                 DataOutput::Listen | DataOutput::CheckPassword(_) => {}
                 DataOutput::Dial(address) => self.dial(broker, address),
@@ -283,8 +287,8 @@ impl<'a> Cluster<'a> {
                     }
                 }
                 DataOutput::Hangup(LinkId(end)) => self.hang_up(end),
-                DataOutput::Disk(job) => {
-                    self.tell_data(broker, DataInput::Disk(job.run(&self.disks[broker][1])))
+                DataOutput::Disk(decider, job) => {
+                    self.tell_data(broker, DataInput::Disk(decider, job.run(&self.disks[broker][1])))
                 }
                 DataOutput::Control(word) => {
                     self.inputs.push_back((broker, Input::Control(ControlInput::Data(word))));

@@ -14,6 +14,7 @@ const FEATURES: &[(&str, &[&str])] = &[
     ("a forced leader", &["operator: decisions that force a leader"]),
     ("a mirrored topic", &["mirror: writes acknowledged"]),
     ("follower reads", &["clients: fetches that a follower served"]),
+    ("share groups", &["shares: acknowledgements confirmed"]),
 ];
 
 pub type Pair = (&'static str, &'static str);

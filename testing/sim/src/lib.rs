@@ -37,11 +37,12 @@ mod tasks;
 mod trace;
 mod world;
 
-pub use chaos::has_transactions;
-pub use check::Cleanup;
+pub use chaos::{has_queues, has_transactions};
+pub use check::{Cleanup, Verdict};
 pub use clients::{
     Bookmark, CommittedReader, Connection, Consumer, Flood, Flow, Group, Habit, Junk, Lost, Member, NewTopic,
-    Position, Producer, Protocol, Subscriber, TopicPartition, TransactionalProducer, Trouble, Way, Work,
+    Position, Producer, Protocol, ShareGroup, ShareSession, Subscriber, TopicPartition,
+    TransactionalProducer, Trouble, Way, Work,
 };
 pub use dice::{Dice, ms, secs};
 pub use look::{Belief, Extent};
@@ -53,6 +54,6 @@ pub use tally::Tally;
 pub use tasks::{Sim, Task};
 pub use trace::traced;
 pub use world::{
-    Backup, BadLink, Cut, Drive, Floating, HANG, HookFault, JobKind, ROUTER, Report, Setup, Starvation,
-    StoreWeather, Weather,
+    Backup, BadLink, Cut, Deciders, Drive, Floating, HANG, HookFault, JobKind, ROUTER, Report, Setup,
+    Starvation, StoreWeather, Weather,
 };

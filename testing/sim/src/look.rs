@@ -72,8 +72,9 @@ impl Sim {
     /// What the broker would report of its disk.
     pub fn usage_of(&self, broker: BrokerId) -> DiskUsage {
         let world = self.world();
-        let store = world.process(broker).expect("only a running broker reports").data.replicas().store();
-        DiskUsage { stored_bytes: store.stored_bytes(), free_bytes: store.usable_bytes() }
+        let replicas = world.process(broker).expect("only a running broker reports").data.replicas();
+        let stored_bytes = replicas.all().map(|it| it.store().stored_bytes()).sum();
+        DiskUsage { stored_bytes, free_bytes: replicas.first().store().usable_bytes() }
     }
 
     pub fn belief_of(&self, broker: BrokerId) -> Belief {

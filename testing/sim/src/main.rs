@@ -10,7 +10,8 @@ use std::time::Instant;
 use clap::Parser;
 use mimalloc::MiMalloc;
 use shoal_sim::{
-    has_transactions, run_calm_seed, run_disaster_seed, run_seed_with, run_seeds, run_standby_seed, traced,
+    has_queues, has_transactions, run_calm_seed, run_disaster_seed, run_seed_with, run_seeds,
+    run_standby_seed, traced,
 };
 use tracing::Level;
 
@@ -22,7 +23,12 @@ static ALLOCATOR: MiMalloc = MiMalloc;
 const RARE: u64 = 125;
 
 /// About one seed in 2,000 reaches these, so a test asserts that it does.
-const LEFT_TO_TESTS: &[&str] = &["api: a permit comes after its transaction's marker"];
+const LEFT_TO_TESTS: &[&str] = &[
+    "api: a permit comes after its transaction's marker",
+    "shares: a leader is fenced",
+    "shares: a request gives up waiting for its coordinator",
+    "shares: progress lies beyond the end of its log",
+];
 
 /// Runs simulated clusters through faults, and checks every promise.
 #[derive(Parser)]
@@ -51,6 +57,9 @@ struct Args {
     /// Only those of the seeds that have transactions.
     #[arg(long)]
     transactions: bool,
+    /// Only those that have share groups.
+    #[arg(long)]
+    queues: bool,
     /// Begin no more seeds once one has failed.
     #[arg(long)]
     fail_fast: bool,
@@ -80,7 +89,9 @@ fn main() -> ExitCode {
     };
     let run_seed = |seed| run_seed(seed, args.brokers.map(NonZero::get));
     let (mut count, has_failed) = (0, AtomicBool::new(false));
-    let seeds = args.seeds.filter(|&seed| !args.transactions || has_transactions(seed));
+    let seeds = args
+        .seeds
+        .filter(|&seed| (!args.transactions || has_transactions(seed)) && (!args.queues || has_queues(seed)));
     let seeds = seeds.take_while(|_| !(args.fail_fast && has_failed.load(Relaxed)));
     let seeds = seeds.inspect(|_| count += 1);
     let fingerprint = AtomicU64::new(0);

@@ -20,6 +20,8 @@ pub(crate) enum Promise {
     ExactlyOnce,
     /// No transaction holds up readers for good.
     StuckReaders,
+    /// A share group skips no record, never delivers one again whose acknowledgement it has confirmed, and gives each one holder.
+    Queues,
     /// A request that its client has given up undoes no later change.
     LateRequests,
     /// A partition has one owner in a group, and a member that keeps its time-outs keeps its place.

@@ -42,7 +42,15 @@ pub fn script_from_nothing(setup: Setup, story: impl AsyncFnOnce(&Sim) + 'static
         sim.heal();
         sim.audit().await;
     };
-    traced(Level::DEBUG, || Sim::run(Setup { seed: setup.seed ^ reshuffle(), ..setup }, main))
+    traced(Level::DEBUG, || Sim::run(Setup { seed: setup.seed ^ reshuffle(), ..with_deciders(setup) }, main))
+}
+
+/// `DECIDERS=1` runs a script that was written for one decider with several, which wander.
+fn with_deciders(setup: Setup) -> Setup {
+    match std::env::var_os("DECIDERS").filter(|_| setup.deciders == [1]) {
+        Some(_) => Setup { deciders: &[1, 2, 4, 8], place_of_deciders: crate::Deciders::Wandering, ..setup },
+        None => setup,
+    }
 }
 
 /// Any change to the brokers may deal a script other dice. `RESHUFFLE=N` does that now, to show whether it leans on them.

@@ -18,11 +18,12 @@ use crate::root;
 
 const BUGS: &str = "testing/planted";
 const SCRATCH: &str = "target/plant";
-const CLIENTS: [&str; 10] = [
+const CLIENTS: [&str; 11] = [
     "last-release",
     "release-0.3.0",
     "release-0.2.0",
     "s3-server",
+    "helm",
     "go-clients",
     "java-client",
     "java-tools",

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Child, Stdio};
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{io, mem, thread};
 
 use anyhow::{Result, ensure};
@@ -78,15 +78,16 @@ fn usable(cores: f64, stolen_share: f64) -> f64 {
 /// Runs the test, prints its verdict, and says whether it passed.
 fn judge(test: &mut Test, logs: &Path) -> bool {
     let log = logs.join(String::from_iter(test.name.replace(['/', ' '], "-").chars().take(240)) + ".log");
-    let (began, before) = (Instant::now(), Ticks::so_far());
+    let (began, date, before) = (Instant::now(), SystemTime::now(), Ticks::so_far());
     let outcome = attempt(test, &log);
     let (name, took) = (&test.name, began.elapsed().as_secs_f64());
     match &outcome {
         Ok(cpu_s) => println!("test {name} ... ok in {took:.1} s on {:.1} cores", cpu_s / took),
         Err(why) => println!(
-            "test {name} ... FAILED after {took:.1} s: {why:#}\n{}\nWhile it ran, {}.\n",
+            "test {name} ... FAILED after {took:.1} s: {why:#}\n{}\nWhile it ran, {}. The wall clock stepped by {:.1} s.\n",
             printed(&log),
-            Ticks::so_far().since(before)
+            Ticks::so_far().since(before),
+            date.elapsed().map_or_else(|back| -back.duration().as_secs_f64(), |it| it.as_secs_f64()) - took
         ),
     }
     outcome.is_ok()

@@ -46,6 +46,7 @@ pub(super) fn change<'a>(
             topics::refuse_internal(topic)?;
             Ok(Admin::ConfigureTopic { topic: topic.id, changes, replace })
         }
+        Resource::Group(name) => Ok(Admin::ConfigureGroup { group: name.to_owned(), changes, replace }),
         Resource::Cluster => Ok(Admin::ConfigureCluster { changes, replace }),
         // Kafka's reassignment tool ends by clearing throttles on every broker. There is nothing to clear.
         Resource::Broker(_) if changes.values().all(Option::is_none) => {

@@ -8,7 +8,7 @@ use shoal_kafka_codec::messages::api_versions_response::{
 use shoal_kafka_codec::messages::{ApiVersionsRequest, ApiVersionsResponse};
 
 use crate::handler::{Call, Handler};
-use crate::{Api, supported_versions};
+use crate::{Api, table};
 
 const FEATURES_SINCE: i16 = 3;
 /// Clients that know of KIP-890 use it only if this is finalized.
@@ -44,7 +44,7 @@ impl Handler for ApiVersionsRequest {
                 &self,
             );
         }
-        let mut response = response(error);
+        let mut response = response(error, call.replicas.image().version);
         if call.to.header.version >= FEATURES_SINCE {
             add_features(&mut response, api.versions, call.replicas.image().version);
         }
@@ -57,7 +57,8 @@ pub(crate) struct TooNew;
 
 impl Handler for TooNew {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
-        api.connections.respond(call.to, &response(Some(ErrorCode::UnsupportedVersion)));
+        api.connections
+            .respond(call.to, &response(Some(ErrorCode::UnsupportedVersion), call.replicas.image().version));
     }
 }
 
@@ -86,8 +87,8 @@ fn add_features(response: &mut ApiVersionsResponse, supported: Versions, active:
     response.finalized_features_epoch = active.0.into();
 }
 
-fn response(error: Option<ErrorCode>) -> ApiVersionsResponse {
-    let apis = supported_versions().map(|(key, versions)| {
+fn response(error: Option<ErrorCode>, active: Version) -> ApiVersionsResponse {
+    let apis = table::advertised(active).map(|(key, versions)| {
         ApiVersion::default()
             .with_api_key(key)
             .with_min_version(*versions.start())

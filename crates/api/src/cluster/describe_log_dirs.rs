@@ -32,8 +32,13 @@ impl Handler for DescribeLogDirsRequest {
             let name = topics::name_of(image.topic(sizes[0].0.topic)?);
             Some(DescribeLogDirsTopic::default().with_name(name).with_partitions(partitions.collect()))
         });
-        let folder =
-            DescribeLogDirsResult::default().with_log_dir(FOLDER.into()).with_topics(topics.collect());
+        let (used, usable) =
+            (call.replicas.sizes().map(|(_, bytes)| bytes).sum::<u64>(), call.replicas.usable_bytes());
+        let folder = DescribeLogDirsResult::default()
+            .with_log_dir(FOLDER.into())
+            .with_topics(topics.collect())
+            .with_usable_bytes(usable as i64)
+            .with_total_bytes((used + usable) as i64);
         api.connections.respond(call.to, &DescribeLogDirsResponse::default().with_results(vec![folder]));
     }
 }

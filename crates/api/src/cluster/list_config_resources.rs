@@ -5,18 +5,18 @@ use shoal_kafka_codec::messages::list_config_resources_response::ConfigResource;
 use shoal_kafka_codec::messages::{ListConfigResourcesRequest, ListConfigResourcesResponse};
 
 use crate::Api;
-use crate::configs::{BROKER, TOPIC};
+use crate::configs::{BROKER, GROUP, TOPIC};
 use crate::handler::{Call, Handler};
 
-/// Kafka's loggers, subscriptions to clients' metrics, and groups. None of these has configs here.
-const OTHER_KINDS: [i8; 3] = [8, 16, 32];
+/// Kafka's loggers, and subscriptions to clients' metrics. Neither has configs here.
+const OTHER_KINDS: [i8; 2] = [8, 16];
 
 impl Handler for ListConfigResourcesRequest {
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let Some(Call { replicas, to, .. }) = api.unless_cut_off(call) else { return };
         let (image, kinds) = (replicas.image(), &self.resource_types);
         let mut response = ListConfigResourcesResponse::default();
-        if kinds.iter().any(|kind| ![TOPIC, BROKER].contains(kind) && !OTHER_KINDS.contains(kind)) {
+        if kinds.iter().any(|kind| ![TOPIC, BROKER, GROUP].contains(kind) && !OTHER_KINDS.contains(kind)) {
             return api
                 .connections
                 .respond(to, &response.with_error_code(ErrorCode::UnsupportedVersion.code()));
@@ -29,6 +29,9 @@ impl Handler for ListConfigResourcesRequest {
         };
         if is_wanted(BROKER) {
             image.brokers().for_each(|broker| list(BROKER, broker.id().to_string()));
+        }
+        if is_wanted(GROUP) {
+            image.configured_groups().for_each(|name| list(GROUP, name.clone()));
         }
         if is_wanted(TOPIC) {
             let visible = image.listed_topics().filter(|topic| to.rights.sees(image, topic));

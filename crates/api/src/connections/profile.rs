@@ -150,6 +150,11 @@ impl ClientProfile {
         version <= NEWEST_PRODUCE_OF_AN_OLDER_SARAMA && (self.is_sarama || !self.has_asked_for_versions)
     }
 
+    /// Java puts off its request for metadata if it loses two connections at once.
+    pub fn backs_off_after_resets(self) -> bool {
+        self.is_java
+    }
+
     /// Java renumbers its batches after one is refused for good, even those in flight.
     pub fn renumbers_after_refusal(self) -> bool {
         self.is_java

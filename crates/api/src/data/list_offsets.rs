@@ -8,7 +8,7 @@ use shoal_kafka_codec::messages::list_offsets_response::{
 };
 use shoal_kafka_codec::messages::{ListOffsetsRequest, ListOffsetsResponse};
 use shoal_metadata::Operation;
-use shoal_partitions::{Found, Question, Wanted};
+use shoal_partitions::{Found, Question, Start, Wanted};
 
 use super::isolation_of;
 use super::lookups::{OfTopic, found};
@@ -19,6 +19,8 @@ use crate::handler::{Call, Handler};
 
 const EARLIEST: i64 = -2;
 const EARLIEST_LOCAL: i64 = -4;
+const LATEST_TIERED: i64 = -5;
+const EARLIEST_PENDING_UPLOAD: i64 = -6;
 
 impl Handler for ListOffsetsRequest {
     fn handle(self: Box<Self>, api: &mut Api, Call { now, replicas, to }: Call<'_>) {
@@ -39,16 +41,20 @@ impl Handler for ListOffsetsRequest {
                     _ if repeated.contains(&(&topic.name, asked.partition_index)) => {
                         Err(ErrorCode::InvalidRequest)
                     }
-                    (Wanted::MAX_TIMESTAMP, ..7) | (EARLIEST_LOCAL, ..8) => {
-                        Err(ErrorCode::UnsupportedVersion)
-                    }
+                    (Wanted::MAX_TIMESTAMP, ..7)
+                    | (EARLIEST_LOCAL, ..8)
+                    | (LATEST_TIERED, ..9)
+                    | (EARLIEST_PENDING_UPLOAD, ..11) => Err(ErrorCode::UnsupportedVersion),
                     _ => Ok(id),
                 });
                 let (index, epoch, time) =
                     (asked.partition_index, asked.current_leader_epoch, asked.timestamp);
                 let topic = topic.name.clone();
                 let wanted = match time {
-                    EARLIEST | EARLIEST_LOCAL => Wanted::Start { is_local: time == EARLIEST_LOCAL },
+                    EARLIEST => Wanted::Start(Start::OfAll),
+                    EARLIEST_LOCAL => Wanted::Start(Start::OnDisk),
+                    LATEST_TIERED => Wanted::Start(Start::LastTiered),
+                    EARLIEST_PENDING_UPLOAD => Wanted::Start(Start::ToUpload),
                     time => Wanted::Time(time, isolation_of(self.isolation_level)),
                 };
                 questions.push(((topic, index), Question::new(id, epoch, wanted)));

@@ -46,8 +46,6 @@ const GAP_OF_ABORT: &str =
 const IMPLICIT_FLOW: i16 = 12;
 /// What an entry takes in memory, with the words of a refusal and its part of the response.
 const ENTRY_BYTES: usize = 256;
-/// Of a batch. The processor streams the rest of a longer one by itself.
-const PREFETCHED_BYTES: usize = 512;
 
 pub(crate) struct Produce {
     transactional_id: Option<SmolStr>,
@@ -84,7 +82,7 @@ enum Stage {
     Checked(Validated),
     Copied(Copied),
     Appended { broker_time: bool, records: u32, first_record: u32 },
-    Written { base_offset: i64, broker_time: Option<i64> },
+    Written { base_offset: i64, broker_time: Option<i64>, log_start: Option<i64> },
     Failed(Failure),
 }
 
@@ -168,6 +166,19 @@ impl Produce {
         self.entries.iter_mut().for_each(|entry| entry.guessed = shown.unwrap_or(Shown::None));
     }
 
+    fn nudge(&mut self, connection: ConnectionId, image: &Image, api: &mut Api) {
+        let backs_off = api.connections.profile(connection).backs_off_after_resets();
+        if !backs_off || self.acks == 0 || self.transactional_id.is_some() {
+            return;
+        }
+        for entry in self.entries.iter_mut().filter(|it| it.checked().is_some()) {
+            let batch = entry.topic.find(image).ok().zip(entry.sequence);
+            if batch.is_some_and(|(topic, batch)| api.producer_nudges.take(topic.id, batch)) {
+                entry.stage = Stage::Failed(ErrorCode::NotLeaderOrFollower.into());
+            }
+        }
+    }
+
     fn refuse_as_misdirected(&mut self) {
         for entry in &mut self.entries {
             entry.stage = Stage::Failed(ErrorCode::NotLeaderOrFollower.into());
@@ -217,8 +228,11 @@ impl Handler for Produce {
         if self.may_be_split {
             self.review_split(to.connection, replicas, api);
         }
+        if api.producer_nudges.is_in_a_round(now.at) {
+            self.nudge(to.connection, replicas.image(), api);
+        }
         let vacancy = api.produces.waiting.vacant_entry();
-        let (mut sent, wants_receipt) = (0, self.quota.is_some());
+        let (mut sent, wants_receipt) = (0, self.quota.is_some() && replicas.replies_at_once());
         for (position, entry) in self.entries.iter_mut().enumerate() {
             let waiter =
                 Waiter { owner: Owner::Produce, index: (vacancy.key() * MAX_ENTRIES + position) as u64 };
@@ -253,6 +267,10 @@ impl Handler for Produce {
             return self.answer(to, now, replicas, api);
         }
         let receipts_due = if wants_receipt { sent } else { 0 };
+        // The next write must not be let in before this one has been charged.
+        if !wants_receipt {
+            self.charge(now.at, true, &mut api.connections);
+        }
         vacancy.insert(Waiting {
             to,
             request: self,
@@ -271,10 +289,7 @@ impl Handler for Produce {
     fn expect<'a>(&'a self, image: &Image, prefetch: &mut Prefetch<'a>) {
         for entry in &self.entries {
             let Stage::Checked(Validated { batch, .. }) = &entry.stage else { continue };
-            prefetch_value(&batch[..batch.len().min(PREFETCHED_BYTES)]);
-            if let Ok(id) = entry.topic.find(image).and_then(|it| topics::partition_of(it, entry.index)) {
-                prefetch.add(id, batch.header());
-            }
+            prefetch.add(batch, || topics::partition_of(entry.topic.find(image).ok()?, entry.index).ok());
         }
     }
 
@@ -500,7 +515,7 @@ impl Api {
             given_up.into_iter().for_each(|it| it.note(id, batch, first_record));
         }
         *stage = match outcome {
-            Ok(Written { base_offset, max_timestamp, is_new }) => {
+            Ok(Written { base_offset, max_timestamp, is_new, log_start }) => {
                 if let Some((id, batch)) = id.zip(*sequence) {
                     self.connections
                         .gaps(waiting.to.connection)
@@ -517,7 +532,7 @@ impl Api {
                         of_topic.bytes_in += u64::from(*bytes);
                     }
                 }
-                Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp) }
+                Stage::Written { base_offset, broker_time: broker_time.then_some(max_timestamp), log_start }
             }
             Err(Refusal::OutOfOrderSequence) if let Some((id, batch)) = id.zip(*sequence) => {
                 let owed =
@@ -570,6 +585,12 @@ impl Api {
     pub(crate) fn handle_receipt(&mut self, now: Now, waiter: Waiter, is_taken: bool) {
         let waiting = &mut self.produces.waiting[place_of(waiter).0];
         waiting.taken -= usize::from(!is_taken);
+        // It has been charged in advance, and a request that stores nothing is free.
+        if let Some(quota) =
+            waiting.request.quota.as_ref().filter(|_| waiting.receipts_due + waiting.taken == 0)
+        {
+            quota.refund(&mut self.connections, waiting.request.bytes);
+        }
         if waiting.receipts_due == 1 {
             waiting.request.charge(now.at, waiting.taken > 0, &mut self.connections);
         }
@@ -649,7 +670,7 @@ impl Produce {
     fn note_owed(&self, now: Now, to: &Responder, connections: &Connections, replicas: &mut ReplicaHandle) {
         for entry in self.entries.iter().filter(|it| it.error().is_some_and(|it| it.is_retriable())) {
             if let Some((key, batch)) = entry.owed_key(to, connections).zip(entry.sequence) {
-                replicas.send(now, Message::Owes { connection: to.connection, key, batch });
+                replicas.send(now, Message::Owes { connection: to.connection, id: entry.id, key, batch });
             }
         }
     }
@@ -683,7 +704,7 @@ impl Entry {
 
     fn write(&self, now: Now, writer: &mut Writer, replicas: &ReplicaHandle, hints: &mut Hints<'_>) {
         let (failure, base_offset, broker_time) = match &self.stage {
-            Stage::Written { base_offset, broker_time } => (None, *base_offset, *broker_time),
+            Stage::Written { base_offset, broker_time, .. } => (None, *base_offset, *broker_time),
             Stage::Failed(failure) => (Some(failure), -1, None),
             _ => unreachable!("a request is answered once every entry has its outcome"),
         };
@@ -693,7 +714,11 @@ impl Entry {
         writer.i64(base_offset);
         writer.i64(broker_time.unwrap_or(-1));
         if writer.version() >= 5 {
-            writer.i64(self.id.and_then(|id| replicas.settled_start(now, id)).unwrap_or(-1));
+            let log_start = match self.stage {
+                Stage::Written { log_start, .. } => log_start,
+                _ => self.id.and_then(|id| replicas.settled_start(now, id)),
+            };
+            writer.i64(log_start.unwrap_or(-1));
         }
         if writer.version() >= 8 {
             writer.length(0); // errors of single records

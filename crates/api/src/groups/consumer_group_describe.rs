@@ -16,7 +16,8 @@ use crate::handler::{Call, Handler};
 use crate::security::Rights;
 use crate::{Api, topics};
 
-/// The type of a member that speaks this protocol, as all of them do.
+/// The types of members, by the protocol that they speak.
+const CLASSIC: i8 = 0;
 const CONSUMER: i8 = 1;
 
 impl Handler for ConsumerGroupDescribeRequest {
@@ -76,7 +77,7 @@ fn member(image: &Image, member: ConsumerMember) -> Member {
         .with_subscribed_topic_regex(member.pattern.map(Into::into))
         .with_assignment(assignment(image, member.assigned))
         .with_target_assignment(assignment(image, member.target))
-        .with_member_type(CONSUMER)
+        .with_member_type(if member.is_classic { CLASSIC } else { CONSUMER })
 }
 
 fn assignment(image: &Image, partitions: Partitions) -> Assignment {

@@ -47,7 +47,10 @@ impl Handler for FindCoordinatorRequest {
                     let right = to.rights.on_transactional_id(image, Operation::Describe, &key);
                     right.map_err(Failure::from).and_then(|()| find(shoal_transactions::TOPIC, &key))
                 }
-                _ => Err(Failure::new(ErrorCode::UnsupportedVersion, "Shoal has no share groups.")),
+                _ => Err(Failure::new(
+                    ErrorCode::UnsupportedVersion,
+                    "The state of a share group is at its group's coordinator.",
+                )),
             };
             describe(found).with_key(key)
         };

@@ -77,6 +77,7 @@ fn group(id: String, summary: Summary) -> ListedGroup {
     let kind = match summary.kind {
         Kind::Classic => "classic",
         Kind::Consumer => "consumer",
+        Kind::Share => "share",
     };
     ListedGroup::default()
         .with_group_id(GroupId(id.into()))

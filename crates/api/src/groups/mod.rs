@@ -34,7 +34,7 @@ use crate::topics::by_topic;
 pub(crate) use arrivals::{Arrivals, CutWait, awaits_cuts};
 pub(crate) use offset_commit::{check_commit, position};
 pub(crate) use past_ends::{Held, PastEnds};
-pub(crate) use questions::{Groups, partition_code};
+pub(crate) use questions::{Answered, Groups, partition_code};
 pub(crate) use unlogged::Unlogged;
 
 /// A request along with its client's name for itself.
@@ -44,7 +44,7 @@ pub(crate) struct Signed<R> {
 }
 
 impl Api {
-    fn client(&self, call: &Call<'_>, name: String) -> Client {
+    pub(crate) fn client(&self, call: &Call<'_>, name: String) -> Client {
         let host = self.connections.origin(call.to.connection).map(|from| format!("/{}", from.address.ip()));
         Client { name, host: host.unwrap_or_default() }
     }
@@ -55,7 +55,7 @@ pub(crate) fn caller(member: &str, instance: &Option<StrBytes>, epoch: i32) -> C
     Caller { member: member.to_owned(), instance: owned(instance), epoch: (epoch >= 0).then_some(epoch) }
 }
 
-fn owned(text: &Option<StrBytes>) -> Option<String> {
+pub(crate) fn owned(text: &Option<StrBytes>) -> Option<String> {
     text.as_deref().map(str::to_owned)
 }
 
@@ -64,21 +64,21 @@ fn millis(ms: i32) -> Option<Duration> {
 }
 
 /// Or a small request could ask for a large answer over and over.
-fn each_once(mut groups: Vec<GroupId>) -> Vec<GroupId> {
+pub(crate) fn each_once(mut groups: Vec<GroupId>) -> Vec<GroupId> {
     let mut seen = BTreeSet::new();
     groups.retain(|group| seen.insert(group.clone()));
     groups
 }
 
 /// For a response's field of that name, which is left at its default unless the client has `asked`.
-fn operations(image: &Image, rights: &Rights, asked: bool, group: &str, error_code: i16) -> i32 {
+pub(crate) fn operations(image: &Image, rights: &Rights, asked: bool, group: &str, error_code: i16) -> i32 {
     if asked && error_code == 0 { rights.operations(image, ResourceKind::Group, group) } else { i32::MIN }
 }
 
 /// What is shown of a group that does not exist.
-const DEAD: &str = "Dead";
+pub(crate) const DEAD: &str = "Dead";
 
-fn name_of_state(state: State) -> &'static str {
+pub(crate) fn name_of_state(state: State) -> &'static str {
     match state {
         State::Empty => "Empty",
         State::PreparingRebalance => "PreparingRebalance",
@@ -92,11 +92,13 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal {
             Refusal::NotCoordinator => ErrorCode::NotCoordinator,
-            Refusal::Loading | Refusal::Busy | Refusal::Crossed => ErrorCode::CoordinatorLoadInProgress,
+            Refusal::Loading | Refusal::Busy | Refusal::Crossed | Refusal::Unsettled => {
+                ErrorCode::CoordinatorLoadInProgress
+            }
             Refusal::Displaced => ErrorCode::PolicyViolation,
             Refusal::LeftConnection => LEFT_CONNECTION,
             Refusal::InvalidGroupId => ErrorCode::InvalidGroupId,
-            Refusal::UnknownGroup | Refusal::OtherKind => ErrorCode::GroupIdNotFound,
+            Refusal::UnknownGroup | Refusal::OtherKind(_) | Refusal::OtherType => ErrorCode::GroupIdNotFound,
             Refusal::NotEmpty => ErrorCode::NonEmptyGroup,
             Refusal::Full => ErrorCode::GroupMaxSizeReached,
             Refusal::NoRoomForOffsets => ErrorCode::InvalidCommitOffsetSize,

@@ -1,7 +1,7 @@
 //! Puts a request's questions to the coordinator of groups, each under the right that it needs.
 
 use shoal_base::{Moment, Now, earliest};
-use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Sender};
+use shoal_groups::{Answer, Asked, Coordinator, Question, Refusal, Sender, ShareQuestion};
 use shoal_kafka_codec::messages::ListGroupsResponse;
 use shoal_kafka_codec::{Encodable, ErrorCode};
 use shoal_metadata::{Image, Operation};
@@ -47,7 +47,7 @@ impl Groups {
     }
 
     /// Responds once every part has its answer. They are given in the order of the parts.
-    pub(super) fn ask<'a, R: Encodable>(
+    pub fn ask<'a, R: Encodable>(
         &mut self,
         Call { now, replicas, to }: Call<'_>,
         questions: impl IntoIterator<Item = Part<'a>>,
@@ -141,6 +141,8 @@ impl Groups {
 fn need(question: &Question) -> Operation {
     match question {
         Question::Describe | Question::Offsets(..) | Question::SafeOffsets(..) => Operation::Describe,
+        Question::Share(ShareQuestion::Progress) => Operation::Describe,
+        Question::Share(ShareQuestion::Forget(_)) => Operation::Delete,
         Question::Delete | Question::DeleteOffsets(_) => Operation::Delete,
         Question::Join(_)
         | Question::Sync(_)
@@ -149,6 +151,7 @@ fn need(question: &Question) -> Operation {
         | Question::Beat(_)
         | Question::Commit(..)
         | Question::Copy(..)
+        | Question::Share(ShareQuestion::Beat(_) | ShareQuestion::Reset(_))
         | Question::CopyTermless(_)
         | Question::CommitInTransaction(..) => Operation::Read,
     }

@@ -20,7 +20,7 @@ pub(crate) struct Unlogged {
 
 impl Api {
     /// There is no `line` if the caller may delete none of what it names.
-    pub(super) fn delete_once_logged(
+    pub(crate) fn delete_once_logged(
         &mut self,
         call: Call<'_>,
         line: Option<String>,

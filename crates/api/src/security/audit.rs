@@ -125,6 +125,9 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
             let all = edits.chain((!changes.is_empty()).then(|| settings(changes, false)));
             format!("configure {} with {}", topic(id), Vec::from_iter(all).join(", "))
         }
+        Admin::ConfigureGroup { group, changes, replace } => {
+            format!("configure group {group:?} with {}", settings(changes, *replace))
+        }
         Admin::ConfigureCluster { changes, replace } => {
             format!("configure the cluster with {}", settings(changes, *replace))
         }

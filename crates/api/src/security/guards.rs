@@ -52,7 +52,7 @@ passed!(ApiVersionsRequest, TooNew, SaslHandshakeRequest, SaslAuthenticateReques
 passed!(Produce, FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest, DeleteRecordsRequest);
 passed!(DescribeProducersRequest, MetadataRequest, DescribeTopicPartitionsRequest, FindCoordinatorRequest);
 passed!(CreateTopicsRequest, CreatePartitionsRequest, DeleteTopicsRequest);
-passed!(DescribeTransactionsRequest, ListTransactionsRequest);
+passed!(DescribeTransactionsRequest, ListTransactionsRequest, ShareFetchRequest, ShareAcknowledgeRequest);
 passed!(DescribeConfigsRequest, AlterConfigsRequest, IncrementalAlterConfigsRequest);
 
 // These go through `Groups`, which lets no question reach a group without the right that it needs.
@@ -60,6 +60,8 @@ passed!(Signed<JoinGroupRequest>, SyncGroupRequest, HeartbeatRequest, LeaveGroup
 passed!(Signed<ConsumerGroupHeartbeatRequest>, OffsetCommitRequest);
 passed!(OffsetFetchRequest, OffsetDeleteRequest);
 passed!(ListGroupsRequest, DescribeGroupsRequest, ConsumerGroupDescribeRequest, DeleteGroupsRequest);
+passed!(Signed<ShareGroupHeartbeatRequest>, ShareGroupDescribeRequest, DescribeShareGroupOffsetsRequest);
+passed!(AlterShareGroupOffsetsRequest, DeleteShareGroupOffsetsRequest);
 
 /// A request that needs one right on the cluster, and how it is refused.
 macro_rules! on_cluster {

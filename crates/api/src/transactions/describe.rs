@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use shoal_groups::NamePattern;
 use shoal_kafka_codec::messages::describe_transactions_response::{self as described, TopicData};
 use shoal_kafka_codec::messages::list_transactions_response as listed;
 use shoal_kafka_codec::messages::*;
@@ -166,9 +167,21 @@ fn list(
     // Part of a list would pass for the whole. This is the error on which tools ask again.
     let loading =
         ListTransactionsResponse::default().with_error_code(ErrorCode::CoordinatorLoadInProgress.code());
+    let invalid =
+        ListTransactionsResponse::default().with_error_code(ErrorCode::InvalidRegularExpression.code());
+    let mut pattern =
+        match request.transactional_id_pattern.as_deref().filter(|it| !it.is_empty()).map(NamePattern::new) {
+            Some(None) => return invalid,
+            pattern => pattern.flatten(),
+        };
     for answer in answers {
         let Ok(Answer::Listed(index, mut listed)) = answer else { return loading };
         listed.retain(is_asked_for);
+        if let Some(pattern) = &mut pattern {
+            let judged = listed.into_iter().map(|it| Some(pattern.matches(&it.0)?.then_some(it)));
+            let Some(judged) = judged.collect::<Option<Vec<_>>>() else { return invalid };
+            listed = judged.into_iter().flatten().collect();
+        }
         if listed.iter().all(is_known) {
             unlisted &= !(1 << index);
         } else if !request.unknown_tagged_fields.contains_key(&UNLISTED_TAG) {

@@ -135,6 +135,12 @@ impl Api {
             TransactionMessage::AskList { serial, partition } => {
                 self.handle_ask_list(from, serial, partition, replicas)
             }
+            TransactionMessage::Share { from: author, to, body } => self.handle_share_message(
+                now,
+                shoal_shares::Post { from: author, to, via: from },
+                body,
+                replicas,
+            ),
             TransactionMessage::List { serial, entries } => self.handle_list(serial, entries.as_deref()),
             TransactionMessage::Answer { serial, partition, ruling } => {
                 replicas.send(now, Message::Ruling { serial, partition, ruling })

@@ -12,7 +12,7 @@ use shoal_kafka_codec::messages::{ApiKey, RequestHeader, ResponseHeader};
 use shoal_kafka_codec::{Decodable, Encodable};
 use shoal_metadata::{Admin, Delta, Endpoint, Image, Issued, Partition, Record, Registration, TopicConfig};
 use shoal_partitions::Partitions;
-use shoal_replication::{self as replication, LinkId, Replicas};
+use shoal_replication::{self as replication, LinkId, LinkOutput, Replicas};
 use shoal_storage::{Limits, Store};
 use uuid::Uuid;
 
@@ -44,14 +44,37 @@ pub struct Cluster {
 
 pub struct Broker {
     pub api: Api,
-    pub replicas: Partitions,
+    pub replicas: OneDecider,
     pub disk: MemoryDisk,
+}
+
+/// Stands for the replicas of its only decider too.
+pub struct OneDecider(pub Partitions);
+
+impl OneDecider {
+    pub fn handle(&mut self) -> &mut shoal_partitions::ReplicaHandle {
+        self.0.handle()
+    }
+}
+
+impl std::ops::Deref for OneDecider {
+    type Target = Replicas;
+
+    fn deref(&self) -> &Replicas {
+        self.0.first()
+    }
+}
+
+impl std::ops::DerefMut for OneDecider {
+    fn deref_mut(&mut self) -> &mut Replicas {
+        self.0.first_mut(Now::default())
+    }
 }
 
 impl Broker {
     /// Of the requests that wait on either side.
     pub fn deadline(&self) -> Option<shoal_base::Moment> {
-        shoal_base::earliest([self.api.deadline(), self.replicas.requests_due()])
+        shoal_base::earliest([self.api.deadline(), self.replicas.0.requests_due()])
     }
 }
 
@@ -101,13 +124,10 @@ impl Cluster {
     pub fn with_limits(partitions: usize, limits: fn() -> Limits) -> Self {
         let brokers = (0..3).map(|id| {
             let (me, disk) = (registration(id).sender(), MemoryDisk::new());
-            let mut replicas = Replicas::new(me, Store::recover_with(&disk, limits()).unwrap());
+            let mut replicas =
+                OneDecider(Partitions::new(me, vec![Store::recover_with(&disk, limits()).unwrap()], 1));
             replicas.handle_controller(Now::default(), Some(BrokerId(2)));
-            Broker {
-                api: Api::new(me.id, 1, Policy::default()),
-                replicas: Partitions::new(replicas, 1),
-                disk,
-            }
+            Broker { api: Api::new(me.id, 1, Policy::default()), replicas, disk }
         });
         let (image, asked, password_checks, closed, in_flight, links, replies) = Default::default();
         let (now, brokers) = (Now { unix_ms: 5000, ..Now::default() }, brokers.collect());
@@ -178,7 +198,7 @@ impl Cluster {
 
     pub fn show_image(&mut self, broker: usize, delta: &Delta) {
         let Broker { api, replicas, .. } = &mut self.brokers[broker];
-        replicas.handle_image(self.now, self.image.clone(), delta);
+        replicas.0.handle_image(self.now, self.image.clone(), delta);
         api.handle_image(self.now, replicas.image(), delta);
         self.settle();
     }
@@ -221,7 +241,7 @@ impl Cluster {
         self.send(client, version, write);
         for _there_and_back in 0..2 {
             for (link, to, frame) in std::mem::take(&mut self.in_flight) {
-                self.brokers[to].replicas.handle_frame(self.now, link, frame);
+                self.tell(to, |it, now| it.handle_frame(now, link, frame));
             }
             self.settle();
         }
@@ -229,19 +249,22 @@ impl Cluster {
 
     fn deliver(&mut self) -> bool {
         let Some((link, to, frame)) = self.in_flight.pop_front_if(|_| !self.silent) else { return false };
-        self.brokers[to].replicas.handle_frame(self.now, link, frame);
+        self.tell(to, |it, now| it.handle_frame(now, link, frame));
         true
     }
 
     /// One poll of one broker. Returns whether anything came of it.
     pub fn step(&mut self, me: usize) -> bool {
         let (now, Broker { api, replicas, .. }) = (self.now, &mut self.brokers[me]);
-        let (mut answers, mut work) = (Vec::new(), Vec::new());
+        let (mut answers, mut work, mut links) = (Vec::new(), Vec::new(), Vec::new());
         replicas.handle_date(Date { agreed: true, ..Date::by_own_clock(now) });
-        replicas.settle(now);
+        replicas.0.give_back();
+        let threads = replicas.0.deciding().into_iter().filter(|_| replicas.0.are_away());
+        threads.for_each(|mut thread| _ = thread.take_turn(|| now, || false));
+        replicas.0.settle(now);
         api.poll(now, replicas.handle(), &mut answers);
-        replicas.poll(now, &mut work);
-        let busy = !answers.is_empty() || !work.is_empty();
+        replicas.0.poll(now, &mut work, &mut links);
+        let busy = !answers.is_empty() || !work.is_empty() || !links.is_empty();
         for answer in answers {
             match answer {
                 Output::Reply(connection, frame) => {
@@ -265,31 +288,37 @@ impl Cluster {
                 Output::Ask(_) | Output::Excuse(_) => {}
             }
         }
-        work.into_iter().for_each(|output| self.carry_out(me, output));
+        work.into_iter().for_each(|(_, output)| self.carry_out(me, output));
+        links.into_iter().for_each(|output| self.carry_out_on_links(me, output));
         busy
+    }
+
+    pub fn tell(&mut self, broker: usize, tell: impl FnOnce(&mut replication::Switchboard, Now)) {
+        self.brokers[broker].replicas.0.tell_switchboard(self.now, |it| tell(it, self.now));
+    }
+
+    fn carry_out_on_links(&mut self, me: usize, output: LinkOutput) {
+        match output {
+            LinkOutput::Dial(address) if self.silent => self.tell(me, |it, _| it.handle_dial_failed(address)),
+            LinkOutput::Dial(address) => {
+                let (link, peer) = (LinkId(self.links.len() as u64), address.port().into());
+                self.links.push([me, peer]);
+                self.tell(me, |it, _| it.handle_link_up(link, Some(address)));
+                self.tell(peer, |it, _| it.handle_link_up(link, None));
+            }
+            LinkOutput::DialBulk(address) => self.tell(me, |it, _| it.handle_bulk_dialed(address, None)),
+            LinkOutput::Send(link, frame) => {
+                self.in_flight.push_back((link, self.far_end(link, me), frame.to_bytes()));
+            }
+            LinkOutput::Hangup(link) => self.tell(self.far_end(link, me), |it, _| it.handle_link_down(link)),
+            LinkOutput::Ask(request) => self.carry_out(me, replication::Output::Ask(request)),
+            LinkOutput::Suspect(_) => {}
+        }
     }
 
     fn carry_out(&mut self, me: usize, output: replication::Output) {
         match output {
-            replication::Output::Dial(address) if self.silent => {
-                self.brokers[me].replicas.handle_dial_failed(self.now, address);
-            }
-            replication::Output::Dial(address) => {
-                let (link, peer) = (LinkId(self.links.len() as u64), address.port().into());
-                self.links.push([me, peer]);
-                self.brokers[me].replicas.handle_link_up(self.now, link, Some(address));
-                self.brokers[peer].replicas.handle_link_up(self.now, link, None);
-            }
-            replication::Output::DialBulk(address) => {
-                self.brokers[me].replicas.handle_bulk_dialed(self.now, address, None)
-            }
-            replication::Output::Send(link, frame) => {
-                self.in_flight.push_back((link, self.far_end(link, me), frame.to_bytes()));
-            }
-            replication::Output::Hangup(link) => {
-                let peer = self.far_end(link, me);
-                self.brokers[peer].replicas.handle_link_down(self.now, link);
-            }
+            replication::Output::Switchboard(_) => unreachable!("the switchboard has had its orders"),
             replication::Output::ObjectStore(_) => unreachable!("no broker here has one"),
             replication::Output::Disk(job) => {
                 let Broker { replicas, disk, .. } = &mut self.brokers[me];
@@ -298,17 +327,11 @@ impl Cluster {
             replication::Output::Ask(
                 shoal_metadata::Request::ReadIndex(number) | shoal_metadata::Request::UrgentReadIndex(number),
             ) if !self.silent => {
-                self.brokers[me].replicas.handle_read_index(
-                    self.now,
-                    number,
-                    self.image.index,
-                    Issued::default(),
-                );
+                let index = self.image.index;
+                self.tell(me, |it, _| it.handle_read_index(number, index, Issued::default()));
             }
             replication::Output::Inquiry(_, inquiry) => self.inquiries.push(inquiry),
-            replication::Output::Ask(_)
-            | replication::Output::Suspect(_)
-            | replication::Output::Health(_) => {}
+            replication::Output::Ask(_) | replication::Output::Health(_) => {}
             replication::Output::Reverted => panic!("no machine is put back here"),
         }
     }

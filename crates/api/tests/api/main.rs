@@ -7,6 +7,7 @@ mod closing;
 mod cluster;
 mod compression;
 mod costs;
+mod deciders;
 mod fetch;
 mod groups;
 mod late_changes;

@@ -77,7 +77,7 @@ impl Cluster {
 
     fn say(&mut self, message: TransactionMessage) {
         let (leader, inquiry) = (self.leader(), Inquiry::OfTransactions(vec![message]));
-        self.brokers[leader].replicas.handle_inquiry(self.now, registration(2).sender(), inquiry);
+        self.tell(leader, |it, _| it.handle_inquiry(registration(2).sender(), inquiry));
         self.settle();
     }
 

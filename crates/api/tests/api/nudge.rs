@@ -1,13 +1,14 @@
-//! What consumers are told after a broker has been fenced, and after leaders have moved.
+//! What clients are told after a broker has been fenced, and after leaders have moved.
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Sequence};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{ApiVersionsRequest, FetchRequest, FetchResponse};
-use shoal_metadata::{BrokerState, Partition, Record};
+use shoal_metadata::{BrokerState, Partition, Record, Registration};
+use shoal_records::Codec;
 use uuid::Uuid;
 
-use crate::cluster::{Client, Cluster};
-use crate::requests::{fetch, fetched, small};
+use crate::cluster::{Client, Cluster, registration};
+use crate::requests::{batch, fetch, fetched, produce, small};
 
 /// It has no copy of any partition, so its fate changes nothing else.
 const BYSTANDER: BrokerId = BrokerId(2);
@@ -201,5 +202,34 @@ fn librdkafka_is_hung_up_on_if_it_stays_silent_after_its_coordinator_is_fenced()
         }
         cluster.wait(1500);
         assert_eq!(cluster.closed.contains(&client.id), is_closed);
+    }
+}
+
+#[test]
+fn one_batch_of_a_java_producer_is_turned_away_unstored_if_resets_are_about_to_follow() {
+    const JAVA: &str = "apache-kafka-java";
+    let nudged = [(0, 0), (ErrorCode::NotLeaderOrFollower.code(), -1), (0, 1)];
+    let left_alone = [(0, 0), (0, 1), (0, 1)];
+    for (software, floats, broker_state, after_ms, expected) in [
+        (JAVA, true, BrokerState::Fenced, 0, nudged),
+        (JAVA, true, BrokerState::Fenced, 200, left_alone),
+        (JAVA, true, BrokerState::Stopped, 0, left_alone),
+        (JAVA, false, BrokerState::Fenced, 0, left_alone),
+        ("librdkafka", true, BrokerState::Fenced, 0, left_alone),
+    ] {
+        let (mut cluster, floating_ip) = (Cluster::new(2), floats.then_some([10, 0, 0, 2].into()));
+        cluster.commit([Record::BrokerRegistered(Box::new(Registration { floating_ip, ..registration(2) }))]);
+        let client = cluster.connect(0);
+        cluster.call(client, 3, &ApiVersionsRequest::default().with_client_software_name(software.into()));
+        cluster.commit([Record::HealthChanged(BYSTANDER, broker_state.into()), cluster.election(1, 1)]);
+        cluster.wait(after_ms);
+        let answers = [0, 1, 1].map(|first| {
+            let batch =
+                batch(&[1], 5, Codec::None, Some(Sequence { producer: 1, epoch: 0, first, last: first }));
+            let response = cluster.call(client, 9, &produce(&[(0, &batch)]));
+            let answer = &response.responses[0].partition_responses[0];
+            (answer.error_code, answer.base_offset)
+        });
+        assert_eq!(answers, expected, "{software}, {broker_state:?} {after_ms} ms ago");
     }
 }

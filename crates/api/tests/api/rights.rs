@@ -48,6 +48,13 @@ fn needs(key: ApiKey) -> Vec<Right> {
         K::OffsetCommit => vec![(Read, group), (Read, topic)],
         K::OffsetDelete => vec![(Delete, group), (Read, topic)],
         K::DeleteGroups => vec![(Delete, group)],
+        K::ShareGroupHeartbeat => vec![(Read, group), (Describe, topic)],
+        K::ShareGroupDescribe => vec![(Describe, group)],
+        K::ShareFetch | K::AlterShareGroupOffsets => vec![(Read, group), (Read, topic)],
+        // It has no session, in which its topic would be looked at.
+        K::ShareAcknowledge => vec![(Read, group)],
+        K::DescribeShareGroupOffsets => vec![(Describe, group), (Describe, topic)],
+        K::DeleteShareGroupOffsets => vec![(Delete, group), (Read, topic)],
         K::AddPartitionsToTxn => vec![(Write, billing), (Write, topic)],
         K::AddOffsetsToTxn => vec![(Write, billing), (Read, group)],
         K::EndTxn => vec![(Write, billing)],

@@ -79,6 +79,34 @@ pub fn show(key: ApiKey, version: i16, topic: &str, id: Uuid, to: &mut impl Visi
         ApiKey::ConsumerGroupHeartbeat => {
             to.visit(ConsumerGroupHeartbeatRequest::default().with_group_id(group))
         }
+        ApiKey::ShareGroupHeartbeat => to.visit(of(|it: &mut ShareGroupHeartbeatRequest| {
+            (it.group_id, it.member_id, it.subscribed_topic_names) = (group, "m".into(), Some(vec![topic()]))
+        })),
+        ApiKey::ShareGroupDescribe => {
+            to.visit(ShareGroupDescribeRequest::default().with_group_ids(vec![group]))
+        }
+        ApiKey::ShareFetch => to.visit(of(|it: &mut ShareFetchRequest| {
+            (it.group_id, it.member_id, it.max_records) = (Some(group), Some("m".into()), 1);
+            add(&mut it.topics).topic_id = id;
+            add(&mut it.topics[0].partitions);
+        })),
+        ApiKey::ShareAcknowledge => to.visit(of(|it: &mut ShareAcknowledgeRequest| {
+            (it.group_id, it.member_id, it.share_session_epoch) = (Some(group), Some("n".into()), 1);
+            add(&mut it.topics).topic_id = id;
+            add(&mut add(&mut it.topics[0].partitions).acknowledgement_batches).acknowledge_types = vec![1];
+        })),
+        ApiKey::DescribeShareGroupOffsets => to.visit(of(|it: &mut DescribeShareGroupOffsetsRequest| {
+            add(&mut it.groups).group_id = group;
+            let asked = add(it.groups[0].topics.insert(Vec::new()));
+            (asked.topic_name, asked.partitions) = (topic(), vec![0]);
+        })),
+        ApiKey::AlterShareGroupOffsets => to.visit(of(|it: &mut AlterShareGroupOffsetsRequest| {
+            (it.group_id, add(&mut it.topics).topic_name) = (group, topic());
+            add(&mut it.topics[0].partitions);
+        })),
+        ApiKey::DeleteShareGroupOffsets => to.visit(of(|it: &mut DeleteShareGroupOffsetsRequest| {
+            (it.group_id, add(&mut it.topics).topic_name) = (group, topic())
+        })),
         ApiKey::ConsumerGroupDescribe => {
             to.visit(ConsumerGroupDescribeRequest::default().with_group_ids(vec![group]))
         }

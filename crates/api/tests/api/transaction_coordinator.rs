@@ -609,3 +609,17 @@ fn a_shard_does_not_stand_still_with_a_marker_under_way_or_across_a_failover() {
         assert_ne!(cluster.pause(0).unwrap(), before);
     });
 }
+
+#[test]
+fn a_list_names_only_the_ids_that_match_its_pattern_whole() {
+    let mut cluster = cluster();
+    Producer::new(&mut cluster, Flow::Explicit);
+    cluster.wait(2000);
+    let mut list = |pattern: &'static str| {
+        let request = ListTransactionsRequest::default().with_transactional_id_pattern(Some(pattern.into()));
+        let response = cluster.ask(cluster.led_by(cluster.home()), 2, &request);
+        outcome(response.error_code).map(|()| response.transaction_states.len())
+    };
+    assert_eq!(["", "bill.*", "bill", r"\w{7}"].map(&mut list), [Ok(1), Ok(1), Ok(0), Ok(1)]);
+    assert_eq!(["(", "é"].map(list), [Err(ErrorCode::InvalidRegularExpression); 2]);
+}

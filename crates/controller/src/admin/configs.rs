@@ -1,10 +1,10 @@
-//! Changing a topic's configs and the cluster's settings.
+//! Changing the configs of topics and groups, and the cluster's settings.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{BrokerId, TopicId};
 use shoal_metadata::{
-    Author, ConfigKind, ListEdit, RecalledConfigs, Record, RefusalKind, Settings, TopicConfig,
+    Author, ConfigKind, GroupConfig, ListEdit, RecalledConfigs, Record, RefusalKind, Settings, TopicConfig,
     check_keys_exist_in, subject_of_config,
 };
 
@@ -65,6 +65,18 @@ pub fn cluster(draft: &mut Draft, changes: Changes, replace: bool) -> Answer {
     if settings != *draft.image().settings() {
         let note = format!("the cluster now has {}", in_words(&settings.given));
         draft.push(Record::SettingsChanged(Box::new(settings)));
+        draft.note(note);
+    }
+    Ok(())
+}
+
+pub fn group(draft: &mut Draft, name: String, changes: Changes, replace: bool) -> Answer {
+    let before = &draft.image().group_config(&name).given;
+    let config = GroupConfig::parse(merge(before, changes, replace))?;
+    check_keys_exist_in(draft.image().version, &config.given)?;
+    if config.given != *before {
+        let note = format!("group {name:?} now has {}", in_words(&config.given));
+        draft.push(Record::GroupConfigured(name, Box::new(config)));
         draft.note(note);
     }
     Ok(())

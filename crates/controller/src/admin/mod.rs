@@ -156,6 +156,9 @@ impl<'a> Desk<'a> {
             Admin::EditTopicLists { topic, changes, edits } => {
                 configs::topic_lists(draft, topic, changes, edits)
             }
+            Admin::ConfigureGroup { group, changes, replace } => {
+                configs::group(draft, group, changes, replace)
+            }
             Admin::ConfigureCluster { changes, replace } => configs::cluster(draft, changes, replace),
             Admin::DeleteRecords { partition, floor, .. } if draft.image().is_tiered(partition.topic) => {
                 crate::tiers::delete_records(draft, partition, floor)

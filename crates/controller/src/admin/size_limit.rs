@@ -58,6 +58,7 @@ fn may_add_much(admin: &Admin) -> bool {
             notes.iter().any(|it| it.topic.is_none() && it.text.is_some())
         }
         Admin::SetCredential { credential, .. } => credential.is_some(),
+        Admin::ConfigureGroup { changes, .. } => changes.values().any(Option::is_some),
         Admin::ChangeQuotas { changes, .. } => changes.values().any(Option::is_some),
         Admin::ConfigureTopic { changes, .. } => {
             changes.iter().any(|(name, value)| value.as_ref().is_some_and(|it| !is_retention(name, it)))

@@ -5,12 +5,13 @@
 //! | Its peers wait for one answer | 80 ms | machines have lately had hiccups | *lags*: it leaves the ISRs that can spare it |
 //! | The same, or its late answers add up | 500 ms | a rack, or too many, are late too | lags |
 //! | Its answers stay late | 2.5 s | its load would make any broker slow | is *demoted*: its leaderships move too |
+//! | They take 250 ms, after pauses that led up to it | 3 s in all | the same, or the others are not prompt | is demoted |
 //! | They queue, as those to it do | 1.25 s | the same | is demoted |
 //! | Its own work is late | 3 to 5 s | that of most voters is too | is demoted, or fenced if it answers no client |
 //! | It acknowledges no write | 8 s | its followers are as ill | gives way to them (`resignation`) |
 //! | Its followers have no link to it | 4 s | no other leader would have one | gives way to them |
 //!
-//! The first four are only for speed, and draw on the [`budget`]. A lagging or demoted broker stays live, and each
+//! The first five are only for speed, and draw on the [`budget`]. A lagging or demoted broker stays live, and each
 //! partition does without it if it can. So no number of demotions takes a partition's last leader or its second copy.
 
 mod duties;
@@ -19,7 +20,7 @@ mod evidence;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::failover::{LONG_WAIT, STAYS_SLOW};
+use shoal_base::failover::{LONG_WAIT, SLOW, STAYS_SLOW};
 use shoal_base::{
     BrokerId, HealthReport, Lag, Moment, PartitionId, Sender, Stall, Verdict, Work, long_pause, mark,
 };
@@ -36,6 +37,9 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// A queue on a link is no stall, so it need only outlast a short burst, and be this long.
 const STAYS_QUEUED: Duration = Duration::from_millis(1250);
 const LONG_QUEUE: Duration = Duration::from_millis(500);
+/// The longer each answer takes, the fewer there are, and the later they add up to a report of slowness. So the time before that
+/// counts too, if the trouble has had no break for this long.
+const STAYS_TROUBLED: Duration = LONG_WAIT;
 /// We must have seen a stall last this long, and a broker is on time once it has reported none for as long.
 const STAYS_STALLED: Duration = LONG_WAIT;
 
@@ -225,7 +229,11 @@ impl Health {
                         && evidence.troubled_for(now) >= Some(STAYS_QUEUED)
                         && queued.contains(&id)
                         && !has_common_cause(&image, &queued, broker);
-                    if (has_narrow_link || evidence.slow_for(now) >= Some(STAYS_SLOW))
+                    let crawls = lag.took >= SLOW
+                        && is_long(lag)
+                        && evidence.slow_for(now).is_some()
+                        && evidence.troubled_for(now) >= Some(STAYS_TROUBLED);
+                    if (has_narrow_link || crawls || evidence.slow_for(now) >= Some(STAYS_SLOW))
                         && duties::would_demotion_help(draft, id)
                         && !is_swamped(draft, id)
                         && budget::spend(draft, Reaction::Demotion { is_controller: id == draft.history.me })

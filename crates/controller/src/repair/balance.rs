@@ -12,7 +12,7 @@ use shoal_metadata::{Partition, ReplicaState};
 use super::load::Veto;
 use super::mover::{Mover, without};
 use crate::draft::Draft;
-use crate::layout::{HostIndex, HostIndexes, SLACK, is_worth_evening};
+use crate::layout::{HostIndex, HostIndexes, Layout, SLACK, is_worth_evening};
 
 const REORDERS_PER_STEP: usize = 1000;
 
@@ -43,6 +43,9 @@ pub fn step(mover: &mut Mover, draft: &mut Draft, veto: &mut Veto) {
     for (id, partition, group) in whole {
         let mut trade = || {
             let trade = market.trade(mover, id, &group);
+            let trade = trade.filter(|&(from, to)| {
+                from != group[0] || !leaves_a_rack_leaderless(&mover.layout, draft, id, from, to)
+            });
             trade.filter(|&(from, to)| veto.lets_replica_move(mover, id, partition, from, to))
         };
         if !mover.is_saturated()
@@ -84,6 +87,7 @@ fn reorder(
     let Some(&first) = group.first() else { return false };
     let idlest = group.iter().copied().min_by_key(|&seat| firsts(seat)).unwrap_or(first);
     let is_uneven = is_worth_evening(firsts(first), firsts(idlest))
+        && !leaves_a_rack_leaderless(&mover.layout, draft, id, first, idlest)
         && veto.lets_leader_move(id, partition, first, idlest);
     if is_uneven {
         let swap = |seat| match seat {
@@ -94,6 +98,24 @@ fn reorder(
         mover.redirect(draft, id, partition, swap);
     }
     is_uneven
+}
+
+/// See [`Layout::leads_in_every_rack`].
+fn leaves_a_rack_leaderless(
+    layout: &Layout,
+    draft: &Draft,
+    id: PartitionId,
+    from: HostIndex,
+    to: HostIndex,
+) -> bool {
+    let rack = layout.hosts[from].rack;
+    let leads_there = |it: &Partition| {
+        layout.seats(it.destination().take(1)).iter().any(|&seat| layout.hosts[seat].rack == rack)
+    };
+    let topic =
+        draft.image().topic(id.topic).filter(|topic| layout.leads_in_every_rack(topic.partitions.len()));
+    rack != layout.hosts[to].rack
+        && topic.is_some_and(|topic| !topic.partitions().any(|(other, it)| other != id && leads_there(it)))
 }
 
 /// Who is short of copies, by rack.

@@ -1,8 +1,11 @@
 //! Where new partitions go.
 
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use shoal_base::BrokerId;
 use shoal_metadata::{Admin, NewPartitions};
 
 use crate::world::{P, World};
@@ -105,6 +108,24 @@ fn the_same_partition_of_many_topics_is_spread_over_all_brokers() {
             assert_eq!(world.spread(leaders).gap(), 0, "partition {index} of {partitions}");
         }
     }
+}
+
+#[test]
+fn each_topic_with_enough_partitions_has_a_leader_in_every_zone_also_after_growth() {
+    let check = |world: &World| {
+        for topic in world.image.topics().filter(|topic| topic.partitions.len() >= 3) {
+            let zones = BTreeSet::from_iter(topic.partitions.iter().map(|it| world.rack(it.leader.unwrap())));
+            assert_eq!(zones.len(), 3, "{}", topic.name);
+        }
+    };
+    let mut world = World::with_racks([0, 1, 2, 2, 1, 0]);
+    [1, 3, 4, 2, 3, 5].into_iter().cycle().take(60).for_each(|partitions| world.create(1, partitions));
+    check(&world);
+    (6..9).for_each(|id| world.queue_start(id, world.rack(BrokerId(id - 6)).to_owned()));
+    world.commit();
+    world.run_to_rest();
+    check(&world);
+    assert!(world.copies_begun > 0 && world.leaders().gap() <= 4, "{}", world.leaders().gap());
 }
 
 #[test]

@@ -35,6 +35,8 @@ struct State {
     most_files: Option<usize>,
     calls: u64,
     bytes_read: u64,
+    bytes_written: u64,
+    syncs: u64,
     syncs_for_writers: u64,
     failing_calls: Range<u64>,
     /// The operating system's number for the error of those calls.
@@ -131,6 +133,14 @@ impl MemoryDisk {
 
     pub fn bytes_read(&self) -> u64 {
         self.state().bytes_read
+    }
+
+    pub fn bytes_written(&self) -> u64 {
+        self.state().bytes_written
+    }
+
+    pub fn syncs(&self) -> u64 {
+        self.state().syncs
     }
 
     pub fn syncs_for_writers(&self) -> u64 {
@@ -239,6 +249,7 @@ impl State {
     }
 
     fn count_sync(&mut self) -> io::Result<()> {
+        self.syncs += 1;
         self.count_call()?;
         if self.failing_syncs { Err(io::Error::other("the simulated sync failed")) } else { Ok(()) }
     }
@@ -383,6 +394,7 @@ impl File for MemoryFile {
         let mut state = self.disk.call()?;
         let at = position as usize;
         let fits = bytes.len().min(state.largest_size(self.inode).saturating_sub(at));
+        state.bytes_written += fits as u64;
         if fits > 0 {
             state.inode(self.inode).change(Change::Write { at, bytes: bytes[..fits].into() });
         }

@@ -5,12 +5,14 @@ use std::time::Duration;
 use shoal_base::mark;
 
 use super::member::Member;
-use super::{CONSUMERS, Classic, Phase, subscription};
+use super::{Classic, PROMISE_BYTES, Phase, subscription};
+use crate::consumer::Consumer;
 use crate::context::Context;
+use crate::embedded::CONSUMERS;
 use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS, MOST_PROTOCOLS};
 use crate::record::Key;
 use crate::roster::Listed;
-use crate::{Answer, Join, Joined, Refusal, Ticket};
+use crate::{Answer, Join, Joined, Outcome, Refusal, Ticket};
 
 /// How long the first member waits for those that were started along with it.
 const GATHER: Duration = Duration::from_millis(500);
@@ -19,17 +21,15 @@ impl Classic {
     /// `None` if the member is to wait for the others.
     pub fn join(&mut self, cx: &mut Context, ticket: Ticket, join: Join) -> Result<Option<Answer>, Refusal> {
         check(cx, &join)?;
-        let Join { takes_id_first, can_skip_assigning, session, .. } = join;
+        let (can_skip_assigning, session, wants_id) =
+            (join.can_skip_assigning, join.session, wants_id(&join));
         let (caller, protocol_type) = (join.caller.clone(), join.protocol_type.clone());
         let former_id = match &caller.instance {
             Some(_) if caller.member.is_empty() => self.members.holder_of(&caller.instance),
             None if caller.member.is_empty() || self.promised.contains_key(&caller.member) => None,
             _ => Some(self.member(&caller).map(|_| caller.member.clone())?),
         };
-        let id = match caller.member.is_empty() {
-            true => cx.new_member_id(caller.instance.as_ref().unwrap_or(&join.client.name)),
-            false => caller.member.clone(),
-        };
+        let id = id_for(cx, &join);
         let mut member = Member::new(join);
         if let Some(former) = former_id.as_ref().map(|id| &self.members[id]) {
             (member.instance, member.assignment) = (former.instance.clone(), former.assignment.clone());
@@ -40,9 +40,8 @@ impl Classic {
         member.keep_alive(cx);
 
         let Some(former_id) = former_id else {
-            if takes_id_first && caller.member.is_empty() && caller.instance.is_none() {
-                self.promised.insert(id.clone(), cx.wake_at(cx.now() + session));
-                return Ok(Some(Answer::Named(id)));
+            if wants_id {
+                return Ok(Some(self.promise(cx, id, session)));
             }
             if self.is_empty() {
                 self.gather_until = cx.wake_at(cx.now() + GATHER.min(member.rebalance_timeout));
@@ -77,6 +76,26 @@ impl Classic {
             self.remove(cx, &former_id, Refusal::FencedInstance);
         }
         Ok(self.await_others(cx, ticket, id, protocol_type, member))
+    }
+
+    /// The same while the members are in a consumer group. The ids that were handed out stay here, and so outlast either change.
+    pub fn join_consumers(&mut self, cx: &mut Context, consumers: &mut Consumer, join: Join) -> Outcome {
+        check(cx, &join)?;
+        cx.reshaped = true;
+        let is_promised =
+            join.caller.instance.is_none() && self.promised.remove(&join.caller.member).is_some();
+        let former = if is_promised { None } else { consumers.place_of(&join.caller)? };
+        let id = id_for(cx, &join);
+        match wants_id(&join) {
+            true if self.promised.len() >= MOST_MEMBERS || cx.room < PROMISE_BYTES => Err(Refusal::Full),
+            true => Ok(self.promise(cx, id, join.session)),
+            false => consumers.join(cx, former, id, join),
+        }
+    }
+
+    fn promise(&mut self, cx: &mut Context, id: String, session: Duration) -> Answer {
+        self.promised.insert(id.clone(), cx.wake_at(cx.now() + session));
+        Answer::Named(id)
     }
 
     fn check_fit(
@@ -141,6 +160,17 @@ impl Classic {
             joined if leads && !can_skip => Joined { leader: former_id, members: Vec::new(), ..joined },
             joined => Joined { skip_assigning: leads, ..joined },
         }
+    }
+}
+
+fn wants_id(join: &Join) -> bool {
+    join.takes_id_first && join.caller.member.is_empty() && join.caller.instance.is_none()
+}
+
+fn id_for(cx: &mut Context, Join { caller, client, .. }: &Join) -> String {
+    match caller.member.is_empty() {
+        true => cx.new_member_id(caller.instance.as_ref().unwrap_or(&client.name)),
+        false => caller.member.clone(),
     }
 }
 

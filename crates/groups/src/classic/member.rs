@@ -6,9 +6,11 @@ use bytes::Bytes;
 
 use crate::context::Context;
 use crate::fence::Fence;
+use crate::limits::bytes_of_protocols;
+use crate::migration::Migrant;
 use crate::roster::Listed;
 use crate::silence::Session;
-use crate::{ClassicMember, Client, Join, Outcome, Ticket};
+use crate::{ClassicMember, Client, Join, Outcome, Partitions, Ticket};
 
 pub struct Member {
     pub instance: Option<String>,
@@ -53,6 +55,38 @@ impl Member {
         }
     }
 
+    pub fn from_migrant(migrant: Migrant, assignment: Bytes) -> Self {
+        let Migrant {
+            instance, client, session_timeout, rebalance_timeout, protocols, session, fence, ..
+        } = migrant;
+        let (session, running) = (session_timeout, session);
+        Self {
+            instance,
+            client,
+            session,
+            rebalance_timeout,
+            protocols,
+            assignment,
+            waiting: None,
+            running,
+            fence,
+        }
+    }
+
+    pub fn migrant(&self, id: &str, assigned: Partitions) -> Migrant {
+        Migrant {
+            id: id.to_owned(),
+            instance: self.instance.clone(),
+            client: self.client.clone(),
+            session_timeout: self.session,
+            rebalance_timeout: self.rebalance_timeout,
+            protocols: self.protocols.clone(),
+            assigned,
+            session: self.running,
+            fence: self.fence,
+        }
+    }
+
     pub fn keep_alive(&mut self, cx: &mut Context) {
         self.running = Session::begin(cx, self.session);
     }
@@ -91,9 +125,7 @@ impl Listed for Member {
     }
 
     fn bytes(&self) -> usize {
-        let protocols: usize =
-            self.protocols.iter().map(|(name, metadata)| 64 + name.len() + metadata.len()).sum();
-        1024 + self.client.name.len() + protocols + self.assignment.len()
+        1024 + self.client.name.len() + bytes_of_protocols(&self.protocols) + self.assignment.len()
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod join;
 mod member;
+mod migration;
 mod rebalance;
 mod subscription;
 
@@ -15,14 +16,15 @@ use shoal_metadata::Image;
 
 use self::member::Member;
 use crate::context::Context;
+use crate::embedded::CONSUMERS;
 use crate::fence::Fence;
 use crate::record::Key;
 use crate::roster::Roster;
 use crate::silence::Session;
 use crate::{Answer, Caller, Kind, Members, Outcome, Refusal, State, Summary, Ticket};
 
-/// The protocol type whose metadata we can read.
-const CONSUMERS: &str = "consumer";
+/// What an id counts for that was handed out and not yet used.
+const PROMISE_BYTES: usize = 256;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 enum Phase {
@@ -65,7 +67,7 @@ impl Classic {
     }
 
     pub fn bytes(&self) -> usize {
-        self.members.bytes() + 256 * self.promised.len()
+        self.members.bytes() + PROMISE_BYTES * self.promised.len()
     }
 
     pub fn heartbeat(&mut self, cx: &mut Context, caller: &Caller) -> Outcome {

@@ -5,10 +5,11 @@ use std::time::Duration;
 use shoal_base::mark;
 
 use super::Consumer;
-use super::member::{Member, Profile};
+use super::member::{ClassicProfile, Member, Profile};
 use crate::context::Context;
 use crate::limits::{LONGEST_ID, MEMBER_BYTES, MOST_MEMBERS, MOST_SUBSCRIPTIONS};
 use crate::record::Key;
+use crate::roster::Listed;
 use crate::{Answer, Beat, Outcome, Partitions, Refusal, Step};
 
 const INTERVAL: Duration = Duration::from_secs(3);
@@ -24,7 +25,7 @@ impl Consumer {
                 member.check_epoch(epoch, beat.owned.as_ref())?;
                 let profile = member.profile.updated(&beat);
                 profile
-                    .map(|profile| self.set_profile(cx, &beat.member, &beat.member, profile))
+                    .map(|profile| self.set_profile(cx, &beat.member, &beat.member, profile, None))
                     .transpose()?
                     .is_some()
             }
@@ -56,7 +57,7 @@ impl Consumer {
     }
 
     /// One that has been in the group keeps what it holds until it leaves, or its session ends.
-    fn turn_away(&mut self, cx: &mut Context, id: &str, has_changed: bool) {
+    pub(super) fn turn_away(&mut self, cx: &mut Context, id: &str, has_changed: bool) {
         let member = &self.members[id];
         if member.epoch == 0 {
             self.expel(cx, id);
@@ -67,7 +68,7 @@ impl Consumer {
 
     fn member(&mut self, beat: &Beat) -> Result<&mut Member, Refusal> {
         self.check_member(&beat.member, &beat.instance)?;
-        self.members.get_mut(&beat.member).ok_or(Refusal::UnknownMember)
+        self.members.get_mut(&beat.member).filter(|it| it.classic.is_none()).ok_or(Refusal::UnknownMember)
     }
 
     /// A member that joins again, or a static one that returns, keeps its assignment.
@@ -83,29 +84,31 @@ impl Consumer {
         }
         let former_id = match self.members.holder_of(&beat.instance) {
             Some(id) if id == beat.member => id,
-            Some(id) if self.members[&id].stepped_out && !self.members.contains_key(&beat.member) => id,
+            Some(id) if self.members[&id].may_be_succeeded() && !self.members.contains_key(&beat.member) => {
+                id
+            }
             Some(_) => return Err(Refusal::InstanceInUse),
             None => beat.member.clone(),
         };
         let profile = Profile::default().updated(beat).unwrap_or_default();
-        self.set_profile(cx, &former_id, &beat.member, profile)?.stepped_out = false;
+        self.set_profile(cx, &former_id, &beat.member, profile, None)?.stepped_out = false;
         beat.owned = Some(Partitions::new());
         Ok(())
     }
 
     /// Gives the member that was `former_id`, or else a new one, this id and profile, if there is room.
-    fn set_profile(
+    pub(super) fn set_profile(
         &mut self,
         cx: &mut Context,
         former_id: &str,
         id: &str,
         profile: Profile,
+        classic: Option<ClassicProfile>,
     ) -> Result<&mut Member, Refusal> {
         let former = self.members.get(former_id);
-        let growth = profile.bytes().saturating_sub(former.map_or(0, |former| former.profile.bytes()));
-        if growth > cx.room
-            || profile.bytes() > MEMBER_BYTES
-            || former.is_none() && self.members.len() >= MOST_MEMBERS
+        let bytes = profile.bytes() + classic.as_ref().map_or(0, ClassicProfile::bytes);
+        let growth = bytes.saturating_sub(former.map_or(0, Member::bytes));
+        if growth > cx.room || bytes > MEMBER_BYTES || former.is_none() && self.members.len() >= MOST_MEMBERS
         {
             return Err(Refusal::Full);
         }
@@ -121,7 +124,7 @@ impl Consumer {
             cx.erase(Key::ConsumerMember(former_id));
         }
         let mut member = self.members.remove(former_id).unwrap_or_default();
-        member.profile = profile;
+        (member.profile, member.classic, member.rejoin_by) = (profile, classic, None);
         cx.room -= growth;
         self.members.insert(id.to_owned(), member);
         Ok(self.members.get_mut(id).expect("it was just added"))

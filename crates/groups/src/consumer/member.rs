@@ -4,13 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shoal_base::{Moment, PartitionId, mark};
+use shoal_base::{Moment, PartitionId, mark, or_default};
 use shoal_metadata::{Caller as User, Image, Operation, ResourceKind, Topic};
 
 use crate::context::Context;
+use crate::embedded::Subscription;
 use crate::fence::Fence;
-use crate::limits::CONSUMER_SESSION;
+use crate::limits::{CONSUMER_SESSION, bytes_of_protocols};
+use crate::migration::Migrant;
 use crate::roster::Listed;
 use crate::silence::Session;
 use crate::{Assignor, Beat, Client, ConsumerMember, Partitions, Refusal};
@@ -32,6 +35,24 @@ pub struct Profile {
     pub assignor: Option<Assignor>,
 }
 
+/// What a member of the classic protocol says besides.
+#[derive(Serialize, Deserialize)]
+pub struct ClassicProfile {
+    pub session_timeout: Duration,
+    /// Never empty.
+    pub protocols: Vec<(String, Bytes)>,
+}
+
+impl ClassicProfile {
+    pub fn speaks(&self, protocol: &str) -> bool {
+        self.protocols.iter().any(|(name, _)| name == protocol)
+    }
+
+    pub fn bytes(&self) -> usize {
+        bytes_of_protocols(&self.protocols)
+    }
+}
+
 /// Each partition, with the member's epoch when it got it.
 type Holdings = BTreeMap<PartitionId, i32>;
 
@@ -45,8 +66,12 @@ pub struct Member {
     assigned: Holdings,
     /// It was told to give these up, and has not said that it has.
     revoking: Holdings,
-    /// It has told this coordinator that it owns just what it is assigned.
-    has_confirmed: bool,
+    /// Since cluster version 12.
+    pub classic: Option<ClassicProfile>,
+    /// It has told this coordinator that it owns just what it is assigned. A classic one has named its epoch in a heartbeat.
+    pub has_confirmed: bool,
+    /// For a classic one that was told to join again.
+    pub rejoin_by: Option<Moment>,
     /// Counts up to [`REPEATS_BEFORE_REVOKING`].
     repeats: u8,
     pub session: Session,
@@ -64,11 +89,22 @@ shoal_base::stored_form! {
         target: Partitions,
         assigned: Holdings,
         revoking: Holdings,
+        #[serde(deserialize_with = "or_default")]
+        classic: Option<ClassicProfile>,
     }
-    without has_confirmed, repeats, session, revoke_by, fence
+    without has_confirmed, rejoin_by, repeats, session, revoke_by, fence
 }
 
 impl Profile {
+    pub fn of_classic(
+        instance: Option<String>,
+        client: Client,
+        rebalance_timeout: Duration,
+        Subscription { topics, rack, .. }: Subscription,
+    ) -> Self {
+        Self { instance, client, rack, rebalance_timeout, topics, ..Self::default() }
+    }
+
     /// `None` for the usual heartbeat, which says nothing new.
     pub fn updated(&self, beat: &Beat) -> Option<Self> {
         let Beat { rack, rebalance_timeout, topics, pattern, assignor, .. } = beat;
@@ -128,11 +164,49 @@ impl Listed for Member {
 
     /// The group counts the partitions.
     fn bytes(&self) -> usize {
-        self.profile.bytes()
+        self.profile.bytes() + self.classic.as_ref().map_or(0, ClassicProfile::bytes)
     }
 }
 
 impl Member {
+    /// It is still giving up what its subscription owns.
+    pub fn from_migrant(migrant: Migrant, epoch: i32, subscription: Subscription) -> Self {
+        let held = |partitions: &Partitions| partitions.iter().map(|&id| (id, epoch)).collect();
+        let Migrant { instance, client, session_timeout, rebalance_timeout, protocols, .. } = migrant;
+        Self {
+            epoch,
+            previous_epoch: epoch,
+            assigned: held(&migrant.assigned),
+            revoking: held(&subscription.owned),
+            target: migrant.assigned,
+            profile: Profile::of_classic(instance, client, rebalance_timeout, subscription),
+            classic: Some(ClassicProfile { session_timeout, protocols }),
+            session: migrant.session,
+            fence: migrant.fence,
+            ..Self::default()
+        }
+    }
+
+    pub fn migrant(&self, id: &str) -> Option<Migrant> {
+        let ClassicProfile { session_timeout, protocols } = self.classic.as_ref()?;
+        Some(Migrant {
+            id: id.to_owned(),
+            instance: self.profile.instance.clone(),
+            client: self.profile.client.clone(),
+            session_timeout: *session_timeout,
+            rebalance_timeout: self.profile.rebalance_timeout,
+            protocols: protocols.clone(),
+            assigned: self.assigned(),
+            session: self.session,
+            fence: self.fence,
+        })
+    }
+
+    /// By another process with its instance. A static member of the classic protocol restarts without a word.
+    pub fn may_be_succeeded(&self) -> bool {
+        self.stepped_out || self.classic.is_some()
+    }
+
     pub fn assigned(&self) -> Partitions {
         self.assigned.keys().copied().collect()
     }
@@ -154,6 +228,13 @@ impl Member {
     pub fn is_settled(&self, group_epoch: i32) -> bool {
         // In the group's epoch it holds nothing beyond its target.
         self.epoch == group_epoch && self.revoking.is_empty() && self.assigned.len() == self.target.len()
+    }
+
+    /// Whether a step towards its target waits only for itself.
+    pub fn can_move(&self, group_epoch: i32, taken: &Partitions) -> bool {
+        self.epoch != group_epoch
+            || !self.revoking.is_empty()
+            || !self.is_settled(group_epoch) && !self.target.is_subset(taken)
     }
 
     /// The previous epoch will do if the member merely missed the answer that ended it.
@@ -227,8 +308,13 @@ impl Member {
     }
 
     pub fn keep_alive(&mut self, cx: &mut Context) {
-        let length = cx.world.image.settings().consumer_session.unwrap_or(CONSUMER_SESSION.get());
-        self.session = Session::begin(cx, length);
+        let usual = cx.world.image.settings().consumer_session.unwrap_or(CONSUMER_SESSION.get());
+        self.session = Session::begin(cx, self.classic.as_ref().map_or(usual, |it| it.session_timeout));
+    }
+
+    pub fn allow_time_to_rejoin(&mut self, cx: &mut Context) {
+        self.rejoin_by.get_or_insert(cx.now() + self.profile.rebalance_timeout);
+        cx.wake_at(self.deadline());
     }
 
     pub fn allow_time_to_revoke(&mut self, cx: &mut Context) {
@@ -238,7 +324,7 @@ impl Member {
 
     /// When it is expelled, unless it speaks up or lets go.
     pub fn deadline(&self) -> Moment {
-        let expires = self.session.expires;
+        let expires = self.rejoin_by.map_or(self.session.expires, |by| by.min(self.session.expires));
         if self.revoking.is_empty() { expires } else { expires.min(self.revoke_by) }
     }
 
@@ -246,7 +332,8 @@ impl Member {
         let Profile { instance, client, rack, topics, pattern, .. } = self.profile.clone();
         let (epoch, assigned, target) =
             ((!self.stepped_out).then_some(self.epoch), self.assigned(), self.target.clone());
-        ConsumerMember { id: id.to_owned(), instance, client, rack, epoch, topics, pattern, assigned, target }
+        let (id, is_classic) = (id.to_owned(), self.classic.is_some());
+        ConsumerMember { id, instance, client, rack, epoch, topics, pattern, assigned, target, is_classic }
     }
 }
 

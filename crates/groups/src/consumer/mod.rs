@@ -4,6 +4,7 @@
 
 mod assignor;
 mod beat;
+mod classic_members;
 mod dialect;
 mod member;
 mod patterns;
@@ -16,6 +17,7 @@ use shoal_base::mark;
 pub use self::assignor::Assignor;
 pub(crate) use self::assignor::{Demand, Demands};
 use self::member::Member;
+pub use self::patterns::NamePattern;
 use self::patterns::Patterns;
 use crate::context::Context;
 use crate::fence::Fence;
@@ -67,9 +69,10 @@ impl Consumer {
 
     pub fn check_committer(&self, caller: &Caller, partitions: &Partitions) -> Result<(), Refusal> {
         let member = self.members.get(&caller.member).ok_or(Refusal::UnknownMember)?;
-        let epoch = caller.epoch.filter(|_| !member.stepped_out).ok_or(Refusal::StaleEpoch)?;
+        let stale = if member.classic.is_some() { Refusal::WrongGeneration } else { Refusal::StaleEpoch };
+        let epoch = caller.epoch.filter(|_| !member.stepped_out).ok_or(stale)?;
         let may = epoch == member.epoch || partitions.iter().all(|&id| member.has_held_since(epoch, id));
-        if may { Ok(()) } else { Err(Refusal::StaleEpoch) }
+        if may { Ok(()) } else { Err(stale) }
     }
 
     pub fn check_reader(&self, caller: &Caller) -> Result<(), Refusal> {

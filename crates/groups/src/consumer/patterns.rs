@@ -93,20 +93,42 @@ impl Matches {
         {
             let mut cache = automaton.create_cache();
             for topic in image.topics().filter(|topic| topic.id >= self.untried) {
-                let name = Input::new(&topic.name).anchored(Anchored::Yes);
-                let found = automaton.try_search_fwd(&mut cache, &name).ok();
-                let Some(longest) = found.filter(|_| *tries < MOST_TRIES) else {
+                let found = matches_whole(&automaton, &mut cache, topic.name.as_bytes());
+                let Some(is_match) = found.filter(|_| *tries < MOST_TRIES) else {
                     (self.untried, *tries) = (topic.id, MOST_TRIES);
                     return;
                 };
                 *tries += 1 + topic.name.len() / BYTES_IN_A_TRY;
-                if longest.is_some_and(|end| end.offset() == topic.name.len()) {
+                if is_match {
                     self.topics.push(topic.id);
                 }
             }
         }
         self.untried = image.next_topic_id();
     }
+}
+
+/// One pattern for names of any kind, such as transactional ids. The pattern itself must be in ASCII.
+pub struct NamePattern(DFA, dfa::Cache);
+
+impl NamePattern {
+    pub fn new(pattern: &str) -> Option<Self> {
+        let automaton = compile(pattern).filter(|_| pattern.is_ascii())?;
+        let cache = automaton.create_cache();
+        Some(Self(automaton, cache))
+    }
+
+    /// `None` once the pattern has visited too many states.
+    pub fn matches(&mut self, name: &str) -> Option<bool> {
+        // To such a pattern all other characters are alike, and each must count as one.
+        let name = Vec::from_iter(name.chars().map(|it| if it.is_ascii() { it as u8 } else { u8::MAX }));
+        matches_whole(&self.0, &mut self.1, &name)
+    }
+}
+
+fn matches_whole(automaton: &DFA, cache: &mut dfa::Cache, name: &[u8]) -> Option<bool> {
+    let longest = automaton.try_search_fwd(cache, &Input::new(name).anchored(Anchored::Yes)).ok()?;
+    Some(longest.is_some_and(|end| end.offset() == name.len()))
 }
 
 /// A search with the automaton finds the longest match, and fails rather than clear its cache.

@@ -2,6 +2,7 @@
 //! what is listed to clients and what is documented cannot drift apart.
 
 mod defaults;
+mod group;
 mod settings;
 mod stored;
 mod tiering;
@@ -14,6 +15,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 pub use defaults::TopicDefault;
+pub use group::{GroupConfig, OffsetReset};
 pub use settings::Settings;
 use shoal_base::{Version, Versions};
 pub use tiering::TieringConfig;
@@ -27,7 +29,8 @@ const LONGEST_VALUE: usize = 1024;
 
 /// The keys that came, or got more values, after the oldest cluster version that serves. Each has its version, and the only
 /// values that may be given before that. An older broker would not act on a new key, and could not even read a new value.
-const LATER_KEYS: &[(&str, Version, &[&str])] = &[];
+const LATER_KEYS: &[(&str, Version, &[&str])] =
+    &[("errors.deadletterqueue.group.enable", Version::V12, &["false"])];
 
 /// Refuses the keys and values that the active cluster version does not have yet, and values that could forge lines of a page.
 pub fn check_keys_exist_in(active: Version, given: &BTreeMap<String, String>) -> Result<(), Refusal> {
@@ -107,6 +110,7 @@ fn unknown(name: &str) -> String {
         Some(it) => format!("{name} is a topic's config; the cluster's default is {}.", it.name),
         None if TopicConfig::KEYS.iter().any(|key| key.name == name) => format!("Only a topic has {name}."),
         None if Settings::KEYS.iter().any(|key| key.name == name) => format!("Only the cluster has {name}."),
+        None if GroupConfig::KEYS.iter().any(|key| key.name == name) => format!("Only a group has {name}."),
         None => format!("Shoal has no config named {name:.100} that can be set; leave it out."),
     }
 }
@@ -206,7 +210,6 @@ mod tests {
             ("compression.type", "brotli"),
             ("compression.gzip.level", "0"),
             ("local.retention.ms", "-3"),
-            ("errors.deadletterqueue.group.enable", "true"),
             ("remote.copy.lag.ms", "1000"),
             ("retention.ms", "-2"),
             ("min.insync.replicas", "0"),

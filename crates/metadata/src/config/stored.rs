@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{Settings, TopicConfig};
+use super::{GroupConfig, Settings, TopicConfig};
 
 /// Earlier versions stored these. One that was kept would make every later change be refused.
 const RETIRED: [&str; 1] = ["confirmed.date.ms"];
@@ -31,4 +31,4 @@ macro_rules! stored_as_given {
     )+};
 }
 
-stored_as_given!(Settings, TopicConfig);
+stored_as_given!(GroupConfig, Settings, TopicConfig);

@@ -34,6 +34,7 @@ pub struct TopicConfig {
     pub min_in_sync: usize,
     /// An operator has given up the records that no replica can read, leaving out any that is down and being replaced.
     pub skips_unreadable: bool,
+    pub takes_dead_letters: bool,
     pub tiering: TieringConfig,
 }
 
@@ -51,6 +52,7 @@ impl Default for TopicConfig {
             timestamp_lag: Duration::from_millis(i64::MAX as u64),
             min_in_sync: 1,
             skips_unreadable: false,
+            takes_dead_letters: false,
             tiering: TieringConfig::default(),
         }
     }
@@ -288,8 +290,8 @@ impl TopicConfig {
             name: "errors.deadletterqueue.group.enable",
             kind: Boolean,
             default: "false",
-            doc: "Only false: there are no share groups.",
-            set: |_, value| only(value, "false", "Shoal has no share groups"),
+            doc: "Whether share groups may write their dead letters to this topic.",
+            set: |it, value| boolean(value).map(|takes| it.takes_dead_letters = takes),
         },
         // A codec gains disk and network where producers do not compress. It is off (producer), as in Kafka, since the leader
         // then compresses every such batch. Set it if the producers cannot be changed. See journal/bugs/retry-across-a-change-of-form.md.

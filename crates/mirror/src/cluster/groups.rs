@@ -62,7 +62,7 @@ impl Cluster {
     /// A coordinator of Kafka that has been deposed unawares would list its groups' old commits.
     async fn list_groups(&self) -> shoal_client::Result<shoal_client::Groups> {
         if !self.may_answer_from_the_past().await {
-            return self.client.groups(None).await;
+            return self.client.groups_with_commits(None).await;
         }
         let informed = self.informed().await?;
         if !informed.is_borne_out() {

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
-use shoal_base::{ClusterId, Now, Sender};
+use shoal_base::{ClusterId, Lateness, Now, Sender};
 use shoal_membership::{Knock, Presence, Way};
 use shoal_metadata::{Admin, Done, Request};
 
@@ -101,7 +101,11 @@ impl ControlPlane {
                     self.send(now, controller, Letter::Usage(report));
                 }
             }
-            ControlInput::Data(FromData::PeerHealth(peers)) => self.report_health(now, peers),
+            ControlInput::Data(FromData::PeerHealth(peers)) => {
+                let overdue = peers.late.iter().filter(|it| it.lateness == Lateness::Overdue);
+                overdue.for_each(|it| self.quorum.handle_overdue(now, it.id));
+                self.report_health(now, peers)
+            }
             ControlInput::Data(FromData::Recovered { disk, heir_of, sealed_by }) => {
                 self.lifecycle.handle_disk(disk, heir_of, sealed_by)
             }

@@ -199,6 +199,7 @@ impl ControlPlane {
             rights_have_lapsed: self.vitals.load.rights_lapse_at.is_some_and(|at| at <= now),
             lagged_ago: self.vitals.lagged_at.map(|at| now - at),
             load: self.vitals.load.clone(),
+            has_recovered: self.vitals.has_started,
             leaders_moved_for_load: moves.leaders,
             copies_moved_for_load: moves.replicas,
             data_thread_silent_for: self.vitals.silent_for(now),

@@ -11,8 +11,9 @@ use shoal_base::Moment;
 use super::window::Window;
 
 /// This goes in however slow or busy the disk is, so that one which hangs gets writes refused, and other leaders' batches
-/// never shut out this broker's own producers.
-const LEAST_BYTES: usize = 8 << 20;
+/// never shut out this broker's own producers. Between the two it is a part of what the disk can bear, since every leader has as much.
+const LEAST_BYTES: (usize, usize) = (1 << 20, 8 << 20);
+const LEAST_PART: usize = 5;
 
 /// What the data plane says about taking more writes.
 #[derive(Clone, Copy, Default)]
@@ -71,8 +72,9 @@ impl Room {
         let Pressure { bearable_bytes, useful_bytes, .. } = self.pressure;
         let suits_the_disk =
             bearable_bytes.is_none_or(|bytes| self.in_flight < bytes) && useful_bytes != Some(0);
+        let least = (bearable_bytes.unwrap_or(usize::MAX) / LEAST_PART).clamp(LEAST_BYTES.0, LEAST_BYTES.1);
         self.is_open()
-            && (suits_the_disk || self.in_flight < LEAST_BYTES)
+            && (suits_the_disk || self.in_flight < least)
             && self.window.size().is_none_or(|size| self.in_flight < size)
     }
 }

@@ -11,18 +11,20 @@
 //! Most fetches begin at the end of their logs, and need no pass until a record comes. They only have the peers asked, which
 //! costs the feed nothing for each fetch, and the view that brings the record then covers them.
 //!
-//! Views and passes are about one partition each, so a subscriber may have its partitions from several feeds. See
+//! Views and passes are about one partition each, so a subscriber has its partitions from the feeds of several deciders. See
 //! `journal/fetch-sessions.md`.
 
 mod publisher;
+mod routing;
 mod views;
 
 use std::ops::Range;
 
-use shoal_base::{Batches, LeaderEpoch, Offset, PartitionId, Threshold, threshold};
+use shoal_base::{Batches, Decider, LeaderEpoch, Offset, PartitionId, Threshold, threshold};
 use shoal_replication::{Claim, Isolation, Peers};
 
 pub(crate) use self::publisher::Feed;
+pub(crate) use self::routing::Subscribers;
 pub use self::views::{Views, Woken};
 use crate::Extent;
 
@@ -84,6 +86,8 @@ struct Update {
 /// From a feed to a subscriber. They must arrive in order.
 #[derive(Default)]
 pub struct Pushes {
+    /// The index of the feed's decider.
+    feed: usize,
     updates: Vec<Update>,
     pieces: Vec<Batches>,
     /// Of the [`WINDOW`].
@@ -105,8 +109,8 @@ pub struct Asks {
     peers: Peers,
     /// Each is answered by a view that covers it, or by the end of the stream's views.
     passes: Vec<(Stream, Ticket, Claim)>,
-    /// Of the [`WINDOW`], since the last.
-    received_bytes: usize,
+    /// Of each feed's [`WINDOW`], since the last.
+    received_bytes: [usize; Decider::MAX_COUNT],
     /// The bytes of records that consumers have been sent since the last.
     served: Vec<(PartitionId, usize)>,
 }

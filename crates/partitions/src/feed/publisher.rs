@@ -6,13 +6,13 @@ use std::ops::Range;
 use std::task::Poll;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{Batches, LeaderEpoch, Now, Offset, PartitionId, Threshold, mark, threshold};
+use shoal_base::{Batches, Decider, LeaderEpoch, Now, Offset, PartitionId, Threshold, mark, threshold};
 use shoal_replication::{Arrival, Claim, Isolation, Offsets, Passage, Peers, Pick, Read, Reader, Replicas};
 use smallvec::SmallVec;
 
 use super::{Asks, Pushes, Stream, Subscriber, Ticket, Tickets, UPDATE_BYTES, Update, View, WINDOW};
 use crate::reads::examine;
-use crate::{FetchPosition, ReplicaHandle, Serving};
+use crate::{FetchPosition, Serving};
 
 /// The consumers of a larger commit read it from the log.
 const LARGEST_PUSH: Threshold<usize> = threshold!("partitions: bytes of one push", 4 << 20, 1024);
@@ -22,8 +22,8 @@ const ARRIVALS_KEPT: Threshold<usize> = threshold!("partitions: arrivals kept fo
 /// Most partitions have one, which then lies in the table itself.
 type Subscriptions = FxHashMap<PartitionId, SmallVec<[Subscription; 1]>>;
 
-#[derive(Default)]
 pub(crate) struct Feed {
+    decider: Decider,
     subscriptions: Subscriptions,
     /// By [`Subscriber`].
     channels: Vec<Channel>,
@@ -79,6 +79,10 @@ impl Channel {
 }
 
 impl Feed {
+    pub fn new(decider: Decider) -> Self {
+        Self { decider, subscriptions: Subscriptions::default(), channels: Vec::new() }
+    }
+
     /// `is_news` unless only the read barrier has something to say.
     pub fn wake(&mut self, id: PartitionId, is_news: bool) {
         for subscription in self.subscriptions.get_mut(&id).into_iter().flatten() {
@@ -98,12 +102,10 @@ fn find(
     subscriptions.get_mut(&id)?.iter_mut().find(|it| (it.subscriber, it.isolation) == (subscriber, isolation))
 }
 
-/// The messages about subscriptions.
-impl ReplicaHandle {
-    /// For one session, until [`Self::unsubscribe`]. The next push has a view, and the batches from that offset on if they are
-    /// in memory.
+/// Each of these is described with [`ReplicaHandle`](crate::ReplicaHandle)'s of the same name.
+impl Feed {
     pub fn subscribe(&mut self, subscriber: Subscriber, at: FetchPosition, isolation: Isolation) {
-        let Feed { subscriptions, channels } = &mut self.feed;
+        let Self { subscriptions, channels, .. } = self;
         channels.resize_with(channels.len().max(subscriber + 1), Channel::default);
         if find(subscriptions, subscriber, (at.id, isolation)).is_none() {
             subscriptions.entry(at.id).or_default().push(Subscription::new(subscriber, isolation));
@@ -117,7 +119,7 @@ impl ReplicaHandle {
     }
 
     pub fn unsubscribe(&mut self, subscriber: Subscriber, id: PartitionId, isolation: Isolation) {
-        let Feed { subscriptions, channels } = &mut self.feed;
+        let Self { subscriptions, channels, .. } = self;
         let it = find(subscriptions, subscriber, (id, isolation)).expect("its session has subscribed");
         it.sessions -= 1;
         if it.sessions == 0 {
@@ -125,11 +127,11 @@ impl ReplicaHandle {
         }
     }
 
-    pub fn handle_asks(&mut self, now: Now, subscriber: Subscriber, asks: Asks) {
-        let Self { replicas, feed: Feed { subscriptions, channels }, .. } = self;
+    pub fn handle_asks(&mut self, now: Now, subscriber: Subscriber, asks: Asks, replicas: &mut Replicas) {
+        let Self { decider, subscriptions, channels } = self;
         channels.resize_with(channels.len().max(subscriber + 1), Channel::default);
         let channel = &mut channels[subscriber];
-        channel.unacknowledged_bytes -= asks.received_bytes;
+        channel.unacknowledged_bytes -= asks.received_bytes[decider.index()];
         if channel.arrivals.back().is_none_or(|&(last, _)| last < asks.last_ticket) {
             channel.arrivals.drain(..(channel.arrivals.len() + 1).saturating_sub(ARRIVALS_KEPT.get()));
             channel.arrivals.push_back((asks.last_ticket, replicas.note_arrival()));
@@ -149,10 +151,9 @@ impl ReplicaHandle {
         asks.served.into_iter().for_each(|(id, bytes)| replicas.count_read(id, bytes));
     }
 
-    /// To be called once a turn for each subscriber, after the notices have been read.
-    pub fn take_pushes(&mut self, now: Now, subscriber: Subscriber) -> Pushes {
-        let Self { replicas, feed: Feed { subscriptions, channels }, .. } = self;
-        let mut pushes = Pushes::default();
+    pub fn take_pushes(&mut self, now: Now, subscriber: Subscriber, replicas: &mut Replicas) -> Pushes {
+        let Self { decider, subscriptions, channels } = self;
+        let mut pushes = Pushes { feed: decider.index(), ..Pushes::default() };
         let Some(channel) = channels.get_mut(subscriber).filter(|it| !it.due.is_empty()) else {
             return pushes;
         };
@@ -177,6 +178,11 @@ impl ReplicaHandle {
         channel.due = due;
         channel.unacknowledged_bytes += pushes.bytes;
         pushes
+    }
+
+    pub fn push_to_all(&mut self, now: Now, replicas: &mut Replicas, all: &mut Vec<(Subscriber, Pushes)>) {
+        let pushes = (0..self.channels.len()).map(|it| (it, self.take_pushes(now, it, replicas)));
+        all.extend(pushes.filter(|(_, pushes)| !pushes.is_empty()));
     }
 }
 

@@ -56,7 +56,7 @@ pub enum Woken {
 
 impl Views {
     pub fn handle_pushes(&mut self, now: Moment, pushes: Pushes, mut wake: impl FnMut(PartitionId, Woken)) {
-        self.asks.received_bytes += pushes.bytes;
+        self.asks.received_bytes[pushes.feed] += pushes.bytes;
         let mut pieces = pushes.pieces.into_iter();
         for Update { stream, view, is_news, offsets, pieces: count } in pushes.updates {
             wake(stream.0, if is_news || view.is_none() { Woken::All } else { Woken::AtBarrier });
@@ -180,7 +180,7 @@ impl Views {
         self.told_ticket < *last_ticket
             || !peers.is_empty()
             || !passes.is_empty()
-            || *received_bytes >= WINDOW.get() / 4
+            || received_bytes.iter().any(|&bytes| bytes >= WINDOW.get() / 4)
             || !served.is_empty()
     }
 

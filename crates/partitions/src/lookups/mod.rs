@@ -16,13 +16,14 @@ use std::time::Duration;
 
 use shoal_base::{Account, Moment, Now, PartitionId, earliest};
 use shoal_kafka_codec::ErrorCode;
-use shoal_replication::{Arrival, Claim, Reader, Replicas};
+use shoal_replication::{Arrival, Claim, Reader};
 
 pub use self::producers::Producer;
 use self::producers::producers_of;
 use self::question::NOTHING;
-pub use self::question::{Found, Question, Wanted};
+pub use self::question::{Found, Question, Start, Wanted};
 use self::search_time::SearchTime;
+use crate::deciders::Deciders;
 use crate::{ConnectionId, Replies, Reply};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -83,11 +84,12 @@ impl Lookups {
         &mut self,
         now: Now,
         Lookup { connection, user, questions }: Lookup,
-        replicas: &mut Replicas,
+        deciders: &mut Deciders,
     ) {
-        let arrival = replicas.note_arrival();
+        let arrival = deciders.note_arrival();
         // All peers are asked now, or each would wait for the one before.
         for id in questions.iter().filter_map(|question| question.id.ok()) {
+            let (now, replicas) = deciders.at(now, id);
             if replicas.leading(id).is_ok() {
                 replicas.pass_barrier(now, id, arrival, Claim::Presence);
             }
@@ -104,7 +106,7 @@ impl Lookups {
             alarm,
             ticket: self.last_ticket,
         };
-        self.advance(now, lookup, replicas);
+        self.advance(now, lookup, deciders);
     }
 
     pub fn wake(&mut self, id: PartitionId) {
@@ -116,7 +118,7 @@ impl Lookups {
         self.unpark(connection);
     }
 
-    pub fn poll(&mut self, now: Now, replicas: &mut Replicas) {
+    pub fn poll(&mut self, now: Now, deciders: &mut Deciders) {
         self.time.advance(now.at);
         // Those that got nowhere last time go first, and the one that used up the share goes last.
         let resumed = self.postponed.extract_if(.., |&user, _| self.time.pause_ends(user) <= now.at);
@@ -124,7 +126,7 @@ impl Lookups {
         self.searched_bytes = 0;
         while let Some(connection) = self.woken.pop_front().or_else(|| self.next_due(now.at)) {
             if let Some(lookup) = self.unpark(connection) {
-                self.advance(now, lookup, replicas);
+                self.advance(now, lookup, deciders);
             }
         }
         self.searched_bytes = 0;
@@ -153,11 +155,18 @@ impl Lookups {
         Some(lookup)
     }
 
-    fn advance(&mut self, now: Now, mut lookup: Pending, replicas: &mut Replicas) {
+    fn advance(&mut self, now: Now, mut lookup: Pending, deciders: &mut Deciders) {
         let reader = Reader::Client(lookup.connection.0);
         let user = lookup.user;
         self.time.advance(now.at);
         while let Some(question) = lookup.questions.get_mut(lookup.answers.len()) {
+            let (now, replicas) = match question.id {
+                Ok(id) => deciders.at(now, id),
+                Err(error) => {
+                    lookup.answers.push(Err(error));
+                    continue;
+                }
+            };
             let mut is_postponed = false;
             lookup.alarm = lookup.arrived + PATIENCE;
             let answer = match (question.awaits_barrier(now, replicas, lookup.arrival), question.wanted) {
@@ -166,8 +175,8 @@ impl Lookups {
                     lookup.alarm = until;
                     Ok(None)
                 }
-                (_, Wanted::Start { is_local }) => {
-                    question.start(is_local, now, replicas, lookup.arrived, &mut lookup.alarm)
+                (_, Wanted::Start(which)) => {
+                    question.start(which, now, replicas, lookup.arrived, &mut lookup.alarm)
                 }
                 (_, Wanted::Time(time, isolation)) => {
                     let is_paused = now.at < self.time.pause_ends(user);
@@ -196,7 +205,7 @@ impl Lookups {
                     }
                     let next = lookup.questions[lookup.answers.len()..].iter().take(READS_AHEAD);
                     next.filter_map(|it| it.first_read(reader))
-                        .for_each(|read| _ = replicas.read_ahead(read));
+                        .for_each(|read| _ = deciders.of_mut(read.id).read_ahead(read));
                     self.watchers.insert((id, connection));
                     self.alarms.insert((lookup.alarm, connection));
                     self.parked.insert(connection, (id, lookup));
@@ -205,16 +214,17 @@ impl Lookups {
                 (None, _) => lookup.answers.push(Err(ErrorCode::OffsetNotAvailable)),
             }
         }
-        self.replies.push_back(Reply::LookedUp(lookup.connection, lookup.finish(replicas)));
+        self.replies.push_back(Reply::LookedUp(lookup.connection, lookup.finish(deciders)));
     }
 }
 
 impl Pending {
-    fn finish(self, replicas: &Replicas) -> Vec<Result<Answer, ErrorCode>> {
+    fn finish(self, deciders: &Deciders) -> Vec<Result<Answer, ErrorCode>> {
         let mut count = 0;
         let answer = |(question, found): (Question, Result<Found, ErrorCode>)| {
             let Wanted::Producers = question.wanted else { return found.map(Answer::Found) };
-            let log = replicas.log(found.and(question.id)?).ok_or(ErrorCode::NotLeaderOrFollower)?;
+            let id = found.and(question.id)?;
+            let log = deciders.of(id).log(id).ok_or(ErrorCode::NotLeaderOrFollower)?;
             if count >= MOST_PRODUCERS {
                 return Err(ErrorCode::PolicyViolation);
             }

@@ -18,14 +18,23 @@ const START_SETTLES_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub enum Wanted {
-    Start {
-        is_local: bool,
-    },
+    Start(Start),
     /// A time, [`Self::LATEST`] or [`Self::MAX_TIMESTAMP`].
     Time(i64, Isolation),
     EndOfEpoch(i32),
     /// Any replica may tell of them that lacks nothing which was acknowledged.
     Producers,
+}
+
+/// Which part of a partition.
+#[derive(Clone, Copy)]
+pub enum Start {
+    OfAll,
+    OnDisk,
+    /// The last offset that the object store has.
+    LastTiered,
+    /// The first that it has yet to get.
+    ToUpload,
 }
 
 impl Wanted {
@@ -76,7 +85,7 @@ impl Question {
             Wanted::EndOfEpoch(asked) if knows_end_of(&leading, asked) => Ok(None),
             // Until then the last leader may have acknowledged more than our high watermark shows.
             Wanted::Time(..) if !leading.is_settled() => Err(ErrorCode::OffsetNotAvailable),
-            Wanted::Start { .. } => pass_barrier(now, replicas, self.id?, arrival, Claim::Presence),
+            Wanted::Start(_) => pass_barrier(now, replicas, self.id?, arrival, Claim::Presence),
             _ => pass_barrier(now, replicas, self.id?, arrival, Claim::Absence),
         }
     }
@@ -84,7 +93,7 @@ impl Question {
     /// `None` until the start is settled. It then sets the alarm.
     pub(super) fn start(
         &self,
-        is_local: bool,
+        which: Start,
         now: Now,
         replicas: &Replicas,
         arrived: Moment,
@@ -93,10 +102,18 @@ impl Question {
         let id = self.id?;
         let Leading { epoch, log, .. } = leading_in(replicas, id, self.epoch)?;
         let Offsets { start, local_start, .. } = Offsets::of(log);
-        let offset = if is_local { local_start } else { start };
-        let epoch = log.epoch_at(offset).unwrap_or(epoch).0;
+        let image = replicas.image();
+        let tiered_end = image.tiers.get(id).map(|tier| tier.end).filter(|&end| end > start);
+        let is_tiered = image.is_tiered(id.topic);
+        let offset = match which {
+            Start::OfAll => Some(start),
+            Start::OnDisk => Some(local_start),
+            Start::LastTiered => tiered_end.map(|end| end - 1),
+            Start::ToUpload => is_tiered.then(|| tiered_end.unwrap_or(start)),
+        };
         if replicas.settled_start(now, id).is_some() {
-            return Ok(Some(Found { offset, time: -1, epoch }));
+            let found = |offset| Found { offset, time: -1, epoch: log.epoch_at(offset).unwrap_or(epoch).0 };
+            return Ok(Some(offset.map_or(NOTHING, found)));
         }
         let limits = [replicas.predecessors_serve_until(id), arrived + START_SETTLES_WITHIN];
         *alarm =

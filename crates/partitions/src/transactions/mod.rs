@@ -19,7 +19,7 @@ mod traces;
 mod writers;
 
 use shoal_base::{
-    About, BrokerId, Moment, Now, PartitionId, ProducerEpoch, Ruling, TransactionMessage, earliest,
+    About, BrokerId, Decider, Moment, Now, PartitionId, ProducerEpoch, Ruling, TransactionMessage, earliest,
 };
 use shoal_metadata::{Image, Topic};
 use shoal_replication::Replicas;
@@ -44,11 +44,11 @@ pub(crate) struct Participant {
 }
 
 impl Participant {
-    pub fn new(seed: u64) -> Self {
-        // An answer to an earlier run's question must not pass for one to ours.
-        let first_serial = seed >> 2;
+    pub fn new(decider: Decider, seed: u64) -> Self {
+        // An answer to an earlier run's question must not pass for one to ours, and no two deciders use the same serial.
+        let first_serial = (seed >> 2) + ((decider.index() as u64) << 48);
         Self {
-            permits: Permits::new(first_serial),
+            permits: Permits::new(decider, first_serial),
             markers: Markers::default(),
             writers: Writers::default(),
             doubted: DoubtedRetries::default(),

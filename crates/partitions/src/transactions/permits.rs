@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use shoal_base::{
-    About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling,
+    About, BrokerId, Decider, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Ruling,
     TransactionMessage, mark,
 };
 use shoal_kafka_codec::ErrorCode;
@@ -48,9 +48,9 @@ struct Parked {
 }
 
 impl Permits {
-    pub(super) fn new(serial: u64) -> Self {
-        let (parked, by_serial, alarms, room) = Default::default();
-        Self { parked, by_serial, alarms, serial, room }
+    pub(super) fn new(decider: Decider, serial: u64) -> Self {
+        let (parked, by_serial, alarms) = Default::default();
+        Self { parked, by_serial, alarms, serial, room: Room::new(decider) }
     }
 
     pub(super) fn deadline(&self) -> Option<Moment> {

@@ -6,21 +6,16 @@ use shoal_replication::Replicas;
 use super::Participant;
 
 impl Participant {
-    /// The coordinator asks again about the partitions that the answer leaves out.
-    pub fn tell_traces(
+    /// `None` unless we lead in that epoch or a later one, and know. The coordinator then asks again.
+    pub fn traces_in(
         &mut self,
         now: Now,
-        to: BrokerId,
+        (id, epoch): (PartitionId, LeaderEpoch),
         (producer, after): (i64, u64),
-        asked: Vec<(PartitionId, LeaderEpoch)>,
-        mut partitions: Vec<(PartitionId, Traces)>,
         replicas: &mut Replicas,
-    ) {
-        partitions.extend(asked.into_iter().filter_map(|(id, epoch)| {
-            replicas.leading(id).ok().filter(|it| it.epoch >= epoch)?;
-            Some((id, self.searches.traces_in(now, (id, producer, after), replicas)?))
-        }));
-        replicas.send_transaction(now, to, TransactionMessage::Traces { producer, after, partitions });
+    ) -> Option<Traces> {
+        replicas.leading(id).ok().filter(|it| it.epoch >= epoch)?;
+        self.searches.traces_in(now, (id, producer, after), replicas)
     }
 
     /// Says nothing of one that is not open but may yet be. The coordinator asks again.

@@ -19,7 +19,7 @@ use raft::StateRole;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::failover::LONG_WAIT;
-use shoal_base::{BrokerId, Incarnation, Moment, Sender};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender, mark};
 
 use super::Consensus;
 use super::counting::Vote;
@@ -33,6 +33,8 @@ pub const SILENCE: Duration = Duration::from_millis(1000);
 /// The same for a successor, while it settles in. A broker that is silent for longer is fenced anyway.
 const SILENCE_OF_A_SUCCESSOR: Duration = LONG_WAIT;
 const SETTLING_IN: Duration = Duration::from_secs(10);
+/// Of a leader that has settled in, if writers wait for its broker too. Only a controller can let them do without that.
+const SILENCE_WHILE_AWAITED: Duration = Duration::from_millis(400);
 /// Loyalty ends this much sooner, so that the first to stand finds the others free.
 const HEAD_START: Duration = Duration::from_millis(200);
 const CALM_STAGGER: Duration = Duration::from_millis(100);
@@ -65,6 +67,8 @@ pub struct Election {
     /// Of this term.
     leader: Option<Sender>,
     loyal_until: Moment,
+    /// When the leader was last heard.
+    heard_at: Moment,
     hurried_since: Option<Moment>,
     stand_at: Moment,
     /// Somebody's ballot is under way, and we do not disturb it.
@@ -110,6 +114,7 @@ impl Election {
             term_began: now,
             leader: None,
             loyal_until: now,
+            heard_at: now,
             hurried_since: None,
             stand_at: now,
             quiet_until: now,
@@ -212,6 +217,19 @@ impl Consensus {
         }
     }
 
+    /// This broker's writers have waited for that one for longer than a hiccup lasts.
+    pub fn handle_overdue(&mut self, now: Moment, id: BrokerId) {
+        let Election { leader, heard_at, settled_at, .. } = self.election;
+        if leader.is_some_and(|leader| leader.id == id)
+            && self.is_voter()
+            && settled_at <= Some(heard_at)
+            && now - heard_at >= SILENCE_WHILE_AWAITED
+        {
+            mark!("quorum: a silent leader keeps writers waiting");
+            self.hurry(now);
+        }
+    }
+
     /// A leader that has restarted is gone, and a voter that has returned may be the one we lacked.
     pub(super) fn notice_new_run(&mut self, now: Moment, run: Sender) {
         self.election.latecomers.insert(run.id);
@@ -231,6 +249,7 @@ impl Consensus {
     pub(super) fn follow(&mut self, now: Moment, leader: Sender) {
         let known = self.election.leader.replace(leader) == Some(leader);
         self.election.votes.clear();
+        self.election.heard_at = now;
         if known && self.election.hurried_since.is_some_and(|since| now - since < LAST_WORDS) {
             return;
         }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Incarnation, Moment};
+use shoal_base::{BrokerId, Incarnation, Moment, Sender};
 use shoal_metadata::Delta;
 
 use super::Consensus;
@@ -41,6 +41,12 @@ impl Runs {
             }
         }
         self.0.len() > known
+    }
+
+    /// Whether a later run has registered in the place of this one.
+    pub fn is_replaced(&self, run: Sender) -> bool {
+        let earlier = self.0.get(&run.id).and_then(|runs| runs.split_last());
+        earlier.is_some_and(|(last, earlier)| *last != run.incarnation && earlier.contains(&run.incarnation))
     }
 
     /// Whether the first of the line has registered, and since then no run but the others of the line.

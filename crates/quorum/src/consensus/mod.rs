@@ -254,6 +254,10 @@ impl Consensus {
         if !self.is_voter() || !self.voters.contains(&from.id) || from.id == self.me.id {
             return;
         }
+        // A late message must not displace the registered run, which would then pass for one that has just restarted.
+        if self.runs.is_replaced(from) {
+            return;
+        }
         self.election.lost.remove(&from.id);
         match self.peers.get_mut(&from.id) {
             Some(peer) if peer.sender == from => return peer.heard = now,

@@ -201,6 +201,7 @@ impl Member {
             Body::Nudge => push = if self.is_in_tree() { Push::Due } else { push },
             Body::Call { witnessed, .. } => {
                 self.hear_witness(from, witnessed);
+                self.ask_unregistered_caller(from);
                 self.outbox.push((from.address, self.answer_call(now)));
                 self.outbox.extend(self.refute(witnessed).map(|answer| (from.address, answer)));
                 // A broker that has moved can be asked only where it calls from.
@@ -213,6 +214,7 @@ impl Member {
             }
             Body::Present { dialed, to, witnessed } if to == self.me.incarnation => {
                 self.hear_witness(from, witnessed);
+                self.note_word(from);
                 self.note_answer(now, from, news);
                 self.handle_present(from, dialed, news)
             }
@@ -454,6 +456,7 @@ impl Member {
         consensus.invite(now, state, outbox);
         if has_asked {
             self.call_roll(self.absent());
+            self.offer_word(now);
         }
     }
 

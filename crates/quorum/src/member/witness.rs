@@ -8,9 +8,10 @@
 //! history, and its replicas may be trusted on record only because the voters have forgotten that they fell behind.
 //!
 //! After a blackout the metadata lists the brokers that are [unheard](shoal_metadata::Image::unheard). The leader calls
-//! their roll, and tells the controller who has answered.
+//! their roll, and tells the controller who has answered. A run that cannot register, for lack of its floating address or of
+//! room, calls the leader and is asked in turn. It stays unheard on record, but its word ends the wait of elections.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Now, Sender};
@@ -43,6 +44,8 @@ pub struct Witness {
     early_word: Option<(BrokerId, Position)>,
     /// The runs that we have heard as the leader, of brokers that are unheard on record.
     heard: BTreeMap<BrokerId, Incarnation>,
+    /// Those of these brokers for which any run, registered or not, has answered our own roll call. A call could be of any age.
+    answered: BTreeSet<BrokerId>,
     /// When we last asked the others, and by the state of which index.
     asked: (Moment, u64),
 }
@@ -67,6 +70,37 @@ impl Member {
             self.witness.heard.insert(who.id, who.incarnation);
         }
         self.compare_with_log(who.id, decision);
+    }
+
+    fn awaits_word_of(&self, id: BrokerId) -> bool {
+        self.consensus.leading().is_some()
+            && self.state.image.unheard().contains(&id)
+            && !self.witness.answered.contains(&id)
+    }
+
+    pub(super) fn ask_unregistered_caller(&mut self, who: Sender) {
+        if self.awaits_word_of(who.id) && !self.state.image.is_current(who.id, who.incarnation) {
+            self.call_roll([who.address]);
+        }
+    }
+
+    /// After `hear_witness`. A second process with the id of a live broker does not speak for it.
+    pub(super) fn note_word(&mut self, who: Sender) {
+        let is_twin = self.state.image.is_live(who.id) && self.state.address_of(who.id) != Some(who.address);
+        if self.awaits_word_of(who.id) && !is_twin {
+            self.witness.answered.insert(who.id);
+        }
+    }
+
+    /// The leader asks only those by itself that are live on record.
+    pub(super) fn offer_word(&mut self, now: Moment) {
+        let image = &self.state.image;
+        if image.unheard().contains(&self.me.id)
+            && !image.is_current(self.me.id, self.me.incarnation)
+            && let Some(controller) = self.controller(now)
+        {
+            self.call_as_witness(controller);
+        }
     }
 
     fn compare_with_log(&mut self, who: BrokerId, decision: Position) {
@@ -150,9 +184,17 @@ impl Member {
         unheard.filter(|id| self.has_answered(*id) && self.witness.accusation.is_none()).collect()
     }
 
+    /// The unheard brokers that have answered, even if they have not registered. Any alarm that they call for is in the log.
+    pub fn answered_witnesses(&self) -> Vec<BrokerId> {
+        let has_answered = |id: &BrokerId| *id == self.me.id || self.witness.answered.contains(id);
+        let unheard = self.state.image.unheard().iter().copied();
+        unheard.filter(|id| has_answered(id) && self.witness.accusation.is_none()).collect()
+    }
+
     fn ask_the_unheard(&mut self, now: Moment) {
         let (image, leads) = (&self.state.image, self.consensus.leading().is_some());
         self.witness.heard.retain(|id, _| leads && image.unheard().contains(id));
+        self.witness.answered.retain(|id| leads && image.unheard().contains(id));
         let (asked_at, asked_by) = self.witness.asked;
         if leads && (now >= asked_at + ASK_EVERY || asked_by != image.index) {
             self.witness.asked = (now, image.index);

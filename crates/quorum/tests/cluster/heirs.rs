@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shoal_disk::{Disk, File, MemoryDisk};
 
-use crate::world::{World, id, ms};
+use crate::world::{Event, World, id, ms};
 
 /// The leader comes first.
 fn formed<const N: usize>() -> (World, [usize; N]) {
@@ -197,5 +197,30 @@ fn a_voter_that_dies_just_as_it_cuts_or_rewrites_its_log_is_an_heir() {
         world.cut_power(world.leader().unwrap());
         world.start(deposed);
         world.settle();
+    }
+}
+
+/// Seed 700850 at 4bc2a0b6.
+#[test]
+fn late_messages_of_replaced_runs_do_not_pass_for_a_blackout() {
+    let (mut world, [leader, followers @ ..]) = formed::<3>();
+    let late = followers.map(|n| {
+        world.held.insert((n, leader), Vec::new());
+        world.run(ms(700));
+        world.cut_power(n);
+        // The shortest is a beacon, which does not say that its run was trusted.
+        let beacon = world.held.remove(&(n, leader)).unwrap().into_iter().min_by_key(|it| match it {
+            Event::Message(.., bytes) => bytes.len(),
+            _ => usize::MAX,
+        });
+        world.start(n);
+        world.settle();
+        ((n, leader), vec![beacon.unwrap()])
+    });
+    world.held.extend(late);
+    followers.into_iter().for_each(|n| world.release(n, leader));
+    for _ in 0..300 {
+        world.run(ms(1));
+        assert!(world.leader() == Some(leader) && !world.quorum(leader).may_have_gone_back());
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{BrokerId, LeaderEpoch, PartitionId, Threshold, mark, threshold};
+use shoal_base::{BrokerId, Decider, LeaderEpoch, PartitionId, Threshold, mark, threshold};
 use shoal_metadata::{Delta, Image, InSyncProposal};
 use shoal_storage::Store;
 
@@ -30,13 +30,14 @@ pub struct Changes {
 }
 
 impl Changes {
-    pub fn note(&mut self, image: &Image, delta: &Delta, store: &Store) {
+    pub fn note(&mut self, image: &Image, delta: &Delta, store: &Store, decider: Decider) {
         if delta.everything {
             *self = Self { kept: VecDeque::new(), kept_after: image.index };
             return;
         }
         let is_deleted = |topic| image.topic(topic).is_none();
-        let mut changed = BTreeSet::from_iter(delta.partitions.iter().copied());
+        let mut changed =
+            BTreeSet::from_iter(delta.partitions.iter().copied().filter(|&id| decider.owns(id)));
         if delta.topics.iter().any(|&topic| is_deleted(topic)) {
             changed.extend(store.partitions().filter(|id| is_deleted(id.topic)));
         }

@@ -24,7 +24,11 @@ use shoal_metadata::Issued;
 use self::changes::{Change, Changes, Proposals};
 pub use self::source::Answer;
 use self::source::Source;
+use crate::link::channels::ByChannel;
 use crate::notice::{Notice, Refusal, Waiter};
+
+/// Only questions to the controller can be lost without our knowing.
+pub const READ_INDEX_AGAIN: Duration = Duration::from_millis(200);
 
 /// A request's place among this broker's rounds. Whatever has this number or a later one began after it arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,8 +81,8 @@ pub enum Passage {
 #[derive(Default)]
 pub struct Barrier {
     pub controller: Source<Issued>,
-    /// Each answer has the brokers that the peer has proposed for some in-sync set.
-    pub peers: BTreeMap<BrokerId, Source<Vec<BrokerId>>>,
+    /// Each of a peer's deciders answers for its own partitions, with the brokers that it has proposed for some in-sync set.
+    pub peers: BTreeMap<BrokerId, ByChannel<Source<Vec<BrokerId>>>>,
     /// The last change that a peer has named of each partition, until our image has it.
     pub missed: BTreeMap<PartitionId, Change>,
     pub changes: Changes,
@@ -124,8 +128,9 @@ impl Barrier {
     }
 
     /// What was asked on an earlier link is lost. The first question is also how a deposed leader learns of that.
-    pub fn handle_new_link(&mut self, now: Moment, peer: BrokerId) {
-        self.peers.entry(peer).insert_entry(Source::default()).into_mut().want(0);
+    pub fn handle_new_link(&mut self, now: Moment, peer: BrokerId, channels: usize, deciders: usize) {
+        let sources = self.peers.entry(peer).insert_entry(ByChannel::new(channels, deciders)).into_mut();
+        sources.all.iter_mut().for_each(|source| source.want(0));
         self.review_by(now);
     }
 

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use shoal_base::mark;
 
 use crate::notice::{LinkId, Output};
+use crate::switchboard::post::Order;
 
 pub struct Connections {
     address: SocketAddr,
@@ -28,7 +29,7 @@ impl Connections {
         self.is_limited &= !self.has_none();
         while !self.is_limited && self.open.len() + self.dialing < wanted {
             self.dialing += 1;
-            outputs.push(Output::DialBulk(self.address));
+            outputs.push(Order::DialBulk(self.address).into());
         }
     }
 

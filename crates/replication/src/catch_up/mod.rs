@@ -9,28 +9,36 @@ pub mod pace;
 mod receiver;
 mod rounds;
 mod sender;
+pub mod shared_pace;
 mod sounding;
 pub mod window;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use shoal_base::{BrokerId, Moment};
+use shoal_base::{BrokerId, Moment, PartitionId};
 
 use self::receiver::Receivers;
 use self::sender::Sender;
 use self::sounding::Soundings;
 use self::window::RANGE_BYTES;
 use crate::context::Context;
-use crate::message::{Session, Transfer};
+use crate::message::{RangeHead, Session, Transfer};
 use crate::notice::{LinkId, Output};
 use crate::role::Roles;
 
 /// What all transfers together may be reading or have in flight. Each follower can have one range whatever the others have.
 const MOST_RANGES: usize = 128;
 
+/// Of a frame from a bulk connection.
+pub fn partition_of_range(frame: &[u8]) -> Option<PartitionId> {
+    postcard::take_from_bytes::<RangeHead>(frame).ok().map(|(head, _)| head.partition)
+}
+
 #[derive(Default)]
 pub struct CatchUp {
+    /// How many deciders feed laggards now, this one included. They have equal shares of each round, and of memory and connections.
+    feeders: usize,
     senders: BTreeMap<BrokerId, Sender>,
     pub receivers: Receivers,
     pub soundings: Soundings,
@@ -46,7 +54,7 @@ impl CatchUp {
         !self.senders.is_empty() || !self.receivers.is_empty() || !self.soundings.is_empty()
     }
 
-    /// Answers [`Output::DialBulk`].
+    /// Answers [`Order::DialBulk`](crate::Order::DialBulk).
     pub fn handle_dialed(&mut self, cx: &mut Context, address: SocketAddr, connection: Option<LinkId>) {
         match self.senders.values_mut().find(|sender| sender.connections.is_dialing(address)) {
             Some(sender) => sender.handle_dialed(cx, connection),
@@ -91,16 +99,17 @@ impl CatchUp {
         let is_behind =
             cx.broker.links.peers().filter(|it| it.has_backlog() || self.senders.contains_key(&it.who.id));
         let mut followers: Vec<_> = is_behind.map(|peer| peer.who.id).collect();
+        self.feeders = cx.seat.common.feeders.note(cx.seat.decider, !followers.is_empty());
         let (first, sent_before) = (self.turn % followers.len().max(1), cx.broker.pace.sent);
         followers.rotate_left(first);
         for to in followers {
             self.feed_rounds(cx, roles, to);
             if let Some(sender) = self.senders.get_mut(&to) {
-                sender.send(cx, roles, outputs);
+                sender.send(cx, roles, self.feeders, outputs);
             }
         }
         let held: usize = self.senders.values().map(Sender::held_bytes).sum();
-        let mut room = (MOST_RANGES * RANGE_BYTES.get()).saturating_sub(held);
+        let mut room = (MOST_RANGES * RANGE_BYTES.get() / self.feeders).saturating_sub(held);
         self.senders.values_mut().for_each(|sender| sender.load(cx, roles, &mut room));
         self.turn += usize::from(cx.broker.pace.sent > sent_before);
         self.due = self.due.or(cx.broker.pace.deadline());

@@ -56,8 +56,6 @@ impl Default for Factors {
 #[derive(Default)]
 pub struct Pace {
     factors: Factors,
-    /// All that has ever been sent to followers that were behind.
-    pub sent: u64,
     now: Moment,
     interval: Interval,
     last_write: Option<Moment>,
@@ -66,10 +64,12 @@ pub struct Pace {
     is_at_least_rate: bool,
     paced: Debt,
     throttled: Debt,
+    /// The decider that is asking, or is to be charged.
+    pub(super) user: usize,
 }
 
 #[derive(Default)]
-struct Interval {
+pub(super) struct Interval {
     began: Moment,
     writes: u32,
     waited: Duration,
@@ -77,22 +77,45 @@ struct Interval {
     missed: usize,
 }
 
-/// It is kept in bytes, so a new rate applies to it at once.
-#[derive(Default)]
+impl Interval {
+    pub fn note_wait(&mut self, wait: Duration) {
+        self.writes += 1;
+        self.waited += wait;
+    }
+
+    /// A follower, or the object store, has fallen so much further behind.
+    pub fn note_missed(&mut self, bytes: usize) {
+        self.missed += bytes;
+    }
+}
+
+/// It is kept in bytes, so a new rate applies to it at once. The deciders that are in debt have equal shares of the rate.
 struct Debt {
-    bytes: f64,
+    /// Of each decider.
+    bytes: Vec<f64>,
     /// `None` for no limit.
     per_second: Option<f64>,
 }
 
+impl Default for Debt {
+    fn default() -> Self {
+        Self { bytes: vec![0.0], per_second: None }
+    }
+}
+
 impl Debt {
-    fn pay(&mut self, time: Duration) {
-        self.bytes = self.per_second.map_or(0.0, |rate| (self.bytes - rate * time.as_secs_f64()).max(0.0));
+    fn share(&self) -> Option<f64> {
+        Some(self.per_second? / self.bytes.iter().filter(|&&it| it > 0.0).count().max(1) as f64)
     }
 
-    /// `None` if more may be sent now.
-    fn wait(&self) -> Option<Duration> {
-        let time = Duration::from_secs_f64(self.bytes / self.per_second?);
+    fn pay(&mut self, time: Duration) {
+        let paid = self.share().map_or(f64::INFINITY, |rate| rate * time.as_secs_f64());
+        self.bytes.iter_mut().for_each(|it| *it = (*it - paid).max(0.0));
+    }
+
+    /// `None` if this decider may send more now.
+    fn wait(&self, user: usize) -> Option<Duration> {
+        let time = Duration::from_secs_f64(Some(self.bytes[user]).filter(|&it| it > 0.0)? / self.share()?);
         (time > BURST).then(|| time - BURST / 2)
     }
 }
@@ -103,17 +126,20 @@ impl Pace {
         Self { factors: Factors { first_rate: 1.0, rise: 1.02, outrun: 1.25 }, ..Self::default() }
     }
 
-    pub fn note_wait(&mut self, wait: Duration) {
-        self.interval.writes += 1;
-        self.interval.waited += wait;
+    pub fn shared_by(mut self, deciders: usize) -> Self {
+        (self.paced.bytes, self.throttled.bytes) = (vec![0.0; deciders], vec![0.0; deciders]);
+        self
     }
 
-    /// A follower, or the object store, has fallen so much further behind.
-    pub fn note_missed(&mut self, bytes: usize) {
-        self.interval.missed += bytes;
+    /// Adds the waits and the missed bytes that a decider has noted.
+    pub(super) fn add(&mut self, noted: Interval) {
+        self.interval.writes += noted.writes;
+        self.interval.waited += noted.waited;
+        self.interval.missed += noted.missed;
     }
 
     pub fn advance(&mut self, now: Moment, throttle: u64) {
+        let now = now.max(self.now);
         let passed = now - mem::replace(&mut self.now, now);
         self.throttled.per_second = Some(throttle.max(1) as f64);
         self.throttled.pay(passed);
@@ -162,7 +188,7 @@ impl Pace {
 
     /// What is in less of a hurry must wait.
     pub(super) fn least_hurry(&self) -> Hurry {
-        match (self.paced.wait(), self.throttled.wait()) {
+        match (self.paced.wait(self.user), self.throttled.wait(self.user)) {
             (Some(_), _) => Hurry::Urgent,
             (None, Some(_)) => Hurry::Paced,
             (None, None) => Hurry::Throttled,
@@ -175,19 +201,18 @@ impl Pace {
     }
 
     pub fn charge(&mut self, hurry: Hurry, bytes: usize) {
-        self.sent += bytes as u64;
         if hurry <= Hurry::Paced {
             self.interval.sent += bytes;
-            self.paced.bytes += bytes as f64;
+            self.paced.bytes[self.user] += bytes as f64;
         }
         if hurry == Hurry::Throttled {
-            self.throttled.bytes += bytes as f64;
-            mark!("replication: a rebuild is throttled", if self.throttled.wait().is_some());
+            self.throttled.bytes[self.user] += bytes as f64;
+            mark!("replication: a rebuild is throttled", if self.throttled.wait(self.user).is_some());
         }
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.paced.wait().or(self.throttled.wait()).map(|wait| self.now + wait)
+        self.paced.wait(self.user).or(self.throttled.wait(self.user)).map(|wait| self.now + wait)
     }
 }
 
@@ -205,9 +230,9 @@ mod tests {
             pace.advance(pace.now + Duration::from_millis(1), u64::MAX);
             sent.push(pace.least_hurry() <= Hurry::Paced);
             pace.charge(Hurry::Paced, MB * usize::from(sent[sent.len() - 1]));
-            pace.note_missed(missed_mb * MB / 1000);
+            pace.interval.note_missed(missed_mb * MB / 1000);
             let rate = 10 * sent.iter().rev().take(100).filter(|it| **it).count();
-            wait_ms(rate).into_iter().for_each(|ms| pace.note_wait(Duration::from_millis(ms)));
+            wait_ms(rate).into_iter().for_each(|ms| pace.interval.note_wait(Duration::from_millis(ms)));
         }
         sent.iter().rev().take(1000).filter(|it| **it).count()
     }
@@ -234,6 +259,24 @@ mod tests {
         let (pace, wait_ms) = (&mut Pace::for_uploads(), |rate| Some(if rate > 300 { 9 } else { 5 }));
         assert!(run(pace, 2, 0, wait_ms) < 30);
         assert!((200..300).contains(&run(pace, 30, 0, wait_ms)));
+    }
+
+    #[test]
+    fn deciders_share_the_operators_limit_evenly_and_one_alone_has_all_of_it() {
+        for (users, expected) in [(0..4, [25, 25, 25, 25]), (2..3, [0, 0, 100, 0])] {
+            let (mut pace, mut sent) = (Pace::default().shared_by(4), [0; 4]);
+            for _ in 0..10_000 {
+                for user in users.clone() {
+                    pace.user = user;
+                    pace.advance(pace.now + Duration::from_millis(1) / users.len() as u32, 100 << 20);
+                    if pace.least_hurry() == Hurry::Throttled {
+                        pace.charge(Hurry::Throttled, MB);
+                        sent[user] += 1;
+                    }
+                }
+            }
+            assert_eq!(sent.map(|it| (it + 5) / 10), expected);
+        }
     }
 
     #[test]

@@ -21,9 +21,10 @@ const READS_IN_FLIGHT: Threshold<usize> = threshold!("replication: reads for one
 
 impl CatchUp {
     pub(super) fn feed_rounds(&mut self, cx: &mut Context, roles: &mut Roles, to: BrokerId) {
+        let round_bytes = self.round_bytes();
         let is_ready = |cx: &mut Context| {
             let least_hurry = least_hurry(cx, to);
-            cx.broker.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, ROUND_BYTES.get()))
+            cx.broker.links.peer(to).is_some_and(|it| it.is_ready_for_round(least_hurry, round_bytes))
         };
         if is_ready(cx) && self.feed_round(cx, roles, to, next_laggard) && is_ready(cx) {
             mark!("replication: rounds of catching up overlap");
@@ -32,6 +33,10 @@ impl CatchUp {
         while cx.broker.links.peer(to).is_some_and(|peer| peer.is_ready_for_awaited()) {
             self.feed_round(cx, roles, to, next_awaited);
         }
+    }
+
+    fn round_bytes(&self) -> usize {
+        ROUND_BYTES.get() / self.feeders
     }
 
     /// Sends each partition in turn one piece, which is no more than one read brings. Returns whether the round was filled.
@@ -44,7 +49,7 @@ impl CatchUp {
     ) -> bool {
         let Some(peer) = cx.broker.links.peer(to) else { return false };
         let (who, Some(link_id), Some(link)) = (peer.who, peer.link(), &mut peer.link) else { return false };
-        let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), ROUND_BYTES.get());
+        let (mut backlog, mut left) = (std::mem::take(&mut link.backlog), self.round_bytes());
         while left > 0
             && let least_hurry = least_hurry(cx, to)
             && let Some(id) = next(least_hurry, roles, to, &mut backlog)
@@ -69,8 +74,8 @@ impl CatchUp {
         }
         if let Some(link) = cx.broker.links.peer(to).and_then(|peer| peer.link.as_mut()) {
             mark!("replication: a round of catching up is full", if left == 0);
-            if left < ROUND_BYTES.get() {
-                backlog.note_round(cx.now.at, link.sent, ROUND_BYTES.get() - left);
+            if left < self.round_bytes() {
+                backlog.note_round(cx.now.at, link.sent, self.round_bytes() - left);
                 link.answer_times.excuse_a_round(cx.now.at);
             }
             link.backlog = backlog;

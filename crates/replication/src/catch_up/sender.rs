@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::message::{Message, RangeHead, Session, Transfer, TransferAnswer};
 use crate::notice::{LinkId, Output};
 use crate::role::Roles;
+use crate::switchboard::post::Order;
 
 /// An interruption costs the segment that is under way, so a longer one is split: after so many ranges, or this time.
 const RANGES_OF_A_SEGMENT: Threshold<usize> = threshold!("replication: ranges of a segment", 128, 2);
@@ -260,11 +261,14 @@ impl Sender {
         }
     }
 
-    pub fn send(&mut self, cx: &mut Context, roles: &mut Roles, outputs: &mut Vec<Output>) {
+    pub fn send(&mut self, cx: &mut Context, roles: &mut Roles, feeders: usize, outputs: &mut Vec<Output>) {
         if let Some(round_trip) = self.round_trip.filter(|_| !self.slots.is_empty()) {
             let for_the_line = round_trip.div_duration_f64(ROUND_TRIP_OF_A_CONNECTION) as usize;
             let for_the_work = if self.turns.is_empty() { self.slots.len() } else { usize::MAX };
-            let wanted = for_the_line.clamp(CONNECTIONS.start, CONNECTIONS.end - 1).min(for_the_work);
+            let wanted = for_the_line
+                .clamp(CONNECTIONS.start, CONNECTIONS.end - 1)
+                .div_ceil(feeders)
+                .min(for_the_work);
             self.connections.dial_up_to(wanted, outputs);
         }
         while !self.connections.open.is_empty()
@@ -331,7 +335,7 @@ impl Sender {
         };
         let mut frame = Frame::from(Bytes::from(encode(&head)));
         frame.push(batches);
-        outputs.extend(self.connections.next().map(|connection| Output::Send(connection, frame)));
+        outputs.extend(self.connections.next().map(|connection| Order::SendBulk(connection, frame).into()));
     }
 
     fn finish_if_adopted(&mut self, cx: &mut Context, roles: &mut Roles, id: PartitionId) {

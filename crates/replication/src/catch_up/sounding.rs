@@ -12,6 +12,8 @@ use shoal_base::{BrokerId, Frame, Moment, PartitionId, Sender, TopicId, encode};
 use crate::context::Context;
 use crate::message::{Message, RangeHead};
 use crate::notice::{LinkId, Output};
+use crate::switchboard::post::Order;
+use crate::switchboard::sections::Address;
 use crate::timeouts::UNREACHABLE;
 
 /// No transfer has this number.
@@ -61,7 +63,7 @@ impl Soundings {
         {
             if peer.has_backlog() {
                 self.0.entry(peer.who.id).or_insert_with(|| {
-                    outputs.push(Output::DialBulk(peer.who.address));
+                    outputs.push(Order::DialBulk(peer.who.address).into());
                     Sounding {
                         to: peer.who,
                         began: now,
@@ -74,7 +76,7 @@ impl Soundings {
         }
         for sounding in self.0.values_mut().filter(|it| !it.is_sent) {
             sounding.is_sent = sounding.connection.is_some();
-            outputs.extend(sounding.connection.map(|it| Output::Send(it, frame(cx, sounding.to))));
+            outputs.extend(sounding.connection.map(|it| Order::SendBulk(it, frame(cx, sounding.to)).into()));
         }
     }
 }
@@ -103,5 +105,5 @@ fn frame(cx: &Context, to: Sender) -> Frame {
 
 pub fn answer(cx: &mut Context, head: &RangeHead) {
     let leader = cx.broker.links.peers().find(|peer| head.runs == (peer.who.incarnation, cx.me.incarnation));
-    leader.into_iter().for_each(|peer| peer.send(&Message::Sounded));
+    leader.into_iter().for_each(|peer| peer.say(Address::Everyone, Message::Sounded));
 }

@@ -36,7 +36,7 @@ use shoal_base::{
     BrokerId, LeaderEpoch, Moment, NewBatch, Offset, PartitionId, Retention, mark, prefetch_value,
 };
 use shoal_metadata::{Partition, Reach, TopicConfig};
-use shoal_storage::{Cutoffs, History, SequenceCheck};
+use shoal_storage::{Cutoffs, History, Log, SequenceCheck};
 
 use self::delegation::Delegation;
 use self::deletion::Deletion;
@@ -148,7 +148,9 @@ impl Leader {
         match check {
             SequenceCheck::Next => self.push(cx, batch, cx.log(self.id).end(), Some(waiter)),
             SequenceCheck::Duplicate { base_offset, end_offset: end, max_timestamp } => {
-                self.writes.add_retry(cx, end, waiter, Written { base_offset, max_timestamp, is_new: false });
+                let log_start = self.settled_start(cx, cx.log(self.id), cx.now.at);
+                let written = Written { base_offset, max_timestamp, is_new: false, log_start };
+                self.writes.add_retry(cx, end, waiter, written);
             }
             // Some producers give up for good on these answers, and a deposed leader would give them wrongly.
             SequenceCheck::OutOfOrder => {
@@ -177,6 +179,7 @@ impl Leader {
     fn push(&mut self, cx: &mut Context, batch: NewBatch, base_offset: Offset, waiter: Option<Waiter>) {
         let log = cx.log(self.id);
         let (log_end, high_watermark, now) = (log.end(), log.committed(), cx.now.at);
+        let log_start = self.settled_start(cx, log, now);
         assert!(log_end >= self.epoch_start, "a leader's log is not cut during its epoch");
         assert!(base_offset >= log_end, "a leader gives out each offset once");
         self.usage.count_write(batch.len());
@@ -208,7 +211,7 @@ impl Leader {
         cx.disk.store.append(cx.now, self.id, batch);
         cx.after_sync(AfterSync::LeaderHolds(self.id, self.epoch, end));
         self.own.records.owe(end, now);
-        let written = Written { base_offset, max_timestamp, is_new: true };
+        let written = Written { base_offset, max_timestamp, is_new: true, log_start };
         waiter.into_iter().for_each(|waiter| self.writes.add(cx, end, waiter, written));
     }
 
@@ -372,6 +375,12 @@ impl Leader {
     pub fn predecessors_serve_until(&self, cx: &Context) -> Moment {
         let is_first = self.epoch == cx.image.first_epochs.of(self.id.topic);
         if is_first { Moment::START } else { self.elected_at + OUTLIVED_AFTER }
+    }
+
+    /// See [`Replicas::settled_start`](crate::Replicas::settled_start).
+    pub fn settled_start(&self, cx: &Context, log: &Log, now: Moment) -> Option<Offset> {
+        let is_settled = || self.predecessors_serve_until(cx) <= now && self.is_start_settled(cx);
+        Some(log.kept_from()).filter(|&start| start == 0 || is_settled())
     }
 
     pub fn is_start_settled(&self, cx: &Context) -> bool {

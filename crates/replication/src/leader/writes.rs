@@ -56,13 +56,19 @@ impl Writes {
     /// For a batch that has just been appended.
     pub fn add(&mut self, cx: &Context, end: Offset, waiter: Waiter, written: Written) {
         assert!(self.waiting.back().map_or(self.acknowledged, |last| last.end) < end, "writes wait in order");
-        self.waiting.push_back(Waiting { end, waiter, written, since: cx.now.at, round: cx.broker.rounds });
+        self.waiting.push_back(Waiting {
+            end,
+            waiter,
+            written,
+            since: cx.now.at,
+            round: cx.broker.rounds.last(),
+        });
     }
 
     /// A retry waits as long as its original.
     pub fn add_retry(&mut self, cx: &mut Context, end: Offset, waiter: Waiter, written: Written) {
         let place = self.waiting.partition_point(|earlier| earlier.end <= end);
-        let (since, round) = (cx.now.at, cx.broker.rounds);
+        let (since, round) = (cx.now.at, cx.broker.rounds.last());
         self.waiting.insert(place, Waiting { end, waiter, written, since, round });
         self.acknowledge(cx);
     }

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use shoal_base::Moment;
 
+use crate::timeouts::REVIEW;
+
 /// While the peer owes an answer, a further send is timed at most this often.
 const SAMPLE_EVERY: Duration = Duration::from_millis(5);
 const MOST_SAMPLES: usize = 1024;
@@ -19,6 +21,17 @@ const FOR_A_ROUND: Duration = Duration::from_millis(100);
 
 /// An answer counts as recent for between one and two of these.
 const PERIOD: Duration = Duration::from_secs(1);
+
+/// What one decider has seen of a peer's answers since it last told the first, which judges for the whole broker.
+pub struct Timing {
+    longest: Option<Duration>,
+    /// For how long the oldest answer has been owed.
+    owed: Option<Duration>,
+    last_took: Duration,
+    timed_at: Option<Moment>,
+    excused_until: Moment,
+    is_of_interest: bool,
+}
 
 #[derive(Default)]
 pub struct AnswerTimes {
@@ -37,6 +50,9 @@ pub struct AnswerTimes {
     recent: [Option<(Moment, Duration)>; 2],
     /// The peer has sent us records, so it should be timed even if we have nothing to send it.
     pub is_of_interest: bool,
+    /// The other deciders that are owed an answer: for how long, and when they said so. Such a wait does not grow here,
+    /// since it may have ended.
+    owed_to_others: Vec<(usize, Duration, Moment)>,
 }
 
 impl AnswerTimes {
@@ -60,7 +76,7 @@ impl AnswerTimes {
 
     /// Returns whether to send a probe, which is pointless while the peer owes an answer anyway.
     pub fn begin_probe(&mut self, now: Moment) -> bool {
-        let is_useful = self.oldest().is_none();
+        let is_useful = self.owed(now).is_none();
         if is_useful {
             (self.probe, self.timed_at) = (Some(now), Some(now));
         }
@@ -84,6 +100,10 @@ impl AnswerTimes {
         }
         let took = now - sent_at.max(self.excused_until);
         self.last_took = took;
+        self.note_wait(now, took);
+    }
+
+    fn note_wait(&mut self, now: Moment, took: Duration) {
         if now > self.excused_until {
             self.longest = self.longest.max(Some(took));
             match &mut self.recent[0] {
@@ -93,12 +113,44 @@ impl AnswerTimes {
         }
     }
 
+    /// `None` if there is nothing to tell.
+    pub fn take_timing(&mut self, now: Moment) -> Option<Timing> {
+        (!self.is_idle(now)).then(|| Timing {
+            longest: self.longest.take(),
+            owed: self.owed(now),
+            last_took: self.last_took,
+            timed_at: self.timed_at,
+            excused_until: self.excused_until,
+            is_of_interest: std::mem::take(&mut self.is_of_interest),
+        })
+    }
+
+    /// A stall or a round holds up the whole link, so one decider's excuse counts for all.
+    pub fn add_timing(&mut self, now: Moment, from: usize, timing: &Timing) {
+        self.excused_until = self.excused_until.max(timing.excused_until);
+        self.timed_at = self.timed_at.max(timing.timed_at);
+        self.is_of_interest |= timing.is_of_interest;
+        if let Some(took) = timing.longest {
+            self.last_took = timing.last_took;
+            self.note_wait(now, took.min(now - self.excused_until));
+        }
+        self.owed_to_others.retain(|&(decider, ..)| decider != from);
+        self.owed_to_others.extend(timing.owed.map(|owed| (from, owed, now)));
+    }
+
+    /// For how long it has owed any decider the oldest answer. It is zero while that is excused.
+    pub fn owed(&self, now: Moment) -> Option<Duration> {
+        let fresh = self.owed_to_others.iter().filter(|&&(.., told_at)| now - told_at <= 2 * REVIEW);
+        let to_others = fresh.map(|&(_, owed, _)| owed.min(now - self.excused_until));
+        to_others.chain(self.oldest().map(|since| now - since)).max()
+    }
+
     /// The longest answer that has come since the last call.
     pub fn take_longest(&mut self) -> Option<Duration> {
         self.longest.take()
     }
 
-    /// Since when it has owed the oldest answer.
+    /// Since when it has owed this decider the oldest answer.
     pub fn oldest(&self) -> Option<Moment> {
         let oldest = self.samples.front().map(|&(_, at)| at).into_iter().chain(self.probe).min()?;
         Some(oldest.max(self.excused_until))
@@ -107,7 +159,7 @@ impl AnswerTimes {
     /// The longest that it has lately kept us waiting, or is doing now. `None` if it has not been timed lately.
     pub fn longest_lately(&self, now: Moment) -> Option<Duration> {
         let answered = self.recent.into_iter().flatten().filter(|&(began, _)| now - began < 2 * PERIOD);
-        let owed = self.oldest().filter(|&since| since <= now).map(|since| now - since);
+        let owed = self.owed(now).filter(|_| self.excused_until <= now);
         answered.map(|(_, longest)| longest).chain(owed).max()
     }
 
@@ -115,7 +167,7 @@ impl AnswerTimes {
         self.timed_at > Some(then) || self.oldest().is_some()
     }
 
-    pub fn is_idle(&self) -> bool {
-        !self.is_of_interest && self.oldest().is_none() && self.longest.is_none()
+    pub fn is_idle(&self, now: Moment) -> bool {
+        !self.is_of_interest && self.owed(now).is_none() && self.longest.is_none()
     }
 }

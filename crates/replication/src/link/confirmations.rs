@@ -1,4 +1,4 @@
-//! Progress is counted by link, so that a batch costs no message but its own.
+//! Progress is counted by [channel](super::channels), so that a batch costs no message but its own.
 //!
 //! Both ends number the points that a leader wants confirmed: the end of each new batch, and a few more. The follower answers
 //! with how many it has synced. Before that it names any point that it does not confirm.

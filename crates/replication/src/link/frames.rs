@@ -30,7 +30,16 @@ pub struct FrameWriter {
     last_tail_bytes: usize,
 }
 
+/// Whether two frames of one turn may leave as one.
+pub fn is_joinable(first: &Frame, second: &Frame) -> bool {
+    first.len() + second.len() <= FULL_FRAME.get()
+}
+
 impl FrameWriter {
+    pub fn alone(message: &Message) -> Frame {
+        Bytes::from(shoal_base::encode(message)).into()
+    }
+
     pub fn message(&mut self, message: &Message) {
         if self.frame.len() + self.tail.len() >= FULL_FRAME.get() {
             self.close_tail();
@@ -94,7 +103,11 @@ pub struct FrameReader {
 
 impl FrameReader {
     pub fn new(frame: Bytes) -> Self {
-        Self { shared_from: frame.len().max(LEAST_ALLOCATION) / MOST_HELD_TO_COUNTED, rest: frame }
+        Self::of_section(frame.len(), frame)
+    }
+
+    pub fn of_section(frame_bytes: usize, section: Bytes) -> Self {
+        Self { shared_from: frame_bytes.max(LEAST_ALLOCATION) / MOST_HELD_TO_COUNTED, rest: section }
     }
 
     pub fn message(&mut self) -> Result<Option<Message>, BadFrame> {

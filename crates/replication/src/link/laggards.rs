@@ -3,13 +3,13 @@
 use shoal_base::PartitionId;
 
 use super::backlog::Backlog;
-use super::peer::{Link, Peer, WINDOW};
+use super::peer::{Link, Peer};
 use crate::catch_up::pace::Hurry;
 
 impl Link {
     /// Half of the window is left to the partitions that are not behind. They can delay a round, but not prevent it.
     fn has_room_for_round(&self) -> bool {
-        self.sent - self.credited < WINDOW.get() / 2 || self.backlog.rounds.is_empty()
+        self.sent - self.credited < self.window() / 2 || self.backlog.rounds.is_empty()
     }
 }
 

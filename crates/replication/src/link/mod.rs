@@ -1,7 +1,8 @@
-//! One link to each broker that shares a partition with this one.
+//! One decider's account of the links: one to each broker that shares a partition with this one.
 
 mod answer_times;
 pub mod backlog;
+pub mod channels;
 pub mod confirmations;
 mod frames;
 pub mod harm;
@@ -12,35 +13,38 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
-use shoal_base::{BrokerId, Incarnation, Sender};
+use shoal_base::{BrokerId, Decider, Incarnation};
 use shoal_metadata::Image;
 
-pub(crate) use answer_times::AnswerTimes;
-use frames::FrameWriter;
+pub(crate) use answer_times::{AnswerTimes, Timing};
 pub use frames::LARGEST_FRAME;
-pub(crate) use frames::{Append, BadFrame, FrameReader};
+pub(crate) use frames::{Append, BadFrame, FrameReader, FrameWriter, is_joinable};
 pub(crate) use peer::Peer;
 
+use self::channels::Way;
 use crate::message::Message;
 use crate::notice::{LinkId, Output};
+use crate::switchboard::post::{Greeting, Order};
+use crate::switchboard::sections::Address;
 use crate::timeouts::Stopwatch;
 
-enum FarEnd {
-    /// Has not said hello yet.
-    Stranger {
-        dialed: Option<SocketAddr>,
-    },
-    Peer(BrokerId),
-}
-
-#[derive(Default)]
-pub(crate) struct Links {
+pub struct Links {
+    decider: Decider,
     peers: BTreeMap<BrokerId, Peer>,
-    ends: FxHashMap<LinkId, FarEnd>,
-    outputs: Vec<Output>,
+    ends: FxHashMap<LinkId, BrokerId>,
+    orders: Vec<Order>,
 }
 
 impl Links {
+    pub fn new(decider: Decider) -> Self {
+        Self { decider, peers: BTreeMap::new(), ends: FxHashMap::default(), orders: Vec::new() }
+    }
+
+    /// It leaves with the next poll.
+    pub fn order(&mut self, order: Order) {
+        self.orders.push(order);
+    }
+
     pub fn peer(&mut self, id: BrokerId) -> Option<&mut Peer> {
         self.peers.get_mut(&id)
     }
@@ -68,6 +72,10 @@ impl Links {
         }
     }
 
+    pub fn reply(&mut self, way: Way, message: &Message) {
+        self.peer_on(way.link).into_iter().for_each(|peer| peer.send_on(way.channel, message));
+    }
+
     /// Keeps a peer for each of `wanted` that is live, and for no other broker.
     pub fn retarget(&mut self, me: BrokerId, wanted: &[BrokerId], image: &Image, clock: &Stopwatch) {
         let current = |id| {
@@ -79,69 +87,50 @@ impl Links {
             let (Some(link), who) = (peer.link(), peer.who) else { continue };
             // We merely share nothing any more, and our last words may say why.
             if image.is_live(who.id) {
-                self.outputs.extend(peer.take_frames());
+                peer.flush(|order| self.orders.push(order));
             }
             self.explain(link, who.id, who.incarnation, image);
-            self.hang_up(link, clock);
+            self.orders.push(Order::Leave(link));
+            self.ends.remove(&link);
         }
         for who in wanted.iter().filter_map(|&id| current(id)) {
-            self.peers.entry(who.id).or_insert_with(|| Peer::new(me, who, clock.now()));
+            self.peers.entry(who.id).or_insert_with(|| Peer::new(me, self.decider, who, clock.now()));
         }
-    }
-
-    pub fn opened(&mut self, link: LinkId, dialed: Option<SocketAddr>, me: Sender, image: &Image) {
-        self.ends.insert(link, FarEnd::Stranger { dialed });
-        self.send_alone(link, &Message::Hello(image.cluster, me.id, me.incarnation));
     }
 
     /// Tells a fenced broker why we hang up. Its own metadata may be late, and its clients are waiting.
     pub fn explain(&mut self, link: LinkId, id: BrokerId, run: Incarnation, image: &Image) {
         if image.is_current(id, run) && !image.is_live(id) {
-            self.send_alone(link, &Message::Dismissed(image.index));
+            self.order(Order::Say(link, Address::Everyone, Box::new(Message::Dismissed(image.index))));
         }
     }
 
-    fn send_alone(&mut self, link: LinkId, message: &Message) {
-        let mut frame = FrameWriter::default();
-        frame.message(message);
-        self.outputs.extend(frame.take().map(|frame| Output::Send(link, frame)));
-    }
-
-    pub fn is_open(&self, link: LinkId) -> bool {
-        self.ends.contains_key(&link)
-    }
-
-    pub fn owner(&self, link: LinkId) -> Option<BrokerId> {
-        match self.ends.get(&link)? {
-            FarEnd::Peer(id) => Some(*id),
-            FarEnd::Stranger { .. } => None,
-        }
+    /// `None` once we have ended the link, or heard that it has ended.
+    pub fn peer_on(&mut self, link: LinkId) -> Option<&mut Peer> {
+        self.peers.get_mut(self.ends.get(&link)?)
     }
 
     /// Takes the link only from the run of the broker that our metadata names. If that is out of date,
     /// one side dials again shortly.
-    pub fn greeted(&mut self, link: LinkId, id: BrokerId, run: Incarnation, clock: &Stopwatch) -> bool {
+    pub fn greeted(&mut self, greeting: &Greeting, clock: &Stopwatch) -> bool {
+        let &Greeting { link, peer: id, run, .. } = greeting;
         let Some(peer) = self.peers.get(&id).filter(|peer| peer.who.incarnation == run) else { return false };
         if let Some(replaced) = peer.link() {
             self.hang_up(replaced, clock);
         }
-        self.ends.insert(link, FarEnd::Peer(id));
-        self.peers.entry(id).and_modify(|peer| peer.connected(link, clock.now()));
+        self.ends.insert(link, id);
+        self.peers.entry(id).and_modify(|peer| peer.connected(greeting, clock.now()));
         true
     }
 
     pub fn hang_up(&mut self, link: LinkId, clock: &Stopwatch) {
-        self.outputs.push(Output::Hangup(link));
+        self.order(Order::Hangup(link));
         self.closed(link, clock);
     }
 
     pub fn closed(&mut self, link: LinkId, clock: &Stopwatch) {
-        match self.ends.remove(&link) {
-            Some(FarEnd::Peer(id)) => {
-                _ = self.peers.entry(id).and_modify(|peer| peer.disconnected(clock.now()))
-            }
-            Some(FarEnd::Stranger { dialed: Some(address) }) => self.dial_failed(address, clock),
-            Some(FarEnd::Stranger { dialed: None }) | None => {}
+        if let Some(id) = self.ends.remove(&link) {
+            self.peers.entry(id).and_modify(|peer| peer.disconnected(clock.now()));
         }
     }
 
@@ -155,7 +144,7 @@ impl Links {
     pub fn review(&mut self, clock: &Stopwatch) {
         let mut dead = Vec::new();
         for peer in self.peers.values_mut() {
-            peer.review(clock, &mut self.outputs);
+            peer.review(clock, &mut self.orders);
             dead.extend(peer.dead_link(clock));
         }
         dead.into_iter().for_each(|link| self.hang_up(link, clock));
@@ -166,7 +155,7 @@ impl Links {
     }
 
     pub fn flush(&mut self, outputs: &mut Vec<Output>) {
-        outputs.append(&mut self.outputs);
-        outputs.extend(self.peers.values_mut().flat_map(Peer::take_frames));
+        outputs.extend(self.orders.drain(..).map(Output::from));
+        self.peers.values_mut().for_each(|peer| peer.flush(|order| outputs.push(order.into())));
     }
 }

@@ -1,25 +1,29 @@
 //! One other broker: whether we have a link to it, how much is on its way there, and how long it has
 //! kept us waiting.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{
-    Batch, BrokerId, HoldDown, Moment, Offset, PartitionId, Sender, Threshold, mark, threshold,
+    Batch, BrokerId, Decider, HoldDown, Moment, Offset, PartitionId, Sender, Threshold, mark, threshold,
 };
 use shoal_storage::Lsn;
 
 use super::answer_times::AnswerTimes;
 use super::backlog::Backlog;
-use super::confirmations::{Awaited, Owed, Point};
-use super::frames::FrameWriter;
+use super::channels::{ByChannel, Channel};
+use super::confirmations::Point;
 use super::harm::Harm;
 use crate::message::{FromFollower, FromLeader, Message, Session};
-use crate::notice::{LinkId, Output};
+use crate::notice::LinkId;
+use crate::seat::Gauges;
+use crate::switchboard::post::{Greeting, Order};
+use crate::switchboard::sections::Address;
 use crate::timeouts::{QUIET, Stopwatch, UNREACHABLE};
 
 /// Bytes of batches that may be unconfirmed on a link. Beyond it, partitions wait in the backlog.
-pub(super) const WINDOW: Threshold<u64> = threshold!("replication: bytes in flight on a link", 16 << 20, 256);
+const WINDOW: Threshold<u64> = threshold!("replication: bytes in flight on a link", 16 << 20, 256);
 
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LAST_REDIAL: Duration = Duration::from_millis(400);
@@ -34,9 +38,6 @@ const TRIAL: Duration = Duration::from_secs(1);
 /// A link on trial has failed once it has been silent for this long.
 const SILENCE_ON_TRIAL: Duration = Duration::from_millis(500);
 
-/// How often the sender of a long frame hears that it is still arriving.
-const STILL_RECEIVING: Duration = Duration::from_millis(250);
-
 /// How long a follower that we have dropped stays out, so that one which flaps does not stall writes again and again.
 const PROBATION: HoldDown = HoldDown::of_millis(500, 16_000);
 
@@ -49,6 +50,7 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
 pub struct Peer {
     pub who: Sender,
     pub link: Option<Link>,
+    decider: Decider,
     dials_first: bool,
     dial_at: Moment,
     dialed_at: Option<Moment>,
@@ -71,14 +73,17 @@ pub struct Peer {
 pub struct Link {
     id: LinkId,
     since: Moment,
-    /// While a frame is arriving: when its sender was last told so, or else when it began.
-    receiving: Option<Moment>,
-    outbox: FrameWriter,
+    pub channels: ByChannel<Channel>,
+    /// What is to be said outside those.
+    asides: Vec<Order>,
     /// Totals of batch bytes.
     pub sent: u64,
     pub credited: u64,
-    pub awaited: Awaited,
-    pub owed: Owed,
+    gauges: Arc<Gauges>,
+    deciders: u64,
+    /// What the gauges last showed to be in flight: of ours, and of the broker's other deciders.
+    shown_in_flight: u64,
+    pub others_in_flight: u64,
     pub backlog: Backlog,
     pub answer_times: AnswerTimes,
     /// Consumers have read one of our copies of the peer's logs.
@@ -87,11 +92,28 @@ pub struct Link {
     pub early: FxHashMap<PartitionId, (Session, FromFollower)>,
 }
 
+impl Link {
+    /// A decider may use what the others leave, and its share in any case. So it never waits for any credit but its own.
+    pub(super) fn window(&self) -> u64 {
+        WINDOW.get().saturating_sub(self.others_in_flight).max(WINDOW.get() / self.deciders)
+    }
+
+    fn write(&mut self, message: &Message) -> &mut Channel {
+        let channel = match message.partition() {
+            Some(id) => self.channels.of_mut(id),
+            None => &mut self.channels.all[0],
+        };
+        channel.outbox.message(message);
+        channel
+    }
+}
+
 impl Peer {
-    pub(super) fn new(me: BrokerId, who: Sender, now: Moment) -> Self {
+    pub(super) fn new(me: BrokerId, decider: Decider, who: Sender, now: Moment) -> Self {
         let mut peer = Self {
             who,
             link: None,
+            decider,
             dials_first: me < who.id,
             dial_at: now,
             dialed_at: None,
@@ -114,8 +136,24 @@ impl Peer {
 
     pub fn send(&mut self, message: &Message) {
         if let Some(link) = &mut self.link {
-            link.outbox.message(message);
+            link.write(message);
         }
+    }
+
+    /// For a message that names no partition.
+    pub fn send_on(&mut self, channel: usize, message: &Message) {
+        self.channel(channel).into_iter().for_each(|it| it.outbox.message(message));
+    }
+
+    /// For a decider of the peer's with which we may share no channel.
+    pub fn say(&mut self, to: Address, message: Message) {
+        if let Some(link) = &mut self.link {
+            link.asides.push(Order::Say(link.id, to, Box::new(message)));
+        }
+    }
+
+    pub fn channel(&mut self, channel: usize) -> Option<&mut Channel> {
+        self.link.as_mut().map(|link| &mut link.channels.all[channel])
     }
 
     pub fn ping(&mut self, now: Moment) {
@@ -127,7 +165,7 @@ impl Peer {
     pub fn probe(&mut self, now: Moment) -> bool {
         let is_sent = self.answer_times().is_some_and(|times| times.begin_probe(now));
         if is_sent {
-            self.send(&Message::Probe);
+            self.say(Address::Holder, Message::Probe);
         }
         is_sent
     }
@@ -138,7 +176,7 @@ impl Peer {
     }
 
     pub fn has_room(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| link.sent - link.credited < WINDOW.get())
+        self.link.as_ref().is_some_and(|link| link.sent - link.credited < link.window())
     }
 
     /// Nothing is confirmed until it is [asked to](Self::ask_to_confirm).
@@ -150,50 +188,53 @@ impl Peer {
     pub fn push_batch(&mut self, now: Moment, session: Session, high_watermark: Offset, batch: &Batch) {
         self.send_timed(now, &Message::Append { session, high_watermark, is_point: true }, Some(batch));
         let point = Point { session, end: batch.header().end_offset() };
-        self.link.iter_mut().for_each(|link| link.awaited.add(point));
+        self.link.iter_mut().for_each(|link| link.channels.of_mut(session.partition).awaited.add(point));
     }
 
     /// The follower has been sent the log this far.
     pub fn ask_to_confirm(&mut self, now: Moment, session: Session, end: Offset) {
         self.send_timed(now, &Message::Point(session, end), None);
-        self.link.iter_mut().for_each(|link| link.awaited.add(Point { session, end }));
+        self.link
+            .iter_mut()
+            .for_each(|link| link.channels.of_mut(session.partition).awaited.add(Point { session, end }));
     }
 
     /// A message without a batch counts as one byte.
     fn send_timed(&mut self, now: Moment, message: &Message, batch: Option<&Batch>) {
         let Some(link) = &mut self.link else { return };
-        link.outbox.message(message);
-        batch.into_iter().for_each(|batch| link.outbox.batch(batch));
+        let channel = link.write(message);
+        batch.into_iter().for_each(|batch| channel.outbox.batch(batch));
         link.sent += batch.map_or(1, |batch| batch.len() as u64);
         link.answer_times.note_send(now, link.sent);
         self.silent_since.get_or_insert(now);
     }
 
     /// Numbers a point that the peer has sent. With `None` we decline it.
-    pub fn owe(&mut self, point: Option<Point>) {
-        let Some(link) = &mut self.link else { return };
-        let number = link.owed.add(point);
+    pub fn owe(&mut self, channel: usize, point: Option<Point>) {
+        let Some(channel) = self.channel(channel) else { return };
+        let number = channel.owed.add(point);
         if point.is_none() {
-            link.outbox.message(&Message::Declined(number));
+            channel.outbox.message(&Message::Declined(number));
         }
     }
 
     /// `is_open` is asked once for each point that has been synced since, whether its session still stands.
     pub fn confirm(&mut self, synced: Lsn, mut is_open: impl FnMut(Point) -> bool) {
-        let Some(Link { owed, outbox, .. }) = &mut self.link else { return };
-        let count = owed.take(synced, |number, point| {
-            if !is_open(point) {
-                mark!("replication: a session ends between a batch and its confirmation");
-                outbox.message(&Message::Declined(number));
-            }
-        });
-        count.into_iter().for_each(|count| outbox.message(&Message::Confirmed(count)));
+        for Channel { owed, outbox, .. } in self.link.iter_mut().flat_map(|link| &mut link.channels.all) {
+            let count = owed.take(synced, |number, point| {
+                if !is_open(point) {
+                    mark!("replication: a session ends between a batch and its confirmation");
+                    outbox.message(&Message::Declined(number));
+                }
+            });
+            count.into_iter().for_each(|count| outbox.message(&Message::Confirmed(count)));
+        }
     }
 
     pub fn send_on_credit(&mut self, now: Moment, session: Session, message: FromLeader) {
         let Some(link) = &mut self.link else { return };
         link.sent += message.credited_bytes() as u64;
-        link.outbox.message(&Message::ToFollower(session, message));
+        link.write(&Message::ToFollower(session, message));
         if link.credited < link.sent {
             self.silent_since.get_or_insert(now);
         }
@@ -214,20 +255,16 @@ impl Peer {
         }
     }
 
-    pub fn heard_part(&mut self, now: Moment) {
-        let Some(link) = &mut self.link else { return };
-        let mut told = link.receiving.unwrap_or(now);
-        if now - told >= STILL_RECEIVING {
-            link.outbox.message(&Message::Credit(0));
-            told = now;
+    /// What the peer has said to another decider shows as well that it is there.
+    fn overhear(&mut self) {
+        let Some(heard_at) = self.link.as_ref().map(|link| link.gauges.heard_at()) else { return };
+        if self.silent_since.is_some_and(|since| since < heard_at) {
+            self.heard(heard_at);
         }
-        self.heard(now);
-        self.link.iter_mut().for_each(|link| link.receiving = Some(told));
     }
 
     pub fn heard(&mut self, now: Moment) {
         let Some(link) = &mut self.link else { return };
-        link.receiving = None;
         self.silent_since = (link.credited < link.sent).then_some(now);
         self.suspected = false;
         self.redial = FIRST_REDIAL;
@@ -260,18 +297,20 @@ impl Peer {
         self.dropped.is_some_and(|(at, relapses)| now - at < PROBATION.after(relapses))
     }
 
-    pub(super) fn connected(&mut self, id: LinkId, now: Moment) {
-        let (outbox, backlog, answer_times, early) = Default::default();
+    pub(super) fn connected(&mut self, greeting: &Greeting, now: Moment) {
+        let (asides, backlog, answer_times, early) = Default::default();
         self.is_out_of_reach = false;
         self.link = Some(Link {
-            id,
+            id: greeting.link,
             since: now,
-            receiving: None,
-            outbox,
+            channels: ByChannel::new(greeting.channels, self.decider.count()),
+            asides,
             sent: 0,
             credited: 0,
-            awaited: Awaited::default(),
-            owed: Owed::default(),
+            gauges: Arc::clone(&greeting.gauges),
+            deciders: self.decider.count() as u64,
+            shown_in_flight: 0,
+            others_in_flight: 0,
             backlog,
             answer_times,
             has_readers: false,
@@ -289,6 +328,7 @@ impl Peer {
     }
 
     pub(super) fn disconnected(&mut self, now: Moment) {
+        self.overhear();
         let oldest_round = self.link.take().and_then(|link| Some(link.backlog.rounds.front()?.sent_at));
         if oldest_round.is_some_and(|sent_at| now - sent_at > UNREACHABLE / 2) {
             let last = self.rest.filter(|&(until, _)| now < until + RELAPSE_WITHIN);
@@ -310,14 +350,15 @@ impl Peer {
         self.dial_at = now + if self.dials_first { wait } else { wait + SECOND_TO_DIAL };
     }
 
-    pub(super) fn review(&mut self, clock: &Stopwatch, outputs: &mut Vec<Output>) {
+    pub(super) fn review(&mut self, clock: &Stopwatch, orders: &mut Vec<Order>) {
+        self.overhear();
         if !self.suspected && (self.link.is_none() || self.silence(clock) > QUIET) {
             self.suspected = true;
-            outputs.push(Output::Suspect(self.who.id));
+            orders.push(Order::Suspect(self.who.id));
         }
-        if self.link.is_none() && self.dial_at <= clock.now() {
+        if self.decider.is_first() && self.link.is_none() && self.dial_at <= clock.now() {
             (self.dialed_at, self.dial_at) = (Some(clock.now()), clock.now() + DIAL_TIMEOUT);
-            outputs.push(Output::Dial(self.who.address));
+            orders.push(Order::Dial(self.who.address));
         }
     }
 
@@ -329,7 +370,15 @@ impl Peer {
         self.silent_since.is_some() || self.link.as_ref().is_some_and(|link| !link.backlog.is_empty())
     }
 
-    pub(super) fn take_frames(&mut self) -> impl Iterator<Item = Output> {
-        self.link.iter_mut().flat_map(|Link { id, outbox, .. }| outbox.take().map(|it| Output::Send(*id, it)))
+    pub(super) fn flush(&mut self, mut give: impl FnMut(Order)) {
+        let Some(link) = &mut self.link else { return };
+        for (at, channel) in link.channels.all.iter_mut().enumerate() {
+            channel.outbox.take().for_each(|messages| give(Order::Send(link.id, at, messages)));
+        }
+        link.asides.drain(..).for_each(give);
+        if link.deciders > 1 {
+            let before = std::mem::replace(&mut link.shown_in_flight, link.sent - link.credited);
+            link.others_in_flight = link.gauges.exchange_in_flight(before, link.shown_in_flight);
+        }
     }
 }

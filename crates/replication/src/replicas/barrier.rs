@@ -4,23 +4,22 @@ use std::mem;
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Now, PartitionId, mark};
-use shoal_metadata::{Delta, Issued, Request};
+use shoal_metadata::{Delta, Issued};
 
 use super::Replicas;
-use crate::barrier::{Answer, Arrival, Barrier, Claim, Passage, Peers, Waiting};
+use crate::barrier::{Answer, Arrival, Barrier, Claim, Passage, Peers, READ_INDEX_AGAIN, Waiting};
 use crate::context::{BrokerContext, Context};
+use crate::link::channels::Way;
 use crate::message::{Message, News};
-use crate::notice::{Notice, Output, Refusal, Waiter};
+use crate::notice::{Notice, Refusal, Waiter};
 use crate::role::Role;
+use crate::switchboard::post::Order;
 use crate::timeouts::READ_BARRIER_TIMEOUT;
 
 /// If a replica has taken longer than this, now or last time, the controller is asked too.
 const QUICK: Duration = Duration::from_millis(10);
 
-/// Only questions to the controller can be lost without our knowing.
-const READ_INDEX_AGAIN: Duration = Duration::from_millis(200);
-
-/// On one link. With only one, a read could wait for two round trips.
+/// On one channel. With only one, a read could wait for two round trips.
 const QUESTIONS_IN_FLIGHT: usize = 4;
 
 impl Replicas {
@@ -63,17 +62,21 @@ impl Replicas {
     /// Has the questions asked that reads are likely to need. Nothing waits for them, and no notice follows.
     pub fn ask_peers(&mut self, peers: Peers, Arrival(round): Arrival) {
         let sources = self.cx.broker.barrier.peers.iter_mut().take_while(|_| !peers.is_empty());
-        sources.filter(|(peer, _)| peers.has(**peer)).for_each(|(_, source)| source.want(round));
+        sources
+            .filter(|(peer, _)| peers.has(**peer))
+            .flat_map(|(_, it)| &mut it.all)
+            .for_each(|it| it.want(round));
     }
 
     /// A recent arrival that would pass with any claim, if one is known without asking.
     pub fn last_passed(&mut self, id: PartitionId) -> Option<Arrival> {
         let Context { broker, image, me, .. } = &self.cx;
         let peers = image.partition(id)?.in_sync().filter(|&it| it != me.id);
-        let answered = peers.map(|it| broker.barrier.peers.get(&it)?.answered_round()).min();
+        let answered = peers.map(|it| broker.barrier.peers.get(&it)?.of(id).answered_round()).min();
         let committed = self.roles.leader(id).map(|leader| leader.confirmed_round());
         // This only guesses the round. Whether that has passed is judged as for any read.
-        let round = answered.unwrap_or(Some(broker.rounds)).max(committed).filter(|&round| round > 0)?;
+        let round =
+            answered.unwrap_or(Some(broker.rounds.last())).max(committed).filter(|&round| round > 0)?;
         (self.has_part_in(id) && self.is_current(id, round, Claim::Absence)).then_some(Arrival(round))
     }
 
@@ -104,26 +107,26 @@ impl Replicas {
         self.cx.broker.barrier.controller.answer_for(round).copied()
     }
 
-    pub fn handle_read_index(&mut self, now: Now, round: u64, index: u64, issued: Issued) {
-        self.set_time(now);
+    pub(super) fn handle_read_index(&mut self, now: Now, round: u64, index: u64, issued: Issued) {
         self.cx
             .broker
             .barrier
             .controller
-            .hear(now.at, Answer { round: round.min(self.cx.broker.rounds), index, with: issued });
+            .hear(now.at, Answer { round: round.min(self.cx.broker.rounds.last()), index, with: issued });
         self.accept_read_index();
     }
 
-    pub(super) fn answer_question(&mut self, from: BrokerId, round: u64, their_index: u64) {
+    pub(super) fn answer_question(&mut self, way: Way, round: u64, their_index: u64) {
         let Barrier { changes, proposals, .. } = &self.cx.broker.barrier;
         let (least_index, changes) = changes.since(their_index);
         let news = News { round, least_index, changes, proposed: proposals.brokers().to_vec() };
-        self.cx.broker.links.send(from, &Message::News(news));
+        self.cx.broker.links.reply(way, &Message::News(news));
     }
 
     pub(super) fn handle_news(
         &mut self,
         from: BrokerId,
+        channel: usize,
         News { round, least_index, changes, proposed }: News,
     ) {
         let (index, cx) = (self.cx.image.index, &mut self.cx);
@@ -140,10 +143,10 @@ impl Replicas {
                 _ => {}
             }
         }
-        let peer = cx.broker.barrier.peers.entry(from).or_default();
+        let peer = &mut cx.broker.barrier.peers.entry(from).or_default().all[channel];
         peer.hear(
             cx.now.at,
-            Answer { round: round.min(cx.broker.rounds), index: least_index, with: proposed },
+            Answer { round: round.min(cx.broker.rounds.last()), index: least_index, with: proposed },
         );
         peer.reach(index);
         cx.broker.barrier.review_by(cx.now.at);
@@ -151,11 +154,11 @@ impl Replicas {
 
     /// To be called with a new image, while the store still has the logs of the last.
     pub(super) fn note_changes(&mut self, delta: &Delta) {
-        let Context { broker: BrokerContext { barrier, .. }, image, disk, .. } = &mut self.cx;
-        barrier.changes.note(image, delta, &disk.store);
+        let Context { broker: BrokerContext { barrier, .. }, image, disk, seat, .. } = &mut self.cx;
+        barrier.changes.note(image, delta, &disk.store, seat.decider);
         barrier.proposals.forget_settled(image);
         barrier.missed.retain(|_, change| change.index > image.index);
-        barrier.peers.values_mut().for_each(|peer| _ = peer.reach(image.index));
+        barrier.peers.values_mut().flat_map(|it| &mut it.all).for_each(|peer| _ = peer.reach(image.index));
     }
 
     /// To be called once an image has been acted on.
@@ -198,16 +201,25 @@ impl Replicas {
     }
 
     /// One to each source, for all that has been wanted of it in this turn.
-    pub(super) fn send_questions(&mut self, outputs: &mut Vec<Output>) {
-        let Context { broker: BrokerContext { barrier, links, rounds: round, .. }, image, now, .. } =
-            &mut self.cx;
-        for (&peer, source) in &mut barrier.peers {
-            if source.ask(now.at, *round, QUESTIONS_IN_FLIGHT) {
-                links.send(peer, &Message::AnyNews { round: *round, index: image.index });
+    pub(super) fn send_questions(&mut self) {
+        let Context {
+            broker: BrokerContext { barrier, links, rounds, controller_since, .. },
+            image,
+            now,
+            ..
+        } = &mut self.cx;
+        let round = rounds.last();
+        for (&peer, sources) in &mut barrier.peers {
+            for (channel, source) in sources.all.iter_mut().enumerate() {
+                if source.ask(now.at, round, QUESTIONS_IN_FLIGHT)
+                    && let Some(peer) = links.peer(peer)
+                {
+                    peer.send_on(channel, &Message::AnyNews { round, index: image.index });
+                }
             }
         }
-        if barrier.controller.ask(now.at, *round, 1) {
-            outputs.push(Output::Ask(Request::UrgentReadIndex(*round)));
+        if barrier.controller.ask(now.at, round, 1) {
+            links.order(Order::WantReadIndex(round, *controller_since));
         }
     }
 
@@ -227,7 +239,8 @@ impl Replicas {
                 (!is_deposed, barrier.proposals.of(id).to_vec())
             }
             Role::Follower(follower) => {
-                let of_leader = barrier.peers.get(&follower.leader).and_then(|it| it.answer_for(round));
+                let of_leader =
+                    barrier.peers.get(&follower.leader).and_then(|it| it.of(id).answer_for(round));
                 (missed.is_none(), of_leader.cloned().unwrap_or_default())
             }
             _ => return false,
@@ -240,7 +253,8 @@ impl Replicas {
         };
         is_current &= peers.clone().all(is_compared);
         let has_answered = |peer| {
-            is_compared(peer) && barrier.peers.get(&peer).is_some_and(|it| it.answer_for(round).is_some())
+            is_compared(peer)
+                && barrier.peers.get(&peer).is_some_and(|it| it.of(id).answer_for(round).is_some())
         };
         if barrier.has_read_index(round)
             && (claim == Claim::Presence || peers.clone().any(|it| has_answered(it) || !image.is_live(it)))
@@ -249,7 +263,7 @@ impl Replicas {
             return true;
         }
         for peer in peers {
-            let source = barrier.peers.entry(peer).or_default();
+            let source = barrier.peers.entry(peer).or_default().of_mut(id);
             if source.answer_for(round).is_none() {
                 is_current = false;
                 source.want(round);

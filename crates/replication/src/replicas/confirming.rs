@@ -31,11 +31,16 @@ impl Replicas {
         }
     }
 
-    pub(super) fn handle_confirmed(&mut self, from: BrokerId, count: u64) -> Result<(), BadFrame> {
-        let Some(link) = self.cx.broker.links.peer(from).and_then(|peer| peer.link.as_mut()) else {
+    pub(super) fn handle_confirmed(
+        &mut self,
+        from: BrokerId,
+        channel: usize,
+        count: u64,
+    ) -> Result<(), BadFrame> {
+        let Some(channel) = self.cx.broker.links.peer(from).and_then(|peer| peer.channel(channel)) else {
             return Ok(());
         };
-        self.points.extend(link.awaited.take(count)?);
+        self.points.extend(channel.awaited.take(count)?);
         // The last point of a log stands for those before it, so a busy log is committed once for the whole frame.
         for points in self.points.rchunks(LOOK_AHEAD) {
             points.iter().for_each(|point| _ = self.expect(point.session.partition));

@@ -8,6 +8,7 @@ use crate::context::AfterSync;
 use crate::message::{FromFollower, Message};
 use crate::notice::Notice;
 use crate::role::Role;
+use crate::switchboard::sections::Address;
 
 impl Replicas {
     pub(super) fn release_synced(&mut self) {
@@ -35,13 +36,13 @@ impl Replicas {
                     cx.broker.links.send(leader, &Message::ToLeader(session, FromFollower::Deleted(start)));
                 }
                 AfterSync::Reverted => self.must_exit = true,
-                AfterSync::Credit(link, bytes) => self.credits.push((link, bytes)),
+                AfterSync::Credit(way, bytes) => self.credits.push((way, bytes)),
                 AfterSync::Probed(link) => {
                     cx.broker
                         .links
-                        .owner(link)
+                        .peer_on(link)
                         .into_iter()
-                        .for_each(|peer| cx.broker.links.send(peer, &Message::Probed));
+                        .for_each(|it| it.say(Address::FIRST, Message::Probed));
                 }
             }
         }

@@ -30,7 +30,7 @@ impl Replicas {
         if self.cx.expiries.await_read_index()
             && self.read_index_asked.again_after(&self.cx, ASK_AGAIN_AT_LEISURE)
         {
-            outputs.push(Output::Ask(Request::ReadIndex(self.cx.broker.rounds)));
+            outputs.push(Output::Ask(Request::ReadIndex(self.cx.broker.rounds.last())));
         }
     }
 

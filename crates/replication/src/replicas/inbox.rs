@@ -1,19 +1,17 @@
 //! Passes what arrives on links to the replica that it is for, and turns away what is out of date.
 
-use std::net::SocketAddr;
-
-use bytes::Bytes;
-use shoal_base::{BrokerId, LeaderEpoch, Now, Offset, PartitionId, Sender};
+use shoal_base::{BrokerId, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender};
 use shoal_storage::Log;
 use smallvec::SmallVec;
 
 use super::{LOOK_AHEAD, Replicas};
 use crate::context::AfterSync;
+use crate::link::channels::Way;
 use crate::link::confirmations::Point;
 use crate::link::{Append, BadFrame, FrameReader};
 use crate::message::{FromFollower, FromLeader, Inquiry, Message, Session};
-use crate::notice::LinkId;
 use crate::role::Role;
+use crate::switchboard::post::{Greeting, Mail, Section};
 
 /// The messages that every write causes.
 pub enum Step {
@@ -26,46 +24,39 @@ pub enum Step {
 }
 
 impl Replicas {
-    pub fn handle_link_up(&mut self, now: Now, link: LinkId, dialed: Option<SocketAddr>) {
+    /// In the order in which the switchboard has made it.
+    pub fn handle_mail(&mut self, now: Now, mail: Mail) {
         self.set_time(now);
-        self.cx.broker.links.opened(link, dialed, self.cx.me, &self.cx.image);
-    }
-
-    pub fn handle_link_down(&mut self, now: Now, link: LinkId) {
-        self.set_time(now);
-        self.catch_up.handle_down(&mut self.cx, link);
-        self.cx.broker.links.closed(link, &self.cx.clock);
-        self.cx.broker.links.review(&self.cx.clock);
-    }
-
-    pub fn handle_dial_failed(&mut self, now: Now, address: SocketAddr) {
-        self.set_time(now);
-        self.cx.broker.links.dial_failed(address, &self.cx.clock);
-    }
-
-    /// A frame may take longer on a slow link than either end waits in silence, and would then begin again for ever.
-    pub fn handle_link_progress(&mut self, now: Now, link: LinkId) {
-        self.set_time(now);
-        if let Some(peer) =
-            self.cx.broker.links.owner(link).and_then(|owner| self.cx.broker.links.peer(owner))
-        {
-            peer.heard_part(now.at);
+        let cx = &mut self.cx;
+        match mail {
+            Mail::Section(section) => self.handle_section(section),
+            Mail::Greeted(greeting) => self.greet(&greeting),
+            Mail::Down(link) => {
+                self.catch_up.handle_down(cx, link);
+                cx.broker.links.closed(link, &cx.clock);
+                cx.broker.links.review(&cx.clock);
+            }
+            Mail::DialFailed(address) => cx.broker.links.dial_failed(address, &cx.clock),
+            Mail::BulkDialed(address, connection) => self.catch_up.handle_dialed(cx, address, connection),
+            Mail::BulkFrame(frame) => self.catch_up.receivers.handle_frame(cx, &self.roles, frame),
+            Mail::Inquiry(from, inquiry) => self.handle_inquiry(from, inquiry),
+            Mail::ReadIndex { round, index, issued } => self.handle_read_index(now, round, index, issued),
+            Mail::Timings(from, timings) => self.comparison.handle_timings(cx, from, timings),
+            Mail::OfTiering(word) => cx.tiering.handle_word(word),
+            Mail::Reverted => {
+                cx.broker.is_reverted = true;
+                self.stop_leading();
+            }
         }
     }
 
-    pub fn handle_frame(&mut self, now: Now, link: LinkId, frame: Bytes) {
-        self.set_time(now);
-        if !self.cx.broker.links.is_open(link) {
-            return;
-        }
-        let mut frame = FrameReader::new(frame);
-        let Some(from) = self.cx.broker.links.owner(link).or_else(|| self.greet(link, &mut frame)) else {
-            return self.cx.broker.links.hang_up(link, &self.cx.clock);
-        };
-        match self.read_messages(from, link, &mut frame) {
+    fn handle_section(&mut self, Section { link, channel, bytes, frame_bytes, arrived_at }: Section) {
+        let Some(from) = self.cx.broker.links.peer_on(link).map(|peer| peer.who.id) else { return };
+        let way = Way { link, channel };
+        match self.read_messages(from, way, arrived_at, &mut FrameReader::of_section(frame_bytes, bytes)) {
             Ok(0) => {}
             Ok(batch_bytes) => {
-                self.cx.after_sync(AfterSync::Credit(link, batch_bytes));
+                self.cx.after_sync(AfterSync::Credit(way, batch_bytes));
                 self.cx
                     .broker
                     .links
@@ -79,25 +70,14 @@ impl Replicas {
             }
         }
         if let Some(peer) = self.cx.broker.links.peer(from) {
-            peer.heard(now.at);
-            peer.link.iter_mut().for_each(|link| link.owed.note_written(self.cx.disk.store.written()));
+            peer.heard(self.cx.now.at);
+            peer.channel(channel)
+                .into_iter()
+                .for_each(|it| it.owed.note_written(self.cx.disk.store.written()));
         }
     }
 
-    /// Answers [`crate::Output::DialBulk`].
-    pub fn handle_bulk_dialed(&mut self, now: Now, address: SocketAddr, connection: Option<LinkId>) {
-        self.set_time(now);
-        self.catch_up.handle_dialed(&mut self.cx, address, connection);
-    }
-
-    /// From a connection that another broker has dialled for its transfers.
-    pub fn handle_bulk_frame(&mut self, now: Now, frame: Bytes) {
-        self.set_time(now);
-        self.catch_up.receivers.handle_frame(&mut self.cx, &self.roles, frame);
-    }
-
-    pub fn handle_inquiry(&mut self, now: Now, from: Sender, inquiry: Inquiry) {
-        self.set_time(now);
+    fn handle_inquiry(&mut self, from: Sender, inquiry: Inquiry) {
         let cx = &mut self.cx;
         match inquiry {
             Inquiry::Ask(questions) => questions
@@ -113,17 +93,16 @@ impl Replicas {
     }
 
     /// A new link starts every session with its peer afresh.
-    fn greet(&mut self, link: LinkId, frame: &mut FrameReader) -> Option<BrokerId> {
-        let cx = &mut self.cx;
-        let Ok(Some(Message::Hello(cluster, peer, incarnation))) = frame.message() else { return None };
-        if cluster != cx.image.cluster {
-            return None;
+    fn greet(&mut self, greeting: &Greeting) {
+        let (cx, &Greeting { link, dialed, cluster, peer, run, channels, .. }) = (&mut self.cx, greeting);
+        if cluster != cx.image.cluster || !cx.broker.links.greeted(greeting, &cx.clock) {
+            if cluster == cx.image.cluster {
+                cx.broker.links.explain(link, peer, run, &cx.image);
+            }
+            dialed.into_iter().for_each(|address| cx.broker.links.dial_failed(address, &cx.clock));
+            return cx.broker.links.hang_up(link, &cx.clock);
         }
-        if !cx.broker.links.greeted(link, peer, incarnation, &cx.clock) {
-            cx.broker.links.explain(link, peer, incarnation, &cx.image);
-            return None;
-        }
-        cx.broker.barrier.handle_new_link(cx.now.at, peer);
+        cx.broker.barrier.handle_new_link(cx.now.at, peer, channels, cx.seat.decider.count());
         for role in self.roles.values_mut() {
             match role {
                 Role::Leader(leader) => {
@@ -133,14 +112,15 @@ impl Replicas {
                 _ => {}
             }
         }
-        Some(peer)
     }
 
-    /// Returns how many bytes the sender is to be given credit for.
+    /// Returns how many bytes the sender is to be given credit for. Its answers are timed by their arrival, so that it is not
+    /// blamed for a decider of ours that is busy.
     fn read_messages(
         &mut self,
         from: BrokerId,
-        link: LinkId,
+        way @ Way { link, channel }: Way,
+        arrived_at: Moment,
         frame: &mut FrameReader,
     ) -> Result<usize, BadFrame> {
         let mut batch_bytes = 0;
@@ -161,22 +141,21 @@ impl Replicas {
                 ))
             );
             if !is_step || self.steps.len() == LOOK_AHEAD {
-                self.take_steps(from)?;
+                self.take_steps(from, channel)?;
             }
             let Some(message) = message? else { break };
             let cx = &mut self.cx;
+            batch_bytes += message.credited_bytes();
             match message {
                 Message::Append { session, high_watermark, is_point } => {
                     let batch = frame.batch().inspect_err(|_| self.steps.clear())?;
                     batch_bytes += batch.len();
                     self.steps.push(Step::Append(Append { session, high_watermark, is_point, batch }));
                 }
-                Message::ToFollower(session, ref said @ FromLeader::Committed(offset)) => {
-                    batch_bytes += said.credited_bytes();
+                Message::ToFollower(session, FromLeader::Committed(offset)) => {
                     self.steps.push(Step::Committed(session, offset));
                 }
-                Message::ToFollower(session, ref said @ FromLeader::Delegated(offset)) => {
-                    batch_bytes += said.credited_bytes();
+                Message::ToFollower(session, FromLeader::Delegated(offset)) => {
                     self.steps.push(Step::Delegated(session, offset));
                 }
                 Message::ToFollower(session, FromLeader::DelegatedToPair(offset)) => {
@@ -189,27 +168,25 @@ impl Replicas {
                     self.steps.push(Step::Saved(session, offset))
                 }
                 Message::Point(session, end) => {
-                    batch_bytes += 1;
                     let is_level = matches!(self.roles.get(&session.partition),
                         Some(Role::Follower(it)) if it.is_in(from, session) && it.stamp_if_level(cx, end));
                     cx.broker
                         .links
                         .peer(from)
                         .into_iter()
-                        .for_each(|it| it.owe(is_level.then_some(Point { session, end })));
+                        .for_each(|it| it.owe(channel, is_level.then_some(Point { session, end })));
                 }
-                Message::Confirmed(count) => self.handle_confirmed(from, count)?,
+                Message::Confirmed(count) => self.handle_confirmed(from, channel, count)?,
                 Message::Declined(number) => {
-                    let link = cx.broker.links.peer(from).and_then(|peer| peer.link.as_mut());
-                    link.map_or(Ok(()), |link| link.awaited.decline(number))?
+                    let channel = cx.broker.links.peer(from).and_then(|peer| peer.channel(channel));
+                    channel.map_or(Ok(()), |it| it.awaited.decline(number))?
                 }
                 Message::ToFollower(session, said) => {
-                    batch_bytes += said.credited_bytes();
                     self.pass_to_follower(from, session, said);
                 }
                 Message::ToLeader(session, said) => self.pass_to_leader(from, session, said),
-                Message::AnyNews { round, index } => self.answer_question(from, round, index),
-                Message::News(news) => self.handle_news(from, news),
+                Message::AnyNews { round, index } => self.answer_question(way, round, index),
+                Message::News(news) => self.handle_news(from, channel, news),
                 Message::Superseded { partition, epoch, leader } => match self.roles.get_mut(&partition) {
                     Some(role) if matches!(&*role, Role::Leader(ours) if ours.epoch < epoch) => {
                         role.supersede(cx, epoch, leader);
@@ -223,16 +200,16 @@ impl Replicas {
                 }
                 Message::Dismissed(index) if index > cx.image.index => self.stop_leading(),
                 Message::Dismissed(_) => {}
-                Message::Ping => cx.broker.links.send(from, &Message::Credit(0)),
+                Message::Ping => cx.broker.links.reply(way, &Message::Credit(0)),
                 Message::Credit(bytes) => {
-                    cx.broker.links.peer(from).into_iter().for_each(|peer| peer.credit(cx.now.at, bytes))
+                    cx.broker.links.peer(from).into_iter().for_each(|peer| peer.credit(arrived_at, bytes))
                 }
                 Message::Probe => {
                     self.roles.keys().take(1).for_each(|&id| cx.disk.store.touch(id));
                     cx.after_sync(AfterSync::Probed(link));
                 }
                 Message::Probed => {
-                    cx.broker.links.answer_times(from).into_iter().for_each(|it| it.end_probe(cx.now.at))
+                    cx.broker.links.answer_times(from).into_iter().for_each(|it| it.end_probe(arrived_at))
                 }
                 Message::Examine(accused) => {
                     cx.broker.links.peer(accused).into_iter().for_each(|it| _ = it.probe(cx.now.at))
@@ -250,14 +227,16 @@ impl Replicas {
                 }
                 Message::Transaction(said) => self.transaction_messages.push_back((from, *said)),
                 Message::Sounded => self.catch_up.soundings.handle_answer(from),
-                Message::Hello(..) => return Err(BadFrame::Protocol("a second hello")),
+                Message::Hello(..) | Message::HelloFromDeciders(..) => {
+                    return Err(BadFrame::Protocol("a second hello"));
+                }
             }
         }
         Ok(batch_bytes)
     }
 
     /// Waiting for memory is most of what a small batch costs, so that of all the steps is fetched first.
-    fn take_steps(&mut self, from: BrokerId) -> Result<(), BadFrame> {
+    fn take_steps(&mut self, from: BrokerId, channel: usize) -> Result<(), BadFrame> {
         let mut steps = std::mem::take(&mut self.steps);
         let appends = steps.iter().filter_map(|step| match step {
             Step::Append(it) => Some((self.expect(it.session.partition)?, it.batch.header())),
@@ -271,7 +250,7 @@ impl Replicas {
         Log::expect_appends(&SmallVec::<[_; LOOK_AHEAD]>::from_iter(appends));
         for step in steps.drain(..) {
             match step {
-                Step::Append(append) => self.take_append(from, append)?,
+                Step::Append(append) => self.take_append(from, channel, append)?,
                 Step::Committed(session, offset) => {
                     self.pass_to_follower(from, session, FromLeader::Committed(offset))
                 }
@@ -307,7 +286,7 @@ impl Replicas {
         }
     }
 
-    fn take_append(&mut self, from: BrokerId, append: Append) -> Result<(), BadFrame> {
+    fn take_append(&mut self, from: BrokerId, channel: usize, append: Append) -> Result<(), BadFrame> {
         let Append { session, high_watermark, is_point, batch } = append;
         let end = batch.header().end_offset();
         let is_level = match self.roles.get_mut(&session.partition) {
@@ -322,7 +301,7 @@ impl Replicas {
             }
         };
         if let Some(peer) = self.cx.broker.links.peer(from).filter(|_| is_point) {
-            peer.owe(is_level.then_some(Point { session, end }));
+            peer.owe(channel, is_level.then_some(Point { session, end }));
         }
         Ok(())
     }

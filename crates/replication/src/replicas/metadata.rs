@@ -1,7 +1,9 @@
 //! Gives each partition the role that a new image has for this broker.
 
+use std::sync::Arc;
+
 use shoal_base::{Now, Offset, PartitionId, Version};
-use shoal_metadata::{Delta, ElectionHistory, Floor, Image, LogDisk, Partition};
+use shoal_metadata::{Delta, ElectionHistory, Floor, Image, LogDisk};
 use shoal_storage::{Label, Log};
 
 use super::Replicas;
@@ -21,8 +23,7 @@ impl Replicas {
             }
         }
         debug_assert!(image.index >= self.cx.image.index, "a run's metadata does not go back");
-        let (earlier, roles_before) =
-            (std::mem::replace(&mut self.cx.image, image.clone()), self.roles.len());
+        self.cx.image = image.clone();
         self.note_changes(delta);
         self.cx.tiering.handle_image();
         self.cx.disk.store.set_version(image.version);
@@ -32,14 +33,17 @@ impl Replicas {
         let reported = image.broker(self.cx.me.id).and_then(|me| me.set_aside.newest_number());
         self.cx.disk.store.skip_set_aside_numbers(reported.unwrap_or(0));
 
-        let me = self.cx.me.id;
+        let (me, decider) = (self.cx.me.id, self.cx.seat.decider);
         let mut touched = Vec::new();
         let all_topics = image.topics().filter(|_| delta.everything);
         for topic in all_topics.chain(delta.topics.iter().filter_map(|&id| image.topic(id))) {
             let held = topic.partitions.held_by(me).into_iter();
-            touched.extend(held.map(|index| PartitionId { topic: topic.id, index }));
+            touched.extend(
+                held.map(|index| PartitionId { topic: topic.id, index }).filter(|&id| decider.owns(id)),
+            );
         }
-        touched.extend(delta.partitions.iter().filter(|&id| {
+        let changed = || delta.partitions.iter().filter(|&&id| decider.owns(id));
+        touched.extend(changed().filter(|&id| {
             image.partition(*id).is_some_and(|it| it.replica(me).is_some() || self.roles.contains_key(id))
         }));
         // Every partition that we have a role in is in the store.
@@ -59,22 +63,13 @@ impl Replicas {
         let with_election_history = image.topics().filter(|_| delta.everything).flat_map(|topic| {
             topic.election_histories.keys().map(|&index| PartitionId { topic: topic.id, index })
         });
-        self.strays.note_expected(&self.cx, with_election_history.chain(delta.partitions.iter().copied()));
-        // Finding partners passes over every role, and most entries only change some leaders or ISRs.
-        let keeps_its_replicas = |&id: &PartitionId| {
-            earlier
-                .partition(id)
-                .zip(image.partition(id))
-                .is_some_and(|(was, is)| was.brokers().eq(is.brokers()))
-        };
-        let has_same_partners = || {
-            !delta.everything
-                && delta.brokers.is_empty()
-                && self.roles.len() == roles_before
-                && touched.iter().all(keeps_its_replicas)
-        };
-        if !touched.is_empty() && !has_same_partners() {
-            self.find_partners(&image);
+        let with_election_history = with_election_history.filter(|&id| decider.owns(id));
+        self.strays.note_expected(&self.cx, with_election_history.chain(changed().copied()));
+        let partners = self.cx.seat.common.partners();
+        if !Arc::ptr_eq(&partners, &self.partners) || delta.brokers.iter().any(|id| partners.contains(id)) {
+            self.cx.broker.links.retarget(me, &partners, &image, &self.cx.clock);
+            self.cx.broker.links.review(&self.cx.clock);
+            self.partners = partners;
         }
         // Writes are waiting until such a follower has been dropped.
         if delta.brokers.iter().any(|&id| self.cx.is_sidelined(id)) {
@@ -86,7 +81,9 @@ impl Replicas {
         );
         self.retry_early_follows();
         self.accept_read_index();
-        self.deletion_reporter.note_image(&self.cx);
+        if decider.is_first() {
+            self.deletion_reporter.note_image(&self.cx);
+        }
     }
 
     pub(super) fn assume_role(&mut self, image: &Image, id: PartitionId) {
@@ -174,16 +171,6 @@ impl Replicas {
         cx.tiering.recall_start(cx.now, image, &cx.disk.store, id, leads || has_begun);
     }
 
-    /// Fellow followers are linked too, so that a failover finds its connections ready.
-    pub(super) fn find_partners(&mut self, image: &Image) {
-        let partitions = self.roles.keys().filter_map(|&id| image.partition(id));
-        self.partners = partitions.flat_map(Partition::brokers).filter(|&id| id != self.cx.me.id).collect();
-        self.partners.sort_unstable();
-        self.partners.dedup();
-        self.cx.broker.links.retarget(self.cx.me.id, &self.partners, image, &self.cx.clock);
-        self.cx.broker.links.review(&self.cx.clock);
-    }
-
     pub(super) fn handle_set_aside(&mut self, id: PartitionId) {
         match self.roles.get_mut(&id) {
             Some(Role::Follower(follower)) if follower.is_setting_aside() => {
@@ -194,7 +181,6 @@ impl Replicas {
                 let image = self.cx.image.clone();
                 self.assume_role(&image, id);
                 if self.roles.contains_key(&id) {
-                    self.find_partners(&image);
                     self.retry_early_follows();
                 }
             }

@@ -1,4 +1,4 @@
-//! All the replicas of one broker, and their rhythm: inputs only take note, and `poll` acts on them.
+//! All the replicas of one decider, and their rhythm: inputs only take note, and `poll` acts on them.
 //!
 //! The parts own their state and their rules, and are lent the [`Context`] and the [`Roles`]. The files here pass
 //! each input to its part, and `metadata.rs` gives each partition its role.
@@ -11,13 +11,14 @@ mod inbox;
 mod metadata;
 mod nearness;
 pub mod read;
-mod reports;
+pub mod reports;
 mod review;
 pub mod serve;
 mod tiering;
 mod transactions;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use shoal_base::{
     BrokerId, Date, LeaderEpoch, Moment, Now, Offset, PartitionId, Sender, Timekeeper, TransactionMessage,
@@ -31,12 +32,14 @@ use crate::damage::Repairs;
 use crate::deleted_topics::DeletionReporter;
 use crate::inquiry::Inquiries;
 use crate::isolation::Contact;
+use crate::link::channels::Way;
 use crate::link::confirmations::Point;
 use crate::message::Message;
-use crate::notice::{LinkId, Output};
+use crate::notice::Output;
 use crate::peer_health::Comparison;
 use crate::replacing::Replacements;
 use crate::role::{Role, Roles};
+use crate::seat::Seat;
 use crate::strays::Strays;
 use crate::timeouts::REVIEW;
 use crate::usage::UsageReporter;
@@ -48,8 +51,8 @@ pub const LOOK_AHEAD: usize = 32;
 pub struct Replicas {
     roles: Roles,
     cx: Context,
-    /// The brokers that hold copies of our partitions, in order.
-    partners: Vec<BrokerId>,
+    /// The brokers that hold copies of any decider's partitions, in order.
+    partners: Arc<[BrokerId]>,
 
     catch_up: CatchUp,
     repairs: Repairs,
@@ -73,7 +76,7 @@ pub struct Replicas {
     must_exit: bool,
     nearness: nearness::Nearness,
     /// Kept from leaders while our disk cannot keep up, which in time stops their sending.
-    credits: Vec<(LinkId, usize)>,
+    credits: Vec<(Way, usize)>,
     /// These are empty between calls.
     jobs: Vec<Job>,
     points: Vec<Point>,
@@ -83,11 +86,11 @@ pub struct Replicas {
 
 impl Replicas {
     /// It neither leads nor follows until [`Self::handle_image`].
-    pub fn new(me: Sender, store: Store) -> Self {
+    pub fn new(me: Sender, store: Store, seat: Seat) -> Self {
         Self {
             roles: Roles::default(),
-            cx: Context::new(me, store),
-            partners: Vec::new(),
+            cx: Context::new(me, store, seat),
+            partners: Arc::default(),
             catch_up: CatchUp::default(),
             repairs: Repairs::default(),
             replacements: Replacements::default(),
@@ -143,6 +146,16 @@ impl Replicas {
         self.cx.disk.store.next_sync(now)
     }
 
+    /// See [`Store::hand_over`].
+    pub fn hand_over(&mut self) {
+        self.cx.disk.store.hand_over();
+    }
+
+    /// See [`Store::take_wakes`].
+    pub fn take_wakes(&mut self) -> shoal_storage::Stores {
+        self.cx.disk.store.take_wakes()
+    }
+
     pub fn disk_health(&self, now: Now) -> Health {
         self.cx.disk.store.health(now)
     }
@@ -163,6 +176,7 @@ impl Replicas {
     /// do this first, then read the notices, and `poll` last.
     pub fn settle(&mut self, now: Now) {
         self.set_time(now);
+        self.cx.disk.store.catch_up(now);
         self.read_storage_notices();
         self.release_synced();
         self.confirm_to_leaders();
@@ -170,10 +184,8 @@ impl Replicas {
         let health = self.cx.disk.store.health(now);
         mark!("replication: a congested follower holds back credit", if health.congested && !self.credits.is_empty());
         if !health.congested {
-            for (link, bytes) in self.credits.drain(..) {
-                if let Some(leader) = self.cx.broker.links.owner(link) {
-                    self.cx.broker.links.send(leader, &Message::Credit(bytes));
-                }
+            for (way, bytes) in self.credits.drain(..) {
+                self.cx.broker.links.reply(way, &Message::Credit(bytes));
             }
         }
         (self.cx.disk.is_full, self.cx.disk.overwhelmed) = (health.full, health.overwhelmed);
@@ -203,18 +215,18 @@ impl Replicas {
         }
         self.catch_up.feed_laggards(&mut self.cx, &mut self.roles, outputs);
         self.stop_leading_if_reverted();
-        self.comparison.poll(&self.cx.clock, &self.cx.image, &mut self.cx.broker.links, outputs);
+        self.comparison.poll(&mut self.cx, outputs);
         self.poll_tiering(outputs);
         self.cx.disk.store.poll(now, &mut self.jobs);
         self.read_storage_notices();
         outputs.extend(std::mem::take(&mut self.must_exit).then_some(Output::Reverted));
         self.inquiries.flush(outputs);
-        self.send_questions(outputs);
+        self.send_questions();
         outputs.extend(self.take_owed_compactions().map(Output::Ask));
         outputs.extend(self.jobs.drain(..).map(Output::Disk));
         self.cx.broker.links.flush(outputs);
         if self.review_at.is_none() && self.needs_review() {
-            self.review_at = Some(now.at + REVIEW);
+            self.review_at = Some(self.cx.seat.next_beat(now.at, REVIEW));
         }
     }
 
@@ -256,6 +268,11 @@ impl Replicas {
             _ => {}
         }
         self.cx.disk.store.log(id).into_iter().for_each(prefetch_value);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn reopen_session(&mut self, id: PartitionId) {
+        self.roles.follower(id).into_iter().for_each(|it| it.open_session(&mut self.cx));
     }
 
     fn set_time(&mut self, now: Now) {

@@ -8,6 +8,7 @@ use super::Replicas;
 use crate::asks::{Asks, report_of};
 use crate::notice::Output;
 use crate::role::Role;
+use crate::switchboard::post::Order;
 use crate::timeouts::ASK_AGAIN;
 
 impl Replicas {
@@ -64,7 +65,7 @@ impl Replicas {
         self.deletion_reporter.report(&self.cx, outputs);
         self.ask_about_expiries(outputs);
         self.cx.broker.barrier.proposals.note(&self.cx.image, &asks.proposals);
-        outputs.extend(asks.into_requests(&self.cx).map(Output::Ask));
+        outputs.extend((asks != Asks::default()).then(|| Order::Ask(Box::new(asks)).into()));
     }
 
     fn review_partition(&mut self, id: PartitionId, asks: &mut Asks) -> bool {
@@ -83,7 +84,7 @@ impl Replicas {
                     if self.repairs.damage_of(id).is_some_and(|damage| damage.yields(cx.now.at)) {
                         (report.stamp, report.end) = (None, LogReport::YIELDS);
                     }
-                    asks.reports.push(report);
+                    asks.report(cx, report);
                 }
                 true
             }

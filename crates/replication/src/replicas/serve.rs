@@ -118,9 +118,7 @@ impl Replicas {
     /// Where the log starts, once no other leader, earlier or later, can serve a record from before there.
     pub fn settled_start(&self, now: Now, id: PartitionId) -> Option<Offset> {
         let Some(Role::Leader(leader)) = self.roles.get(&id) else { return None };
-        let is_settled =
-            || leader.predecessors_serve_until(&self.cx) <= now.at && leader.is_start_settled(&self.cx);
-        Some(self.cx.log(id).kept_from()).filter(|&start| start == 0 || is_settled())
+        leader.settled_start(&self.cx, self.cx.log(id), now.at)
     }
 
     /// Where to send a client, by the newest word that we have. Never a broker that would refuse it.

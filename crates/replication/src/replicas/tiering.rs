@@ -8,6 +8,7 @@ use super::Replicas;
 use crate::catch_up::pace::Hurry;
 use crate::notice::{Notice, Output};
 use crate::role::Role;
+use crate::switchboard::post::Order;
 
 impl Replicas {
     /// From now on, jobs for the object store are among the outputs.
@@ -56,6 +57,7 @@ impl Replicas {
         cx.tiering.poll(cx.now, &cx.image, &mut cx.disk.store, |output| match output {
             tier::Output::Job(job) => outputs.push(Output::ObjectStore(job)),
             tier::Output::Ask(request) => outputs.push(Output::Ask(Request::Tiering(request))),
+            tier::Output::Word(word) => outputs.push(Order::OfTiering(word).into()),
             tier::Output::Gathered(bytes) => cx.broker.upload_pace.charge(Hurry::Paced, bytes),
             tier::Output::Readable(id) => cx.notices.push_back(Notice::Readable(id)),
         });

@@ -19,7 +19,9 @@ impl Replicas {
         if to == self.cx.me.id {
             self.transaction_messages.push_back((to, message));
         } else if let Some(peer) = self.cx.broker.links.peer(to).filter(|peer| {
-            peer.link.as_ref().is_some_and(|link| link.sent - link.credited < MOST_AHEAD.get())
+            peer.link
+                .as_ref()
+                .is_some_and(|link| link.sent - link.credited + link.others_in_flight < MOST_AHEAD.get())
         }) {
             peer.send(&Message::Transaction(Box::new(message)));
         } else if let Some(broker) = self.cx.image.broker(to) {

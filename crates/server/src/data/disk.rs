@@ -1,15 +1,15 @@
 //! Runs the log store's jobs, each lane on threads of its own, so that a sync waits for neither
 //! housekeeping nor a reader of old data.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use shoal_base::Moment;
+use shoal_base::{Decider, Moment};
 use shoal_disk::Disk;
-use shoal_node::DataInput;
 use shoal_node::storage::{Job, Lane};
+use shoal_node::{DataInput, Syncs};
 
 use crate::clock;
 use crate::events::Mailbox;
@@ -33,54 +33,56 @@ const AFTER_OLD_DATA: Duration = Duration::from_millis(20);
 pub type Baton = SyncSender<()>;
 
 pub struct DiskLanes {
-    disk: Arc<dyn Disk>,
-    done: Mailbox<DataMail>,
-    wal: Workers,
-    /// Its sender is dropped once the last write of the WAL has been reported.
-    last_wal_write: Option<Receiver<()>>,
-    mean_sync_micros: Arc<AtomicU64>,
+    pub wal: Arc<WalLane>,
     old_data_until: Moment,
     background: Workers,
     read: Workers,
     transfer: Workers,
 }
 
+/// The data thread and the deciders' threads share it.
+pub struct WalLane {
+    disk: Arc<dyn Disk>,
+    done: Mailbox<DataMail>,
+    syncs: Syncs,
+    workers: Workers,
+    /// Its sender is dropped once the last write has been reported.
+    last_write: Mutex<Option<Receiver<()>>>,
+    /// Whoever has this may take a write and queue it, so that they keep their order.
+    starting: Mutex<()>,
+    mean_sync_micros: AtomicU64,
+}
+
 impl DiskLanes {
-    pub fn new(disk: Arc<dyn Disk>, done: Mailbox<DataMail>) -> Self {
-        let (wal, background) = (Workers::new("journal", WAL_THREADS), Workers::new("background", 1));
+    pub fn new(disk: Arc<dyn Disk>, syncs: Syncs, done: Mailbox<DataMail>) -> Self {
+        let (last_write, starting, mean_sync_micros) = Default::default();
+        let workers = Workers::new("journal", WAL_THREADS);
         Self {
-            disk,
-            done,
-            wal,
-            last_wal_write: None,
-            mean_sync_micros: Arc::default(),
+            wal: Arc::new(WalLane { disk, done, syncs, workers, last_write, starting, mean_sync_micros }),
             old_data_until: Moment::START,
-            background,
-            read: Workers::new("read", READERS),
-            transfer: Workers::new("transfer", TRANSFER_THREADS),
+            background: Workers::new("background", 1),
+            read: Workers::of_low_priority("read", READERS),
+            transfer: Workers::of_low_priority("transfer", TRANSFER_THREADS),
         }
     }
 
     /// Only for a broker that is stopping, since every call blocks.
     pub fn folder(&self) -> &dyn Disk {
-        &*self.disk
+        &*self.wal.disk
     }
 
-    pub fn run(&mut self, job: Job) {
+    pub fn run(&mut self, decider: Decider, job: Job) {
         if matches!(job.lane(), Lane::Read | Lane::Transfer) {
             self.old_data_until = clock::moment() + AFTER_OLD_DATA;
         }
-        let (lane, work, done) = (job.lane(), self.prepare(job), self.done.clone());
-        let workers = match lane {
-            Lane::Wal => &self.wal,
+        let workers = match job.lane() {
+            Lane::Wal => return self.wal.run(job),
             Lane::Background => &self.background,
             Lane::Read => &self.read,
             Lane::Transfer => &self.transfer,
         };
-        workers.run(move || {
-            let (mail, _lets_the_next_write_begin) = work();
-            done.send(mail);
-        });
+        let (disk, done) = (Arc::clone(&self.wal.disk), self.wal.done.clone());
+        workers.run(move || done.send(DataMail::Input(DataInput::Disk(decider, job.run(&*disk)))));
     }
 
     pub fn is_quick(&self, sync: &Job) -> bool {
@@ -93,28 +95,46 @@ impl DiskLanes {
     }
 
     pub fn mean_sync(&self) -> Duration {
-        Duration::from_micros(self.mean_sync_micros.load(Ordering::Relaxed))
+        Duration::from_micros(self.wal.mean_sync_micros.load(Ordering::Relaxed))
+    }
+}
+
+impl WalLane {
+    /// For a decider's thread, after its turn.
+    pub fn start_next(self: &Arc<Self>) {
+        let _in_order = self.starting.lock().expect("a panic ends the process");
+        self.syncs.next(clock::now()).into_iter().for_each(|sync| self.run(sync));
+    }
+
+    /// To be called once the deciders have come home. From then on only the data thread starts writes.
+    pub fn await_starters(&self) {
+        drop(self.starting.lock());
+    }
+
+    pub fn run(self: &Arc<Self>, sync: Job) {
+        let (work, done) = (self.prepare(sync), self.done.clone());
+        self.workers.run(move || {
+            let (mail, _lets_the_next_write_begin) = work();
+            mail.into_iter().for_each(|mail| done.send(mail));
+        });
     }
 
     /// For any thread to run. That must send the mail before it drops the baton, so that writes are reported in order.
-    pub fn prepare(&mut self, mut job: Job) -> impl FnOnce() -> (DataMail, Option<Baton>) + use<> {
-        let (baton, handed_on) = (job.lane() == Lane::Wal).then(|| mpsc::sync_channel(0)).unzip();
-        let earlier = handed_on.and_then(|it| self.last_wal_write.replace(it)).filter(|_| job.is_queued());
-        let disk = Arc::clone(&self.disk);
-        let mean = (job.lane() == Lane::Wal).then(|| Arc::clone(&self.mean_sync_micros));
+    pub fn prepare(self: &Arc<Self>, mut job: Job) -> impl FnOnce() -> (Option<DataMail>, Baton) + use<> {
+        let (baton, handed_on) = mpsc::sync_channel(0);
+        let earlier = self.last_write.lock().expect("a panic ends the process").replace(handed_on);
+        let (earlier, this) = (earlier.filter(|_| job.is_queued()), Arc::clone(self));
         move || {
             if let Some(earlier) = earlier {
                 job.prepare();
                 _ = earlier.recv();
             }
             let began = clock::moment();
-            let done = job.run(&*disk);
-            if let Some(mean) = mean {
-                let (took, before) =
-                    ((clock::moment() - began).as_micros() as u64, mean.load(Ordering::Relaxed));
-                mean.store((before * (RECENT_SYNCS - 1) + took) / RECENT_SYNCS, Ordering::Relaxed);
-            }
-            (DataMail::Input(DataInput::Disk(done)), baton)
+            let (done, now, mean) = (job.run(&*this.disk), clock::now(), &this.mean_sync_micros);
+            let (took, before) = ((now.at - began).as_micros() as u64, mean.load(Ordering::Relaxed));
+            mean.store((before * (RECENT_SYNCS - 1) + took) / RECENT_SYNCS, Ordering::Relaxed);
+            let for_the_front = this.syncs.finish(now, done);
+            (for_the_front.map(|done| DataMail::Input(DataInput::Disk(Decider::ONLY, done))), baton)
         }
     }
 }

@@ -8,6 +8,7 @@
 mod bulk;
 mod clients;
 mod connection;
+mod deciders;
 mod disk;
 mod io_threads;
 mod links;
@@ -35,6 +36,8 @@ use self::bulk::BulkConnections;
 use self::clients::Clients;
 pub use self::clients::Limits;
 use self::connection::Connection;
+pub use self::deciders::DeciderOptions;
+use self::deciders::DeciderThreads;
 use self::disk::DiskLanes;
 use self::io_threads::IoThreads;
 pub use self::io_threads::Reports;
@@ -86,6 +89,7 @@ pub struct DataLoop {
     bulk: BulkConnections,
     scratch: Scratch,
     io_threads: IoThreads,
+    deciders: DeciderThreads,
     stop_by: Option<Moment>,
     /// Of the next turn.
     deadline: Option<Moment>,
@@ -107,10 +111,12 @@ impl DataLoop {
         certificates: Option<Certificates>,
         limits: Limits,
     ) -> Self {
+        let disk = DiskLanes::new(disk, plane.replicas().syncs(), reactor.mailbox());
         Self {
+            deciders: DeciderThreads::new(plane.deciding(), disk.wal.clone(), reactor.mailbox()),
             plane,
             parsers: ParsePool::new(limits.clients.parsers, reactor.mailbox()),
-            disk: DiskLanes::new(disk, reactor.mailbox()),
+            disk,
             object_store: None,
             passwords: Workers::new("passwords", 1),
             io_threads: IoThreads::for_spare_cores(reactor.mailbox()),
@@ -149,6 +155,11 @@ impl DataLoop {
         self
     }
 
+    pub fn with_deciders(mut self, options: DeciderOptions) -> Self {
+        self.deciders.are_always_away = options.are_always_away;
+        self
+    }
+
     pub fn only_in_an_open_cluster(self, needs_open_cluster: bool) -> Self {
         Self { needs_open_cluster, ..self }
     }
@@ -162,12 +173,19 @@ impl DataLoop {
         loop {
             let now = clock::moment();
             this.io_threads.review(now, this.clients.scheduler.backlog());
+            let are_away = this.deciders.review(now, this.io_threads.have_all_sockets());
+            if are_away != this.plane.replicas().are_away() {
+                tracing::debug!(are_away, "the deciders move");
+                this.plane.set_deciders_away(clock::now(), are_away);
+                this.disk.wal.await_starters();
+                this.deadline = Some(Moment::START);
+            }
             this.plane.review_pace(now, || account.times(this.io_threads.are_employed()));
             match this.begin_turn() {
                 Some(sync) if this.may_wait_for_syncs() && this.disk.is_quick(&sync) => {
                     this = this.wait_for(sync, &standby);
                 }
-                sync => sync.into_iter().for_each(|sync| this.disk.run(sync)),
+                sync => sync.into_iter().for_each(|sync| this.disk.wal.run(sync)),
             }
             if let ControlFlow::Break(outcome) = this.finish_turn() {
                 return outcome;
@@ -179,7 +197,10 @@ impl DataLoop {
     fn may_wait_for_syncs(&self) -> bool {
         let hands_over =
             self.plane.hands_syncs_over(self.turn_began) && self.disk.mean_sync() > WORTH_HANDING_OVER;
-        self.mean_turn < SHORT_TURN && !self.io_threads.are_employed() && !hands_over
+        self.mean_turn < SHORT_TURN
+            && !self.io_threads.are_employed()
+            && !self.plane.replicas().are_away()
+            && !hands_over
     }
 
     fn stand_by(standby: &Standby<Box<Self>>) {
@@ -187,7 +208,7 @@ impl DataLoop {
             let mut this = standby.take_over();
             this.deadline = Some(Moment::START);
             while !standby.is_wanted_back() {
-                this.begin_turn().into_iter().for_each(|sync| this.disk.run(sync));
+                this.begin_turn().into_iter().for_each(|sync| this.disk.wal.run(sync));
                 if let ControlFlow::Break(outcome) = this.finish_turn() {
                     return this.control.send(ControlMail::DataEnded(outcome));
                 }
@@ -199,8 +220,10 @@ impl DataLoop {
     /// Returns the turn's sync, if it has one.
     fn begin_turn(&mut self) -> Option<Job> {
         let is_left_over = self.plane.wants_sync();
+        self.deciders.note_turn(None);
         self.reactor.wait(self.deadline, &mut self.mail);
         self.turn_began = clock::moment();
+        self.deciders.note_turn(Some(self.turn_began));
         self.take_in();
         // A sync that the thread would wait for is left to the next turn if that follows at once. What has just come in is
         // then passed on before the sync, and not after it.
@@ -212,11 +235,11 @@ impl DataLoop {
         if is_put_off { None } else { self.plane.next_sync(clock::now()) }
     }
 
-    fn wait_for(mut self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
-        let (sync, mailbox) = (self.disk.prepare(sync), self.reactor.mailbox());
+    fn wait_for(self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
+        let (sync, mailbox) = (self.disk.wal.prepare(sync), self.reactor.mailbox());
         standby.put_down(self, PATIENCE_WITH_A_SYNC);
         let (done, baton) = sync();
-        let mut this = standby.pick_up(|| mailbox.send(done));
+        let mut this = standby.pick_up(|| done.into_iter().for_each(|done| mailbox.send(done)));
         drop(baton);
         this.reactor.wait(Some(Moment::START), &mut this.mail);
         this.take_in();
@@ -328,6 +351,7 @@ impl DataLoop {
                 let (now, threads) = (clock::moment(), &mut self.io_threads);
                 inputs.extend(self.clients.handle_reports(now, registry, reports.clients, threads));
             }
+            DataMail::Decided => {}
             DataMail::Stop { until } => self.stop_by = Some(until),
         }
     }
@@ -377,10 +401,11 @@ impl DataLoop {
 
     fn wind_down(&mut self, until: Moment) {
         self.listeners.clear();
+        self.plane.set_deciders_away(clock::now(), false);
         self.links.recall_all(&mut self.io_threads);
         self.clients.recall_all(clock::moment(), &mut self.io_threads);
         turn::flush(self, clock::moment());
-        if let Err(why) = self.plane.replicas().store().note_stop(self.disk.folder()) {
+        if let Err(why) = self.plane.replicas().wal().note_stop(self.disk.folder()) {
             tracing::warn!("cannot note how far the write-ahead log reaches: {why}");
         }
         while !(self.links.is_flushed() && self.clients.is_flushed()) && clock::moment() < until {
@@ -421,7 +446,7 @@ impl Host for DataLoop {
     }
 
     fn take_late_inputs(&mut self, now: Now) {
-        self.reactor.take_mail(|it| matches!(it, DataMail::Input(DataInput::Disk(_))), &mut self.mail);
+        self.reactor.take_mail(|it| matches!(it, DataMail::Input(DataInput::Disk(..))), &mut self.mail);
         self.open_mail();
         self.handle_inputs(now);
     }
@@ -456,8 +481,10 @@ impl Host for DataLoop {
                 self.links.send(self.reactor.registry(), &mut self.io_threads, link, frame)
             }
             DataOutput::Hangup(link) => self.links.close(&mut self.io_threads, link),
-            DataOutput::Disk(job) => self.disk.run(job),
-            DataOutput::ObjectStore(job) => self.object_store.as_ref().expect("it was given one").run(job),
+            DataOutput::Disk(decider, job) => self.disk.run(decider, job),
+            DataOutput::ObjectStore(decider, job) => {
+                self.object_store.as_ref().expect("it was given one").run(decider, job)
+            }
             DataOutput::CheckPassword(check) => {
                 let done = self.reactor.mailbox();
                 self.passwords
@@ -478,6 +505,7 @@ impl Host for DataLoop {
     fn flush_others(&mut self, now: Moment) {
         let jobs = self.io_threads.send(self.plane.pace(now));
         self.plane.note_socket_jobs(jobs);
+        self.deciders.set_pace(io_threads::pace_of_helpers(self.plane.pace(now)));
         self.links.here.flush();
     }
 

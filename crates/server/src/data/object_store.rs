@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use shoal_base::Decider;
 use shoal_bucket::Bucket;
 use shoal_node::DataInput;
 use shoal_node::tier::{Job, MOST_JOBS, ObjectStore};
@@ -28,10 +29,10 @@ impl ObjectStoreLane {
         Self { store: Store(bucket), done, workers: Workers::of_low_priority("tier", MOST_JOBS) }
     }
 
-    pub fn run(&self, job: Job) {
+    pub fn run(&self, decider: Decider, job: Job) {
         let (store, done) = (self.store.clone(), self.done.clone());
         self.workers.run(move || {
-            done.send(DataMail::Input(DataInput::ObjectStore(job.run(&store))));
+            done.send(DataMail::Input(DataInput::ObjectStore(decider, job.run(&store))));
         });
     }
 }

@@ -1,21 +1,22 @@
 //! `shoal acl`: what each user may do. Something must allow a request, and nothing deny it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{self, Display};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_acls_request::AclCreation;
 use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
 use kafka_protocol::messages::describe_acls_response::DescribeAclsResource;
 use kafka_protocol::messages::{CreateAclsRequest, DeleteAclsRequest, DescribeAclsRequest};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use shoal_client::{Client, Error, Target, check};
 use shoal_metadata::words::count;
 use shoal_metadata::{Operation, ResourceKind};
 
 use super::unheard::Unheard;
-use crate::print::Table;
+use crate::print::{self, Table};
 
 // Kafka's numbers.
 const ANY: i8 = 1;
@@ -113,6 +114,25 @@ struct Entry {
     host: String,
 }
 
+/// One ACL, as a file declares it.
+#[derive(Clone, Serialize, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[serde(deny_unknown_fields)]
+pub struct Binding {
+    principal: String,
+    pub allowed: bool,
+    operation: String,
+    kind: String,
+    name: String,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    prefixed: bool,
+    #[serde(default = "any_host")]
+    host: String,
+}
+
+fn any_host() -> String {
+    "*".to_owned()
+}
+
 pub fn run(Args { action, format, connect }: Args) -> Result<()> {
     connect.run(async |client| match action.unwrap_or(Action::List { who: None }) {
         Action::List { who } => format.show(&list(&client, who).await?, |entries| {
@@ -162,7 +182,7 @@ fn principal(user: &str) -> String {
     format!("User:{}", user.strip_prefix("User:").unwrap_or(user))
 }
 
-async fn add(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
+pub async fn add(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
     let request = CreateAclsRequest::default().with_creations(acls);
     let unheard = Unheard::default();
     let adding = client.change_at_most_once(Target::Any, &request, |response| {
@@ -199,7 +219,7 @@ async fn describe(client: &Client, request: &DescribeAclsRequest) -> Result<Vec<
     Ok(listing.await?)
 }
 
-async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
+pub async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
     let filters = acls.into_iter().map(|acl| {
         DeleteAclsFilter::default()
             .with_principal_filter(Some(acl.principal))
@@ -231,6 +251,30 @@ async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
 }
 
 async fn list(client: &Client, user: Option<String>) -> Result<Vec<Entry>> {
+    let entries = bindings_of(client, user).await?.into_iter().map(|it| Entry {
+        user: it.principal.strip_prefix("User:").unwrap_or(&it.principal).to_owned(),
+        kind: it.kind,
+        name: it.name + if it.prefixed { "*" } else { "" },
+        operation: it.operation,
+        allowed: it.allowed,
+        host: it.host,
+    });
+    let mut entries = Vec::from_iter(entries);
+    entries.sort();
+    Ok(entries)
+}
+
+/// `None` if the cluster does not know its clients, and so has no ACLs.
+pub async fn bindings(client: &Client) -> Result<Option<BTreeSet<Binding>>> {
+    match bindings_of(client, None).await {
+        Err(error) if error.downcast_ref().and_then(Error::code) == Some(ResponseError::SecurityDisabled) => {
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
+    }
+}
+
+async fn bindings_of(client: &Client, user: Option<String>) -> Result<BTreeSet<Binding>> {
     let request = DescribeAclsRequest::default()
         .with_principal_filter(user.map(|user| principal(&user).into()))
         .with_host_filter(None)
@@ -239,23 +283,52 @@ async fn list(client: &Client, user: Option<String>) -> Result<Vec<Entry>> {
         .with_resource_type_filter(ANY)
         .with_resource_name_filter(None)
         .with_pattern_type_filter(ANY);
-    let mut entries = Vec::new();
+    let mut bindings = BTreeSet::new();
     for resource in describe(client, &request).await? {
-        entries.extend(resource.acls.iter().map(|acl| Entry {
-            user: acl.principal.strip_prefix("User:").unwrap_or(&acl.principal).to_owned(),
+        bindings.extend(resource.acls.iter().map(|acl| Binding {
+            principal: acl.principal.to_string(),
             kind: as_typed(ResourceKind::numbered(resource.resource_type)),
-            name: resource.resource_name.to_string()
-                + if resource.pattern_type == PREFIXED { "*" } else { "" },
+            name: resource.resource_name.to_string(),
+            prefixed: resource.pattern_type == PREFIXED,
             operation: as_typed(Operation::numbered(acl.operation)),
             allowed: acl.permission_type == ALLOW,
             host: acl.host.to_string(),
         }));
     }
-    entries.sort();
-    Ok(entries)
+    Ok(bindings)
+}
+
+impl Binding {
+    pub fn to_wire(&self) -> Result<AclCreation> {
+        ensure!(self.principal.starts_with("User:"), "write the principal as User:NAME in: {self}");
+        Ok(AclCreation::default()
+            .with_principal(self.principal.clone().into())
+            .with_host(self.host.clone().into())
+            .with_operation(number_of(&self.operation, Operation::numbered)?)
+            .with_permission_type(if self.allowed { ALLOW } else { DENY })
+            .with_resource_type(number_of(&self.kind, ResourceKind::numbered)?)
+            .with_resource_name(self.name.clone().into())
+            .with_resource_pattern_type(if self.prefixed { PREFIXED } else { LITERAL }))
+    }
+}
+
+impl Display for Binding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { principal, kind, name, operation, host, .. } = self;
+        let (may, prefix) =
+            (if self.allowed { "may" } else { "may not" }, if self.prefixed { " prefix" } else { "" });
+        write!(f, "{principal} {may} {operation} {kind}{prefix} {name} from {host}")
+    }
+}
+
+/// The reverse of [`as_typed`].
+fn number_of<T: fmt::Debug>(typed: &str, numbered: fn(i8) -> Option<T>) -> Result<i8> {
+    let known = (0..i8::MAX).filter_map(|number| Some((as_typed(Some(numbered(number)?)), number)));
+    let known = BTreeMap::from_iter(known);
+    known.get(typed).copied().with_context(|| format!("{typed} is none of {}", print::list(known.keys())))
 }
 
 /// `DescribeConfigs` as `describe-configs`.
-fn as_typed(variant: Option<impl std::fmt::Debug>) -> String {
+fn as_typed(variant: Option<impl fmt::Debug>) -> String {
     variant.map_or("unknown".to_owned(), |variant| heck::AsKebabCase(format!("{variant:?}")).to_string())
 }

@@ -121,6 +121,15 @@ pub struct Args {
     /// that only they held. The broker's log names the term to give.
     #[arg(long, env = "SHOAL_TAKE_OVER", value_name = "TERM")]
     take_over: Option<u64>,
+    /// Among how many deciders it deals its partitions: 1, 2, 4, 8 or 16. Each gets a thread while the broker is busy.
+    /// Without this, one for two cores, up to 4.
+    #[arg(long, env = "SHOAL_DECIDERS", value_name = "COUNT", value_parser = decider_count)]
+    deciders: Option<usize>,
+    // Gains nothing at a light load, where each hand-over costs CPU and time. Turn it on to test those threads without a
+    // heavy load. See journal/deciders.md.
+    /// Keep the deciders on their own threads whatever the load. For tests.
+    #[arg(long, env = "SHOAL_PIN_DECIDERS")]
+    pin_deciders: bool,
     /// How much to log: off, error, warn, info, debug or trace.
     #[arg(long, env = "SHOAL_LOG", value_name = "LEVEL", default_value = "info")]
     log: LevelFilter,
@@ -241,6 +250,7 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
         join: args.join,
         cluster: args.cluster_id.map(ClusterId),
         take_over: args.take_over,
+        deciders: shoal_server::DeciderOptions { count: args.deciders, are_always_away: args.pin_deciders },
         secret: secret(),
         sasl: args.sasl,
         oauth: args.oauth_issuer.zip(args.oauth_audience).map(|(issuer, audience)| OAuth {
@@ -354,6 +364,11 @@ pub(super) fn endpoint(text: &str) -> Result<Endpoint, &'static str> {
         Some(Endpoint { host: host.into(), port: port.parse().ok()? }).filter(|_| !host.is_empty())
     });
     parsed.ok_or("give a host and a port, such as 10.0.0.7:9092, broker7:9092 or [::1]:9092")
+}
+
+fn decider_count(text: &str) -> Result<usize, &'static str> {
+    let count = text.parse().ok().filter(|&count| shoal_base::Decider::new(0, count).is_some());
+    count.ok_or("it must be 1, 2, 4, 8 or 16")
 }
 
 #[cfg(test)]

@@ -206,7 +206,7 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                 let Promoted { topics, unix_ms, are_apart, loss } = promote_by_force(&target, force, |it| restarted.confirm(it)).await?;
                 match unix_ms.map(time_of) {
                     Some(time) => eprintln!(
-                        "All that the source had confirmed before {time} is here. Groups stand as at that time: repeat any later seek."
+                        "All that the source had confirmed before {time} is here. Groups stand as at that time: repeat any later seek. Share groups are not copied: set their configs and offsets before their members start."
                     ),
                     None if loss.is_some() => eprintln!("Every group starts again at the start of these topics."),
                     None => {}

@@ -3,6 +3,7 @@
 mod acl;
 mod adopt;
 mod agent;
+mod apply;
 mod backup;
 mod bench;
 mod broker;
@@ -15,6 +16,7 @@ mod force_leader;
 mod gone;
 mod group;
 mod init;
+mod kubernetes;
 mod losses;
 mod maintenance;
 mod mirror;
@@ -43,6 +45,8 @@ pub enum Command {
     Broker(Box<broker::Args>),
     /// On a machine of Kafka clients: free them from brokers that the cluster has fenced
     Agent(agent::Args),
+    /// In a pod: what the Helm chart runs beside the brokers
+    Kubernetes(kubernetes::Args),
     /// Found a new cluster, once, on brokers that have just been started
     Init(init::Args),
     /// Let a cluster go on whose data folders were all restored from backups, or moved
@@ -75,6 +79,14 @@ pub enum Command {
     Quota(quota::Args),
     /// Show and change the cluster's settings
     Settings(settings::Args),
+    /// Print the settings, topics, configs, ACLs and quotas as TOML, for `shoal apply`
+    Export(apply::ExportArgs),
+    /// Show what `shoal apply` would change; exits with 3 if there is anything
+    #[command(after_help = apply::RULES)]
+    Diff(apply::DiffArgs),
+    /// Make the settings, topics, configs, ACLs and quotas what a file says
+    #[command(after_help = apply::RULES)]
+    Apply(apply::ApplyArgs),
     /// Show whose objects the object store has, and claim those from before a blackout or a move
     Store(store::Args),
     /// Take a broker out for a restart or a repair, and back
@@ -121,6 +133,7 @@ impl Command {
         match self {
             Self::Broker(args) => broker::run(*args),
             Self::Agent(args) => agent::run(args),
+            Self::Kubernetes(args) => kubernetes::run(args),
             Self::Init(args) => init::run(args),
             Self::Adopt(args) => adopt::run(args),
             Self::Demo(args) => demo::run(args),
@@ -136,6 +149,9 @@ impl Command {
             Self::Acl(args) => acl::run(args),
             Self::Quota(args) => quota::run(args),
             Self::Settings(args) => settings::run(args),
+            Self::Export(args) => apply::export(args),
+            Self::Diff(args) => apply::diff(args),
+            Self::Apply(args) => apply::apply(args),
             Self::Store(args) => store::run(args),
             Self::Maintenance(args) => maintenance::run(args),
             Self::Drain(args) => drain::run(args),

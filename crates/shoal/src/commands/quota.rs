@@ -1,5 +1,6 @@
 //! `shoal quota`: how many bytes a second a user or a client id may write and read.
 
+use std::fmt::{self, Display};
 use std::num::NonZero;
 
 use anyhow::Result;
@@ -7,7 +8,7 @@ use kafka_protocol::messages::alter_client_quotas_request::{EntityData, EntryDat
 use kafka_protocol::messages::{
     AlterClientQuotasRequest, DescribeClientQuotasRequest, describe_client_quotas_response,
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use shoal_client::{Client, Target, check};
 
 use crate::print::Table;
@@ -72,16 +73,42 @@ pub struct Rates {
     consume: Option<NonZero<u64>>,
 }
 
-#[derive(Serialize)]
-struct Quota {
-    user: Option<String>,
-    client_id: Option<String>,
-    producer_byte_rate: Option<u64>,
-    consumer_byte_rate: Option<u64>,
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Quota {
+    pub user: Option<String>,
+    pub client_id: Option<String>,
+    pub producer_byte_rate: Option<u64>,
+    pub consumer_byte_rate: Option<u64>,
+}
+
+impl Quota {
+    pub fn entity(&self) -> (&Option<String>, &Option<String>) {
+        (&self.user, &self.client_id)
+    }
+}
+
+impl Display for Quota {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (user, client_id) = (cell(&self.user), cell(&self.client_id));
+        let (produce, consume) = (cell(&self.producer_byte_rate), cell(&self.consumer_byte_rate));
+        write!(f, "user {user}, client id {client_id}, produce {produce}, consume {consume}")
+    }
+}
+
+/// A rate that it lacks is removed.
+pub async fn replace(client: &Client, quota: &Quota) -> shoal_client::Result<()> {
+    let ops = [(PRODUCE, quota.producer_byte_rate), (CONSUME, quota.consumer_byte_rate)]
+        .map(|(key, rate)| op(key).with_value(rate.unwrap_or(0) as f64).with_remove(rate.is_none()));
+    alter(client, Entity { for_user: quota.user.clone(), for_client: quota.client_id.clone() }, ops.into())
+        .await
+}
+
+fn op(key: &'static str) -> OpData {
+    OpData::default().with_key(key.into())
 }
 
 pub fn run(Args { action, format, connect }: Args) -> Result<()> {
-    let op = |key: &'static str| OpData::default().with_key(key.into());
     connect.run(async |client| match action.unwrap_or(Action::List) {
         Action::List => format.show(&quotas(&client).await?, |quotas| {
             let mut table = Table::new(&["user", "client id", "produce bytes/s", "consume bytes/s"]);
@@ -113,7 +140,7 @@ fn cell(value: &Option<impl ToString>) -> String {
     value.as_ref().map_or("-".to_owned(), ToString::to_string)
 }
 
-async fn quotas(client: &Client) -> shoal_client::Result<Vec<Quota>> {
+pub async fn quotas(client: &Client) -> shoal_client::Result<Vec<Quota>> {
     let request = DescribeClientQuotasRequest::default();
     let listing = client.call(Target::Any, &request, |response| {
         check(response.error_code, response.error_message.as_deref())?;

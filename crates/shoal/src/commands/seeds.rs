@@ -39,9 +39,9 @@ pub struct Outcome {
 
 impl Seeds {
     /// Asks every broker how it stands, and takes the step that follows, until there is a cluster.
-    pub fn lead(self, next_step: impl Fn(&[Report], bool) -> Step) -> Result<Outcome> {
-        let tls = self.tls_cert.map(|certificate| TlsFiles {
-            key: self.tls_key.unwrap_or_else(|| certificate.clone()),
+    pub fn lead(&self, next_step: impl Fn(&[Report], bool) -> Step) -> Result<Outcome> {
+        let tls = self.tls_cert.clone().map(|certificate| TlsFiles {
+            key: self.tls_key.clone().unwrap_or_else(|| certificate.clone()),
             certificate,
             client_authorities: None,
             peer_authorities: None,

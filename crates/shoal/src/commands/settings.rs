@@ -74,11 +74,17 @@ impl Changes {
 
 #[derive(Clone)]
 pub struct Assignment {
-    name: String,
+    pub name: String,
     /// As a broker takes it.
-    value: String,
+    pub value: String,
     /// Why it looks like a slip that would delete records.
     slip: Option<String>,
+}
+
+impl Assignment {
+    pub fn stored(name: String, value: String) -> Self {
+        Self { name, value, slip: None }
+    }
 }
 
 pub fn assignment(text: &str) -> Result<Assignment, String> {
@@ -106,7 +112,7 @@ pub fn confirmed(assignments: Vec<Assignment>) -> Result<Vec<(String, String)>> 
 
 pub fn table(settings: &[Setting]) -> Table {
     let mut table = Table::new(&["setting", "value", "meaning"]);
-    for Setting { name, value, is_default, meaning } in settings {
+    for Setting { name, value, is_default, meaning, .. } in settings {
         let value = if *is_default { style(value.clone()) } else { style(format!("{value} (set)")).bold() };
         table.styled_row(&[name, &value, &style(meaning).dim()]);
     }

@@ -9,6 +9,7 @@ mod address_mistakes;
 mod blank_disks;
 mod clocks;
 mod damage;
+mod deciders;
 mod deletion;
 mod disks;
 mod failover;

@@ -67,6 +67,19 @@ fn python_and_java_share_a_consumer_group() {
 }
 
 #[test]
+fn each_library_stays_in_a_group_that_changes_its_protocol_and_back() {
+    let sarama = || Command::new(fetched("go-clients/sarama"));
+    let classic: [fn() -> Command; 5] =
+        [|| java_member("classic"), || python("classic"), franz, sarama, node];
+    let newer: [fn() -> Command; 2] = [|| python("consumer"), || java_member("consumer")];
+    std::thread::scope(|scope| {
+        for (classic, newer) in classic.into_iter().zip(newer.into_iter().cycle()) {
+            scope.spawn(move || stays_through_a_change_of_protocol(&Program(classic), &Program(newer)));
+        }
+    });
+}
+
+#[test]
 fn each_library_goes_on_in_a_mirror_of_its_topic() {
     with_each_library(goes_on_in_a_mirror);
 }
@@ -128,6 +141,41 @@ fn goes_on_in_a_mirror(client: &Program) {
     client.produce(&copy, 2000..3000);
     copy.await_committed(GROUP, TOPIC, 3000);
     assert_eq!(stop(second), Vec::from_iter(1000..3000));
+}
+
+fn stays_through_a_change_of_protocol(classic: &Program, newer: &Program) {
+    let mut cluster = Cluster::of(1);
+    cluster.create_topic(TOPIC, 3);
+    let mut written = 0;
+    let mut write_and_await = || {
+        // Every library reads gzip.
+        Program(node).produce(&cluster, written..written + 100);
+        written += 100;
+        cluster.await_committed(GROUP, TOPIC, written.into());
+    };
+    let speaks = |protocol: &str| {
+        cluster
+            .shell("shoal group list --json")
+            .replace(' ', "")
+            .contains(&format!(r#""protocol":"{protocol}""#))
+    };
+    let first = cluster.folder.start("first", &mut classic.consumer(&cluster));
+    write_and_await();
+    let second = cluster.folder.start("second", &mut newer.consumer(&cluster));
+    eventually("the second member to read", || {
+        write_and_await();
+        second.output().contains("freight")
+    });
+    assert!(speaks("consumer"));
+    let before = first.output().matches("freight").count();
+    write_and_await();
+    assert!(first.output().matches("freight").count() > before, "the classic member has no partition");
+    let mut read = stop(second);
+    eventually("the group to be a classic one again", || speaks("classic"));
+    write_and_await();
+    read.extend(stop(first));
+    assert_eq!(read.iter().filter(|&&number| number < 100).count(), 100, "one went back past a commit");
+    assert_eq!(BTreeSet::from_iter(read), BTreeSet::from_iter(0..written));
 }
 
 /// The second takes partitions from the first, and then all of them when the first leaves.

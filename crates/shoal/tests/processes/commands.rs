@@ -42,6 +42,15 @@ fn produce_splits_what_is_too_large_and_keeps_the_order() {
 }
 
 #[test]
+fn headers_and_tombstones_outlast_the_splitting_of_a_batch() {
+    let read = one_broker().shell(
+        "shoal topic set t max.message.bytes=2000 > /dev/null && seq -f %.0f:NULL 3000 | shoal produce t -s : --null-marker NULL -H a=b 2> /dev/null \
+         && kcat -b $SHOAL_BOOTSTRAP -t t -Ceq -f '%k %S %h\\n'",
+    );
+    assert_eq!(read, String::from_iter((1..=3000).map(|key| format!("{key} -1 a=b\n"))));
+}
+
+#[test]
 fn following_takes_in_new_partitions_and_ends_with_its_topic() {
     let cluster = one_broker();
     let mut follow = shoal(&format!("consume t --follow --bootstrap {}", cluster.bootstrap()));

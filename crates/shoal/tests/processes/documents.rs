@@ -14,7 +14,7 @@ pub fn repository() -> PathBuf {
 }
 
 /// Blocks of shell, and comments, which hold the mishaps and checks that a reader need not see.
-fn commands_in(document: &str) -> String {
+pub fn commands_in(document: &str) -> String {
     let (mut script, mut fence) = (String::new(), None);
     for line in fs::read_to_string(repository().join(document)).unwrap().lines() {
         let hidden = line.strip_prefix("<!-- test: ").and_then(|line| line.strip_suffix(" -->"));

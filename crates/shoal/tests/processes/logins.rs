@@ -209,3 +209,18 @@ fn a_stranger_is_cut_off_for_any_real_request_for_a_large_one_and_for_silence() 
     }
     cluster.create_topic("trips", 1);
 }
+
+#[test]
+fn the_commands_take_the_properties_of_kafkas_tools_before_the_environment() {
+    let locked = Locked::new();
+    let (right, wrong) = ("SCRAM-SHA-512", "PLAIN");
+    let (right, wrong) =
+        (locked.java_login(right, "admin", ADMIN_PASSWORD), locked.java_login(wrong, "admin", "no"));
+    let trust = locked.authority.file.display();
+    let printed = locked.cluster.shell(&format!(
+        "SHOAL_USER=nobody SHOAL_PASSWORD=no shoal topic list {right} \
+         && ! SHOAL_TLS_CA={trust} SHOAL_USER=admin SHOAL_PASSWORD={ADMIN_PASSWORD} shoal topic list {wrong} \
+         && ! shoal topic list {right} --user nobody"
+    ));
+    assert!(printed.contains("trips"), "{printed}");
+}

@@ -11,6 +11,7 @@ mod clients;
 mod commands;
 mod commits;
 mod configs;
+mod connect;
 mod costs;
 mod demo;
 mod differential;

@@ -22,6 +22,8 @@ const TIERED: &str = "--set remote.storage.enable=true --set local.retention.ms=
 const EARLIEST: i64 = -2;
 const GREATEST_TIME: i64 = -3;
 const EARLIEST_LOCAL: i64 = -4;
+const LATEST_TIERED: i64 = -5;
+const EARLIEST_PENDING_UPLOAD: i64 = -6;
 
 struct Tiered {
     cluster: Cluster,
@@ -61,6 +63,8 @@ fn writes_go_on_while_the_store_is_away_and_nothing_is_trimmed() {
         it.write(offsets.clone());
         it.await_status("the object store is away or slow");
         assert_eq!((it.offset_at(EARLIEST).0, it.offset_at(EARLIEST_LOCAL).0), (0, offsets.start));
+        let edge = [LATEST_TIERED, EARLIEST_PENDING_UPLOAD].map(|time| it.offset_at(time).0);
+        assert_eq!(edge, [offsets.start - 1, offsets.start]);
         let newest = format!("-C -t {TOPIC} -q -e -o {}", offsets.start);
         assert_eq!(
             it.cluster

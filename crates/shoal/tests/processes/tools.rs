@@ -104,6 +104,11 @@ fn records_are_typed_in_counted_deleted_and_printed() {
     cluster.tool(CONSUMER, "--topic trips --from-beginning --max-messages 2", &["Riga Bern"]);
     let dirs = cluster.tool("LogDirsCommand", "--describe --topic-list trips", &[]);
     assert_eq!(dirs.matches(r#""partition":"trips-0""#).count(), 3, "{dirs}");
+    let request = shoal_kafka_codec::messages::DescribeLogDirsRequest::default();
+    let told =
+        cluster.ask(async |client| client.call(shoal_client::Target::Any, &request, Ok).await).unwrap();
+    let (usable, total) = (told.results[0].usable_bytes, told.results[0].total_bytes);
+    assert!(1 << 20 < usable && usable < total, "{usable} of {total}");
 }
 
 #[test]

@@ -38,3 +38,14 @@ fn users_and_acls() {
     let cluster = Cluster::locked(1, Folder::new(), with_passwords(Locks::default()));
     check(&cluster, &format!("export SHOAL_USER=admin SHOAL_PASSWORD={ADMIN_PASSWORD}"), "access.txt");
 }
+
+#[test]
+fn moving_partitions_and_changing_the_replication_factor() {
+    check(&Cluster::in_racks(4, 3), "", "moves.txt");
+}
+
+#[test]
+fn exporting_comparing_and_applying_a_file() {
+    let cluster = Cluster::locked(3, Folder::new(), with_passwords(Locks::default()));
+    check(&cluster, &format!("export SHOAL_USER=admin SHOAL_PASSWORD={ADMIN_PASSWORD}"), "files.txt");
+}

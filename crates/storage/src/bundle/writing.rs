@@ -18,7 +18,7 @@ pub(crate) fn write(
     bundle: Bundle,
     pieces: &[Piece],
     bytes: &mut Vec<u8>,
-    when: WriteBack,
+    when: WriteBack<'_>,
 ) -> Result<(), Trouble> {
     mark!("storage: pieces share a bundle", if pieces.len() > 1);
     let start = table.lock().bundles.entry(bundle).or_default().size;

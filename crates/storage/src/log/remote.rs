@@ -41,6 +41,12 @@ impl Log {
         segment.map_or_else(|| self.state.arrivals.of(offset + 1), |it| it.arrived)
     }
 
+    /// When the last batch arrived, unless the log is empty.
+    pub fn last_arrival(&self) -> Option<ClusterTime> {
+        let in_tail = self.state.arrivals.entries().last().map(|&(_, arrived)| arrived);
+        in_tail.or_else(|| self.segments().last().map(|it| it.arrived))
+    }
+
     /// Where the batches begin that arrived so much later than the one with this offset. A segment is not divided.
     pub fn first_younger_by(&self, age: Duration, from: Offset) -> Option<Offset> {
         let (segments, arrivals) = (self.segments(), self.state.arrivals.entries());

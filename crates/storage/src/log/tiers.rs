@@ -32,6 +32,10 @@ impl TierBytes {
         self.0.iter().sum()
     }
 
+    pub fn combine(self, other: Self, with: fn(u64, u64) -> u64) -> Self {
+        Self(std::array::from_fn(|tier| with(self.0[tier], other.0[tier])))
+    }
+
     /// The tier that must give up some of its memory, if the total exceeds the budget. It is never empty.
     pub fn giving_way(&self, budget: u64) -> Option<Tier> {
         let exceeds_its_share = |&tier: &Tier| self[tier] > budget / PROTECTED_SHARE;

@@ -51,12 +51,23 @@ impl Buffer {
         self.points.get(&(want.segment.file, want.from)).copied().filter(|_| want.time.is_none())
     }
 
+    pub fn extra_bytes(&self) -> usize {
+        self.growth.extra_bytes
+    }
+
     pub(super) fn unread_bytes(&self) -> usize {
         self.unread_bytes
     }
 
-    pub(super) fn insert(&mut self, expiry: Moment, key: Key, chunk: Chunk, usual_bytes: usize) {
-        let most_bytes = usual_bytes + self.growth.note_load(key, chunk.bytes, usual_bytes);
+    pub(super) fn insert(
+        &mut self,
+        expiry: Moment,
+        key: Key,
+        chunk: Chunk,
+        usual_bytes: usize,
+        most_extra: usize,
+    ) {
+        let most_bytes = usual_bytes + self.growth.note_load(key, chunk.bytes, most_extra);
         if self.chunks.contains_key(&key) {
             self.remove_all(|it| it == key);
         }

@@ -11,15 +11,13 @@ use shoal_base::{Moment, Offset, mark};
 
 use super::Key;
 
-/// The buffer grows to this many times its usual size.
-const MOST_TIMES: usize = 16;
 /// The size holds steady when one byte is loaded again for so many that are new.
 const NEW_FOR_A_REPEAT: usize = 8;
 const MOST_EVICTIONS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Growth {
-    extra_bytes: usize,
+    pub extra_bytes: usize,
     /// The chunks that more room would have kept until now, each with its end.
     evicted: BTreeMap<Key, Offset>,
     /// The same with their expiries, in the order of their eviction.
@@ -28,14 +26,15 @@ pub(super) struct Growth {
 
 impl Growth {
     /// Returns how many bytes the buffer may have on top of its usual size.
-    pub fn note_load(&mut self, key @ (file, time, from): Key, bytes: usize, usual_bytes: usize) -> usize {
+    pub fn note_load(&mut self, key @ (file, time, from): Key, bytes: usize, most_extra: usize) -> usize {
         let last = self.evicted.range(..=key).next_back();
         if last.is_some_and(|(other, &until)| (other.0, other.1) == (file, time) && from < until) {
             mark!("storage: a cold read repeats one that was pushed out");
-            self.extra_bytes = (self.extra_bytes + bytes).min(usual_bytes * (MOST_TIMES - 1));
+            self.extra_bytes += bytes;
         } else {
             self.extra_bytes = self.extra_bytes.saturating_sub(bytes / NEW_FOR_A_REPEAT);
         }
+        self.extra_bytes = self.extra_bytes.min(most_extra);
         self.extra_bytes
     }
 

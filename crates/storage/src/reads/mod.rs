@@ -119,8 +119,14 @@ impl Reads {
         Some(Box::new(Load::new(self.issued, want, self.buffer.point_at(want))))
     }
 
-    /// `None` if the read was overtaken.
-    pub fn handle_done(&mut self, now: Moment, load: Load, limits: &Limits) -> Option<Findings> {
+    /// `None` if the read was overtaken. The buffer may grow by `most_extra`.
+    pub fn handle_done(
+        &mut self,
+        now: Moment,
+        load: Load,
+        limits: &Limits,
+        most_extra: usize,
+    ) -> Option<Findings> {
         self.in_flight -= 1;
         let at = self.loading.iter().position(|&(number, _)| number == load.number)?;
         let (_, want) = self.loading.swap_remove(at);
@@ -128,7 +134,7 @@ impl Reads {
         // A search by time passes over batches.
         let read = want.time.is_none().then_some(want.from..load.chunk.until);
         let sound = read.into_iter().chain(load.behind_damage).collect();
-        self.buffer.insert(now + limits.linger, want.key(), load.chunk, limits.loaded as usize);
+        self.buffer.insert(now + limits.linger, want.key(), load.chunk, limits.loaded as usize, most_extra);
         match load.error {
             Some(ScanError::Damaged(flaw)) => return Some(Findings { file, sound, flaw: Some(flaw) }),
             Some(ScanError::Passing(error)) => {

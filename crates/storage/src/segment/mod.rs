@@ -14,16 +14,15 @@ mod pointed;
 mod remains;
 mod salvage;
 mod scan;
+mod write_back;
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use shoal_base::{
-    Batch, BatchHeader, ClusterTime, Offset, PartitionId, Threshold, TopicId, crc32c, threshold,
-};
-use shoal_disk::{Disk, File};
+use shoal_base::{Batch, BatchHeader, ClusterTime, Offset, PartitionId, TopicId, crc32c};
+use shoal_disk::Disk;
 
 use self::entry::{POINTED, Sealing};
 pub(crate) use self::holes::make_holes;
@@ -31,13 +30,11 @@ pub(crate) use self::index::Point;
 pub(crate) use self::remains::keep_bytes;
 pub(crate) use self::salvage::salvage;
 pub(crate) use self::scan::{Flaw, READ_AHEAD, Scan, ScanError, Source, blames_the_file};
+pub(crate) use self::write_back::{Slices, WriteBack};
 use crate::log::Packed;
 use crate::seal::{Key, Preamble};
 use crate::trouble::Trouble;
 use crate::wal::{SharedFile, Spot};
-
-/// Less than this is left in the page cache, where later pieces join it.
-const WORTH_WRITING_BACK: Threshold<usize> = threshold!("storage: bytes worth writing back", 16 << 10, 256);
 
 /// Numbers are not used again while a file could still bear them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,6 +68,10 @@ impl SealKeys {
 
     pub fn add<'a>(&mut self, segments: impl IntoIterator<Item = &'a Segment>) {
         self.0.extend(segments.into_iter().filter_map(|it| Some((it.file.number, it.file.key?))));
+    }
+
+    pub fn absorb(&mut self, mut other: Self) {
+        self.0.append(&mut other.0);
     }
 
     pub fn restore(&self, segments: &mut [Segment]) {
@@ -282,33 +283,6 @@ pub(crate) fn is_undated(header: BatchHeader<'_>) -> bool {
     header.record_count() > 0 && header.base_timestamp().min(header.max_timestamp()) < 0
 }
 
-/// When a piece goes to the device. Whatever waits there, the WAL waits behind.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum WriteBack {
-    /// By the next sync of its file.
-    Later,
-    /// For new records, whose writers are held back if they pile up in memory.
-    AtOnce,
-    /// For old records.
-    InTurns,
-}
-
-impl WriteBack {
-    pub fn write(self, file: &dyn File, position: u64, bytes: &[u8]) -> Result<(), Trouble> {
-        let mut done = 0;
-        while done < bytes.len() {
-            let turn = (self == Self::InTurns).then(|| file.take_turn(bytes.len() - done));
-            let part = &bytes[done..turn.as_ref().map_or(bytes.len(), |turn| done + turn.bytes())];
-            file.write_at(position + done as u64, part).map_err(Trouble::of_write)?;
-            if self != Self::Later && bytes.len() >= WORTH_WRITING_BACK.get() {
-                file.write_back().map_err(Trouble::Fatal)?;
-            }
-            done += part.len();
-        }
-        Ok(())
-    }
-}
-
 /// One write to the end of a segment.
 pub(crate) struct Piece {
     pub file: FileId,
@@ -343,7 +317,7 @@ impl Piece {
         })
     }
 
-    pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>, when: WriteBack) -> Result<(), Trouble> {
+    pub fn write(&self, disk: &dyn Disk, bytes: &mut Vec<u8>, when: WriteBack<'_>) -> Result<(), Trouble> {
         bytes.clear();
         self.put_entries(bytes);
         let file = disk.open(&self.file.log_name()).map_err(Trouble::Passing)?;

@@ -4,12 +4,14 @@
 //! while little is bundled, and more as the limits come near. Only beyond them does each piece go to its own file again, which
 //! holds writers back.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shoal_base::{Moment, Threshold, mark, threshold};
 use shoal_disk::BLOCK;
 
 use super::Store;
+use super::news::News;
 use crate::bundle::{Bundle, Load, Unbundling};
 use crate::segment::{FileId, Piece};
 
@@ -40,10 +42,6 @@ pub(super) struct Bundling {
 }
 
 impl Bundling {
-    pub fn with(load: Load) -> Self {
-        Self { load, ..Self::default() }
-    }
-
     pub fn deadline(&self) -> Option<Moment> {
         self.rest_until
     }
@@ -65,27 +63,35 @@ impl Store {
     /// How far the bundles have come towards the nearer of their limits, in percent.
     fn bundled_percent(&self) -> u64 {
         let Load { bytes, bundles, .. } = self.bundling.load;
-        let most = (self.logs.len() as u64 * self.limits.bundled_of_a_log).min(self.limits.bundled);
+        let most = (self.count_of_logs() * self.limits.bundled_of_a_log).min(self.limits.bundled);
         // As a disk fills, its bundles are emptied, since a deletion frees nothing in them.
-        let most = most.min(self.room.free_bytes / 16).max(1);
+        let most = most.min(self.room.measures.free_bytes / 16).max(1);
         (100 * bytes / most).max(100 * bundles as u64 / MOST_BUNDLES.get() as u64)
     }
 
     pub(super) fn hand_in(&mut self, piece: Piece) {
         let is_large = piece.len as u64 >= self.limits.large_piece;
         let most_files = FEW_FILES.get() * if is_large { WITH_LARGE_PIECES } else { 1 };
-        if piece.file.key.is_none() || self.background.would_sync_at_most(most_files, piece.file) {
-            self.background.write(piece);
-        } else if self.bundled_percent() >= 100 || self.is_full() {
+        let (is_new, files) = (!self.background.has_written(piece.file), &self.seat.common.files_written);
+        // Until all stores have joined a checkpoint, it is not known whether that ends the current bundle.
+        let may_bundle = piece.file.key.is_some() && !self.checkpoints.awaits_border();
+        if may_bundle && is_new && files.load(Relaxed) >= most_files {
+            if self.bundled_percent() < 100 && !self.is_full() {
+                return self.background.bundle(piece);
+            }
             mark!("storage: the bundles take no more");
-            self.background.write(piece);
-        } else {
-            self.background.bundle(piece);
         }
+        if is_new {
+            files.fetch_add(1, Relaxed);
+        }
+        self.background.write(piece);
     }
 
-    /// Gives the next round a step of unbundling, if one is due.
+    /// Gives the next round a step of unbundling, if one is due. The keeper does it for all stores' files.
     pub(super) fn advance_unbundling(&mut self, now: Moment) {
+        if !self.seat.is_keeper() {
+            return;
+        }
         let (percent, current) = (self.bundled_percent(), self.background.current_bundle());
         let bundling = &mut self.bundling;
         bundling.rest_until.take_if(|until| *until <= now);
@@ -121,9 +127,7 @@ impl Store {
         if !step.unreadable.is_empty() {
             let numbers =
                 Vec::from_iter(step.unreadable.drain(..).filter_map(|name| FileId::number_in(&name)));
-            let segments =
-                Vec::from_iter(self.segments().filter(|it| numbers.contains(&it.file.number)).copied());
-            segments.into_iter().for_each(|segment| self.verify_segment(segment));
+            self.tell_all(now, || News::Unreadable(numbers.clone()));
         }
         let bundling = &mut self.bundling;
         bundling.is_in_flight = false;

@@ -11,6 +11,7 @@
 //! A shared file also has stale copies of small batches, and nothing says of which logs. So one erasure takes on every
 //! file, for all deletions so far. It waits in proportion to what it would write, but no longer than the deadline allows.
 //! Meanwhile retention takes much of what it would have copied.
+//! The keeper takes it through its stages, and every store copies its own segments.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,30 +19,45 @@ use std::time::Duration;
 use shoal_base::{ClusterTime, Moment, Offset, PartitionId, mark};
 
 use super::Store;
+use super::news::News;
 use crate::bundle::Bundle;
 use crate::segment::{FileId, Segment};
-use crate::wal::{Lsn, SharedFile};
+use crate::wal::{Border, SharedFile, Tally};
 
+#[derive(Default)]
 pub(super) struct Erasures {
     /// Unknown after a restart until the metadata is, and nothing is erased meanwhile.
     deadline: Option<Duration>,
-    /// The uptime at the oldest deletion that the running erasure does not cover.
-    next_since_ms: Option<u64>,
+    /// The uptime at the oldest deletion that the running erasure does not cover. In another store than the keeper, that
+    /// the keeper has yet to hear of.
+    pub next_since_ms: Option<u64>,
     running: Option<Erasure>,
     /// The same, of what the last erasure had to leave. The next one waits as if that were new.
     left_since_ms: Option<u64>,
+    /// This store's part in the running erasure, until it has done that.
+    copying: Option<Copying>,
+    /// What it would write for that part, or for an erasure that began now, as of its last sweep.
+    pub bytes_to_copy: u64,
 }
 
 struct Erasure {
     /// The uptime at the oldest deletion that it covers.
     since_ms: u64,
-    /// When it began: the end of the WAL, the first shared file that was unused, and the start of each log that hid records.
-    lsn: Lsn,
+    /// The end of the WAL when it began.
+    began: Tally,
+    stage: Stage,
+    /// The stores that have copied their segments, and a segment that one had to leave.
+    copied: usize,
+    left: Option<FileId>,
+}
+
+struct Copying {
+    /// When the erasure began: the first shared file that was unused, and the start of each log that hid records.
     shared_before: SharedFile,
     starts: BTreeMap<PartitionId, Offset>,
+    is_due: bool,
     /// A copy that fails is left to the next erasure.
     tried: BTreeSet<FileId>,
-    stage: Stage,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,13 +73,22 @@ enum Stage {
 }
 
 impl Erasures {
-    pub fn new(since_ms: Option<u64>) -> Self {
-        Self { deadline: None, next_since_ms: since_ms, running: None, left_since_ms: None }
-    }
-
     /// The uptime at the oldest deletion whose records some file may still hold.
     pub fn since_ms(&self) -> Option<u64> {
         self.running.as_ref().map(|erasure| erasure.since_ms).or(self.next_since_ms)
+    }
+
+    /// The same, with what the last erasure had to leave.
+    pub fn unerased_since_ms(&self) -> Option<u64> {
+        self.left_since_ms.or(self.since_ms())
+    }
+
+    pub fn take_untold(&mut self) -> Option<u64> {
+        self.next_since_ms.take()
+    }
+
+    pub fn has_to_copy(&self) -> bool {
+        self.copying.as_ref().is_some_and(|copying| copying.is_due)
     }
 
     /// The same, for a start from a checkpoint that begins now.
@@ -94,28 +119,37 @@ impl Store {
 
     /// How long ago the oldest deletion was whose records some file may still hold.
     pub fn unerased_for(&self) -> Option<Duration> {
-        let since_ms = self.erasures.left_since_ms.or(self.erasures.since_ms())?;
+        let since_ms = self.seat.lock().unerased_since_ms.or(self.erasures.unerased_since_ms())?;
         Some(Duration::from_millis(self.timekeeper.uptime_ms().saturating_sub(since_ms)))
     }
 
     pub(super) fn note_deletion(&mut self) {
-        self.erasures.next_since_ms.get_or_insert(self.timekeeper.uptime_ms());
+        self.note_deletion_at(self.timekeeper.uptime_ms());
+    }
+
+    pub(super) fn note_deletion_at(&mut self, uptime_ms: u64) {
+        self.erasures.next_since_ms.get_or_insert(uptime_ms);
         self.sweep.touched = true;
     }
 
     /// Returns when to look again. A third of the deadline is for gathering deletions, a third for retention to take what
     /// it will, and a third for the work.
-    pub(super) fn review_erasure(&mut self, time: ClusterTime) -> Option<Duration> {
-        let (since_ms, third) = (self.erasures.since_ms()?, self.erasures.deadline? / 3);
+    pub(super) fn review_erasure(&mut self, now: Moment, time: ClusterTime) -> Option<Duration> {
+        let since_ms = self.erasures.since_ms().filter(|_| self.seat.is_keeper());
+        if since_ms.is_some() || !self.seat.is_keeper() {
+            self.erasures.bytes_to_copy = self.bytes_to_copy();
+        }
+        let (since_ms, third) = (since_ms?, self.erasures.deadline? / 3);
         let waited = Duration::from_millis(time.uptime_ms.cast_unsigned().saturating_sub(since_ms));
         let left_of = |wait: Duration| Some(wait.saturating_sub(waited)).filter(|it| !it.is_zero());
         if let Some(erasure) = &self.erasures.running {
             match erasure.stage {
                 Stage::Waiting { checkpoint } if checkpoint <= self.checkpoints.saved() => {
-                    let time_left = left_of(self.wait_for(erasure).min(2 * third));
+                    let time_left = left_of(self.wait_for_erasure().min(2 * third));
                     if time_left.is_none() {
                         self.erasures
                             .enter(Stage::Copying { bundles_before: self.background.current_bundle() });
+                        self.tell_all(now, || News::Copy);
                     }
                     return time_left;
                 }
@@ -127,30 +161,49 @@ impl Store {
                 _ => return None,
             }
         }
-        let cut = self.logs.iter().filter(|(_, log)| log.hides_records());
-        let erasure = Erasure {
-            since_ms,
-            lsn: self.wal.written(),
-            shared_before: self.wal.first_unused_shared_file(),
-            starts: cut.map(|(&id, log)| (id, log.start())).collect(),
-            tried: BTreeSet::new(),
-            stage: Stage::Wiping { wiped: None },
-        };
-        left_of(self.wait_for(&erasure).min(third)).or_else(|| {
-            let erasure = Erasure { shared_before: self.wal.close_shared_file(), ..erasure };
+        left_of(self.wait_for_erasure().min(third)).or_else(|| {
+            // While a checkpoint holds changes back, some deleted records may not have their place in the WAL yet.
+            let Some((began, shared_before)) =
+                self.meet(|state| Some((state.wal.written()?, state.wal.close_shared_file())))
+            else {
+                return Some(Duration::ZERO);
+            };
+            let erasure =
+                Erasure { since_ms, began, stage: Stage::Wiping { wiped: None }, copied: 0, left: None };
             (self.erasures.running, self.erasures.next_since_ms) = (Some(erasure), None);
+            self.tell_all(now, || News::Erase { shared_before });
             None
         })
     }
 
-    fn wait_for(&self, erasure: &Erasure) -> Duration {
+    pub(super) fn join_erasure(&mut self, shared_before: SharedFile) {
+        self.erasures.copying = Some(self.plan_copying(shared_before));
+    }
+
+    fn plan_copying(&self, shared_before: SharedFile) -> Copying {
+        let cut = self.logs.iter().filter(|(_, log)| log.hides_records());
+        let starts = cut.map(|(&id, log)| (id, log.start())).collect();
+        Copying { shared_before, starts, is_due: false, tried: BTreeSet::new() }
+    }
+
+    fn bytes_to_copy(&self) -> u64 {
         // Even a tiny copy costs two files and their syncs.
-        let copied = self.segments_to_copy(erasure).map(|it| it.bytes().max(self.limits.index_interval));
-        let bytes = copied.sum::<u64>() + self.wal.used_bytes() + self.bundling.room_needed();
+        let bytes = |copying: &Copying| {
+            self.segments_to_copy(copying).map(|it| it.bytes().max(self.limits.index_interval)).sum()
+        };
+        self.erasures
+            .copying
+            .as_ref()
+            .map_or_else(|| bytes(&self.plan_copying(self.wal.status.first_unused_shared_file)), bytes)
+    }
+
+    fn wait_for_erasure(&self) -> Duration {
+        let copied = self.seat.others.to_erase + self.erasures.bytes_to_copy;
+        let bytes = copied + self.wal.status.used_bytes + self.room.measures.bundled_bytes;
         Duration::from_secs(bytes / self.limits.erased_a_second).max(self.limits.erasure_delay)
     }
 
-    fn segments_to_copy<'a>(&'a self, erasure: &'a Erasure) -> impl Iterator<Item = &'a Segment> {
+    fn segments_to_copy<'a>(&'a self, erasure: &'a Copying) -> impl Iterator<Item = &'a Segment> {
         self.logs.iter().flat_map(move |(id, log)| {
             let start = erasure.starts.get(id);
             let is_shared =
@@ -164,7 +217,7 @@ impl Store {
     pub(super) fn needs_erasing_checkpoint(&self) -> bool {
         self.erasures.running.as_ref().is_some_and(|erasure| {
             matches!(erasure.stage, Stage::Wiping { .. })
-                && erasure.lsn <= self.wal.synced()
+                && erasure.began <= self.wal.status.synced
                 && !self.is_full()
         })
     }
@@ -172,13 +225,11 @@ impl Store {
     /// Only the copy of a segment cuts a batch.
     pub(super) fn flush_cut_batches(&mut self) {
         let cut = self.logs.iter().filter(|(_, log)| log.starts_within_unflushed_batch());
-        Vec::from_iter(cut.map(|(&id, _)| id)).into_iter().for_each(|id| self.flush(id, true));
+        Vec::from_iter(cut.map(|(&id, _)| id)).into_iter().for_each(|id| _ = self.flush(id, true));
     }
 
-    /// Has the checkpoint that has just begun wipe the file that it frees.
-    pub(super) fn wipe_with_checkpoint(&mut self) {
-        let (file, wipes) = self.wal.wipe_other_file();
-        self.background.wipe_with_checkpoint(wipes);
+    /// The checkpoint that has just begun wipes the file that it frees.
+    pub(super) fn note_wipe(&mut self, &Border { freed: file, .. }: &Border) {
         self.erasures.enter(match self.erasures.stage() {
             Some(Stage::Wiping { wiped: Some(first) }) if first != file => {
                 Stage::Waiting { checkpoint: self.checkpoints.begun }
@@ -187,20 +238,43 @@ impl Store {
         });
     }
 
+    pub(super) fn begin_copying(&mut self) {
+        self.erasures.copying.as_mut().expect("every store has joined the erasure").is_due = true;
+    }
+
     /// To be asked only between two passes.
     pub(super) fn next_segment_to_erase(&mut self, now: Moment) -> Option<FileId> {
-        let erasure = self.erasures.running.as_ref()?;
-        let Stage::Copying { bundles_before } = erasure.stage else { return None };
-        let may_copy = |it: &&Segment| !erasure.tried.contains(&it.file) && self.copy_would_fit(it);
-        let next = self.segments_to_copy(erasure).find(may_copy).map(|segment| segment.file);
+        let copying = self.erasures.copying.as_ref().filter(|copying| copying.is_due)?;
+        let may_copy = |it: &&Segment| !copying.tried.contains(&it.file) && self.copy_would_fit(it);
+        let next = self.segments_to_copy(copying).find(may_copy).map(|segment| segment.file);
         if let Some(file) = next {
             mark!("storage: an erasure copies a segment");
-            self.erasures.running.as_mut()?.tried.insert(file);
+            self.erasures.copying.as_mut()?.tried.insert(file);
             return next;
         }
-        let left = self.segments_to_copy(erasure).next().map(|segment| segment.file);
-        let since_ms = self.erasures.left_since_ms.unwrap_or(erasure.since_ms);
-        let are_empty = self.bundling.empty_before(bundles_before)?;
+        let left = self.segments_to_copy(copying).next().map(|segment| segment.file);
+        (self.erasures.copying, self.erasures.bytes_to_copy) = (None, 0);
+        self.tell_keeper(now, News::Copied { left });
+        None
+    }
+
+    pub(super) fn note_copied_store(&mut self, left: Option<FileId>) {
+        let erasure = self.erasures.running.as_mut().expect("an erasure waits for every store");
+        (erasure.copied, erasure.left) = (erasure.copied + 1, erasure.left.or(left));
+    }
+
+    /// Once all stores have copied their segments, it has the bundles emptied, and then asks for the last checkpoint.
+    pub(super) fn finish_copying(&mut self, now: Moment) {
+        let Some(&Erasure { stage: Stage::Copying { bundles_before }, since_ms, copied, left, .. }) =
+            self.erasures.running.as_ref()
+        else {
+            return;
+        };
+        if copied < self.limits.stores || self.is_full() {
+            return;
+        }
+        let since_ms = self.erasures.left_since_ms.unwrap_or(since_ms);
+        let Some(are_empty) = self.bundling.empty_before(bundles_before) else { return };
         if !are_empty {
             tracing::warn!("deleted records may stay on the disk until a damaged bundle has been repaired");
         }
@@ -213,6 +287,5 @@ impl Store {
         }
         self.erasures.enter(Stage::Saving { checkpoint: self.checkpoints.begun + 1 });
         self.hasten_checkpoint(now);
-        None
     }
 }

@@ -12,11 +12,14 @@ use super::Store;
 use crate::log::Log;
 
 /// A broker with many partitions has thousands of short tails to flush or evict at once, and writers wait meanwhile.
-const LOGS_A_POLL: Threshold<usize> = threshold!("storage: logs that one poll flushes or evicts", 256, 1);
+const LOGS_A_POLL: Threshold<usize> = threshold!("storage: logs that one poll flushes or evicts", 64, 1);
+/// So many times more are flushed at once where rounds fall behind.
+const IN_HASTE: usize = 4;
 
 /// Batches that one flush gave to segments.
 struct Flushed {
     id: PartitionId,
+    from: Offset,
     end: Offset,
     weight: u64,
 }
@@ -32,19 +35,45 @@ pub(super) struct Tails {
     /// On their way to segments, and not to be evicted before they arrive.
     flushing: Vec<Flushed>,
     pub flushing_weight: u64,
+    /// So many of those are in the last round.
+    departed: usize,
     /// Where each log's part of those begins.
     unwritten_from: FxHashMap<PartitionId, Offset>,
     /// Arrived, each with its expiry, oldest first.
     cached: VecDeque<(Moment, Flushed)>,
-    cached_weight: u64,
+    pub cached_weight: u64,
 }
 
 impl Tails {
-    /// All that was on its way can now be read from segments.
+    pub fn note_departure(&mut self) {
+        self.departed = self.flushing.len();
+    }
+
+    /// All that the last round took can now be read from segments. What was flushed while that ran cannot.
     pub fn note_arrival(&mut self, expiry: Moment) {
-        self.cached_weight += mem::take(&mut self.flushing_weight);
-        self.unwritten_from = FxHashMap::default();
+        let later = self.flushing.split_off(mem::take(&mut self.departed));
+        self.cached_weight += self.flushing.iter().map(|it| it.weight).sum::<u64>();
         self.cached.extend(self.flushing.drain(..).map(|flushed| (expiry, flushed)));
+        (self.flushing_weight, self.unwritten_from) = Default::default();
+        later.into_iter().for_each(|flushed| self.note_flush(flushed));
+    }
+
+    fn note_flush(&mut self, flushed @ Flushed { id, from, weight, .. }: Flushed) {
+        self.flushing_weight += weight;
+        self.unwritten_from.entry(id).and_modify(|it| *it = from.min(*it)).or_insert(from);
+        self.flushing.push(flushed);
+    }
+
+    pub fn take_over_from(&mut self, first: &mut Self, is_ours: &dyn Fn(PartitionId) -> bool) {
+        let Self { flushing, cached, .. } = mem::take(first);
+        for flushed in flushing {
+            if is_ours(flushed.id) { self.note_flush(flushed) } else { first.note_flush(flushed) }
+        }
+        for (expiry, flushed) in cached {
+            let owner = if is_ours(flushed.id) { &mut *self } else { &mut *first };
+            owner.cached_weight += flushed.weight;
+            owner.cached.push_back((expiry, flushed));
+        }
     }
 
     pub fn next_expiry(&self) -> Option<Moment> {
@@ -53,16 +82,20 @@ impl Tails {
 }
 
 impl Store {
-    /// It grows with the number of logs, or else each flush would take a batch or two.
+    /// For all stores. It grows with the number of logs, or else each flush would take a batch or two.
     pub(super) fn most_unflushed(&self) -> u64 {
         let least = self.limits.unflushed;
-        (self.logs.len() as u64 * self.limits.unflushed_of_a_log).clamp(least, 16 * least)
+        (self.count_of_logs() * self.limits.unflushed_of_a_log).clamp(least, 16 * least)
+    }
+
+    pub(super) fn own_most_unflushed(&self) -> u64 {
+        self.share_of(self.most_unflushed(), self.seat.others.unflushed)
     }
 
     /// Frees only an eighth at a time: the longest tails make the largest writes, in the smallest bursts.
     pub(super) fn flush_if_crowded(&mut self) {
         // What the WAL has yet to write is in memory anyway, and may need no second copy.
-        let (unsynced, most) = (self.wal.unsynced_weight(), self.most_unflushed());
+        let (unsynced, most) = (self.wal.own_unsynced_weight(), self.own_most_unflushed());
         if self.tails.planned.is_empty() && self.tails.unflushed > most + unsynced {
             self.begin_flushing_down_to(most / 8 * 7 + unsynced);
         }
@@ -75,18 +108,21 @@ impl Store {
     }
 
     pub(super) fn go_on_flushing(&mut self) {
-        let mut flushed = 0;
+        let (mut flushed, mut bytes) = (0, 0);
+        let most =
+            LOGS_A_POLL.get() * if self.debt() > 0.25 || self.wal.is_saturated() { IN_HASTE } else { 1 };
         while self.tails.to_free > 0
             && let Some(&id) = self.tails.planned.front()
         {
-            if flushed == LOGS_A_POLL.get() {
+            // Memory is freed only at the end of a round, and writers are paced by that.
+            if flushed == most || bytes >= self.limits.unflushed / 4 {
                 mark!("storage: a flush goes on in the next round");
                 return;
             }
             self.tails.planned.pop_front();
             let before = self.tails.unflushed;
             if self.logs.get(&id).is_some_and(|log| !self.awaits_spot(log)) {
-                self.flush(id, false);
+                bytes += self.flush(id, false);
             }
             let freed = before - self.tails.unflushed;
             self.tails.to_free = self.tails.to_free.saturating_sub(freed);
@@ -111,22 +147,24 @@ impl Store {
         tails.into_iter().map(|(_, id)| id).collect()
     }
 
-    pub(super) fn flush(&mut self, id: PartitionId, all: bool) {
+    /// Returns how many bytes that will write.
+    pub(super) fn flush(&mut self, id: PartitionId, all: bool) -> u64 {
         let (tails, log) = (&mut self.tails, self.logs.get_mut(&id).expect("only open logs are flushed"));
         let flushed_end = |log: &Log| log.segments().last().map_or(log.start(), |last| last.end);
         let (from, before) = (flushed_end(log), log.tail.weight());
         let pieces =
             log.flush(all, self.sharing.open_from, self.limits.index_interval, || self.upkeep.new_file(id));
         let weight = before - log.tail.weight();
+        self.sharing.note_flush(weight, &self.limits);
         if weight > 0 {
             log.flushed_before_checkpoint = self.checkpoints.begun + 1;
         }
         self.sweep.touched = true;
         tails.unflushed -= weight;
-        tails.flushing_weight += weight;
-        tails.unwritten_from.entry(id).and_modify(|it| *it = from.min(*it)).or_insert(from);
-        tails.flushing.push(Flushed { id, end: flushed_end(log), weight });
+        tails.note_flush(Flushed { id, from, end: flushed_end(log), weight });
+        let bytes = pieces.iter().map(|piece| piece.len as u64).sum();
         pieces.into_iter().for_each(|piece| self.hand_in(piece));
+        bytes
     }
 
     /// Leaves the reading of what a log has flushed before this offset to its segments. Returns `false` if some is still on its way.
@@ -138,11 +176,12 @@ impl Store {
     }
 
     pub(super) fn evict(&mut self, now: Moment) {
+        let most = self.share_of(self.limits.cached, self.seat.others.cached);
         let Tails { cached, cached_weight, unwritten_from, .. } = &mut self.tails;
         let mut allowance = 0..LOGS_A_POLL.get();
-        while let Some((_, old)) = cached.pop_front_if(|(expiry, _)| {
-            *expiry <= now && allowance.next().is_some() || *cached_weight > self.limits.cached
-        }) {
+        while let Some((_, old)) = cached
+            .pop_front_if(|(expiry, _)| *expiry <= now && allowance.next().is_some() || *cached_weight > most)
+        {
             *cached_weight -= old.weight;
             // After a truncation, the same offsets may be on their way to a segment again.
             if let Some(log) = self.logs.get_mut(&old.id) {

@@ -15,6 +15,7 @@ use crate::log::Log;
 /// Boxed, since over half of a table's places may be empty, and a log takes 700 bytes.
 type Table = FxHashMap<PartitionId, Box<Log>>;
 
+#[derive(Default)]
 pub(super) struct Logs {
     table: Table,
     saving: Option<Box<Saving>>,
@@ -41,6 +42,10 @@ impl FromIterator<(PartitionId, Box<Log>)> for Logs {
 }
 
 impl Logs {
+    pub fn into_logs(self) -> impl Iterator<Item = (PartitionId, Box<Log>)> {
+        self.table.into_iter()
+    }
+
     pub fn get_mut(&mut self, id: &PartitionId) -> Option<&mut Box<Log>> {
         self.save_first(*id);
         self.table.get_mut(id)

@@ -9,6 +9,9 @@ use super::{Notice, Store};
 use crate::log::{AbortedBatches, Log};
 use crate::reads::{Findings, Load, Reader, Want};
 
+/// The buffers of loads together grow by up to so many times the usual size of one.
+const MOST_GROWTH: u64 = 15;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup<T> {
     Found(T),
@@ -192,7 +195,11 @@ impl Store {
     }
 
     pub(super) fn finish_load(&mut self, now: Moment, load: Load) {
-        let Some(Findings { file, sound, flaw }) = self.reads.handle_done(now, load, &self.limits) else {
+        let most_extra =
+            self.share_of(MOST_GROWTH * self.limits.loaded, self.seat.others.for_repeated_loads) as usize;
+        let Some(Findings { file, sound, flaw }) =
+            self.reads.handle_done(now, load, &self.limits, most_extra)
+        else {
             return;
         };
         if let Some(log) = self.logs.get_mut(&file.partition).filter(|_| flaw.is_some()) {

@@ -2,11 +2,13 @@
 
 mod bundling;
 mod checkpointing;
+mod common;
 mod deletion;
 mod erasure;
 mod flushing;
 mod logs;
 mod lookup;
+mod news;
 mod producer_budget;
 mod receiving;
 mod recovery;
@@ -16,7 +18,9 @@ mod room;
 mod scrub;
 mod sending;
 mod setting_aside;
+mod shared_wal;
 mod sharing;
+mod splitting;
 mod sweep;
 mod timing;
 mod upkeep;
@@ -32,6 +36,8 @@ use shoal_disk::Disk;
 
 use self::bundling::Bundling;
 use self::checkpointing::Checkpoints;
+use self::common::Seat;
+pub use self::common::Stores;
 use self::erasure::Erasures;
 use self::flushing::Tails;
 use self::logs::Logs;
@@ -47,9 +53,9 @@ use self::scrub::Scrub;
 pub use self::sending::PlannedRange;
 use self::sending::Sending;
 use self::setting_aside::SetAside;
+pub use self::shared_wal::SharedWal;
 use self::sharing::Sharing;
 use self::sweep::Sweep;
-use self::timing::Timers;
 use self::upkeep::Upkeep;
 use self::verifying::Unverified;
 use crate::background::{Background, Garbage};
@@ -58,12 +64,10 @@ use crate::identity::Identity;
 use crate::job::{Done, Job, Lane, Work};
 use crate::limits::Limits;
 use crate::log::{Expiry, FirstChecksum, History, Label, Log, PastProducers, SharedTransactions};
-use crate::memo::Memo;
 use crate::probe::Probe;
 use crate::reads::Reads;
 use crate::segment::Segment;
-use crate::trouble::Trouble;
-use crate::wal::{Lsn, Wal};
+use crate::wal::{Inlet, Lsn, Wal};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notice {
@@ -102,9 +106,9 @@ pub struct Health {
 pub struct Store {
     limits: Limits,
     logs: Logs,
-    wal: Wal,
+    seat: Seat,
+    wal: Inlet,
     is_synced_on_demand: bool,
-    memo: Memo,
     background: Background,
     /// For the jobs. The store itself goes by `bundling`.
     bundled: crate::bundle::Table,
@@ -125,13 +129,50 @@ pub struct Store {
     replacements: Replacements,
     producers: ProducerBudget,
     set_aside: SetAside,
-    timers: Timers,
+    read_probes: usize,
     notices: VecDeque<Notice>,
-    failed: Option<String>,
+    has_failed: bool,
     timekeeper: Timekeeper,
 }
 
 impl Store {
+    fn empty(limits: Limits, seat: Seat, background: Background) -> Self {
+        let state = seat.lock();
+        let (wal, bundled, room) =
+            (Inlet::new(&state.wal, seat.index), state.bundled.clone(), Room::with(state.measures));
+        drop(state);
+        Self {
+            limits,
+            logs: Logs::default(),
+            upkeep: Upkeep::new(&limits, &seat),
+            seat,
+            wal,
+            is_synced_on_demand: false,
+            background,
+            bundled,
+            bundling: Bundling::default(),
+            reads: Reads::default(),
+            tails: Tails::default(),
+            checkpoints: Checkpoints::default(),
+            erasures: Erasures::default(),
+            room,
+            sweep: Sweep::default(),
+            sharing: Sharing::default(),
+            scrub: Scrub::default(),
+            sending: Sending::default(),
+            receiving: Receiving::default(),
+            unverified: Unverified::default(),
+            repairing: Repairing::default(),
+            replacements: Replacements::default(),
+            producers: ProducerBudget::default(),
+            set_aside: SetAside::default(),
+            read_probes: 0,
+            notices: VecDeque::new(),
+            has_failed: false,
+            timekeeper: Timekeeper::default(),
+        }
+    }
+
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
         self.logs.keys().copied()
     }
@@ -153,17 +194,20 @@ impl Store {
 
     /// Marks the folder as this cluster's, for [`Identity::read`] at later starts.
     pub fn dedicate_to(&mut self, cluster: ClusterId) {
-        self.background.create(Identity::cluster_file(cluster));
+        if self.seat.is_keeper() {
+            self.background.create(Identity::cluster_file(cluster));
+        }
     }
 
     /// The folder is marked with this cluster version before any later change is stored.
     pub fn set_version(&mut self, version: Version) {
         self.wal.raise_version(version);
+        self.hand_over();
     }
 
     /// Marks the folder as one that has gone back, before it counts any further frame.
     pub fn note_short_of(&mut self, frames: u64) {
-        self.wal.note_short_of(frames);
+        self.meet(|state| state.wal.note_short_of(frames));
     }
 
     pub fn remove(&mut self, id: PartitionId) {
@@ -288,7 +332,8 @@ impl Store {
         assert!(high_watermark <= log.end(), "an early commit lies within the log");
         if log.logged_commit < high_watermark {
             log.logged_commit = high_watermark;
-            self.wal.push(id, &Change::Commit(high_watermark));
+            self.push_to_wal(id, &Change::Commit(high_watermark));
+            return high_watermark;
         }
         log.logged_commit
     }
@@ -308,12 +353,12 @@ impl Store {
 
     /// How many frames the write-ahead log has synced. It goes back only if the disk does.
     pub fn frames(&self) -> u64 {
-        self.wal.frames()
+        self.seat.lock().wal.frames()
     }
 
     /// The same, up to the last frame with records. It is zero until this run has written some.
     pub fn frames_with_records(&self) -> u64 {
-        self.wal.last_frame_with_records()
+        self.seat.lock().wal.last_frame_with_records()
     }
 
     /// When the files of the write-ahead log were made, if the file system says.
@@ -322,44 +367,33 @@ impl Store {
     }
 
     pub fn health(&self, now: Now) -> Health {
-        Health {
-            stall: self.stall(now.at),
-            full: self.is_full(),
-            failed: self.failed.clone(),
-            congested: self.is_congested(),
-            overwhelmed: self.timers.overwhelmed && self.is_congested(),
-        }
+        let (full, congested) = (self.is_full(), self.is_congested());
+        self.seat.lock().health(now.at, full, congested)
     }
 
     /// With more bytes of writes unanswered, some would become overdue.
     pub fn bearable_backlog(&self) -> usize {
-        self.wal.bearable_backlog()
+        self.seat.lock().wal.bearable_backlog()
     }
 
     /// So many more bytes would help to keep the disk busy. Any beyond them would only wait.
     pub fn useful_room(&self) -> usize {
-        self.wal.useful_room()
+        self.seat.lock().wal.useful_room().saturating_sub(self.wal.untold_weight() as usize)
     }
 
     pub fn next_notice(&mut self) -> Option<Notice> {
         self.notices.pop_front()
     }
 
-    pub fn handle_done(&mut self, now: Now, Done(mut job): Done) {
+    /// A write of the WAL may come back to any store of the folder. Every other job comes back to the one that made it.
+    pub fn handle_done(&mut self, now: Now, Done(job): Done) {
         if job.lane() == Lane::Wal {
-            job.began = self.wal.busy_since().expect("only a write that was handed out comes back");
+            self.meet(|state| state.finish_write(now.at, job));
+            return self.catch_up(now);
         }
-        self.timers.end(now.at, &job);
-        let was_full = self.is_full();
+        self.meet(|state| state.timers.end(now.at, &job));
         let outcome = match job.work {
-            Work::Wal(write) => {
-                self.room.note_free_bytes(write.report.free_bytes);
-                self.room.reserved_bytes = write.report.reserve_bytes.unwrap_or(self.room.reserved_bytes);
-                let written = self.wal.handle_done(now.at, *write);
-                self.wal.busy_since().into_iter().for_each(|since| self.timers.begin(Lane::Wal, since));
-                self.upkeep.note_format(self.wal.marked().0.into());
-                written.map(|frame| self.note_written(&frame))
-            }
+            Work::Wal(_) => unreachable!("it has been dealt with"),
             Work::Background(round) => self.finish_round(now.at, *round),
             Work::Compaction(pass) => self.finish_slice(now, pass),
             Work::Repair(slice) => self.finish_slice_to_repair(now.at, *slice),
@@ -370,20 +404,24 @@ impl Store {
             Work::Probe(probe) => probe.outcome(),
             Work::Read(load) => return self.finish_load(now.at, *load),
         };
-        match outcome {
-            Err(Trouble::Fatal(error)) => {
-                tracing::error!("the disk failed, and nothing more will be stored on it: {error}");
-                self.failed.get_or_insert(error.to_string());
-            }
-            Err(Trouble::Passing(error)) if !was_full => tracing::warn!("the disk takes no writes: {error}"),
-            _ if self.is_full() && !was_full => tracing::warn!("the disk is nearly full"),
-            _ if was_full && !self.is_full() => tracing::info!("the disk has room again"),
-            _ => {}
+        self.meet(|state| outcome.unwrap_or_else(|trouble| state.note_trouble(trouble)));
+    }
+
+    /// It ends by handing this store's changes to the WAL.
+    pub fn poll(&mut self, now: Now, jobs: &mut Vec<Job>) {
+        self.hand_out_jobs(now, jobs);
+        let (is_congested, debt) = (self.is_congested(), self.debt());
+        let has_rested = self.meet(|state| {
+            state.timers.note_congestion(now.at, is_congested);
+            state.wal.pace.debt = if state.timers.has_background_job() { debt } else { 0.0 };
+            state.wal.pace.review_rest(now.at)
+        });
+        if has_rested && !self.is_synced_on_demand {
+            jobs.extend(self.next_sync(now));
         }
     }
 
-    pub fn poll(&mut self, now: Now, jobs: &mut Vec<Job>) {
-        self.timers.note_congestion(now.at, self.is_congested());
+    fn hand_out_jobs(&mut self, now: Now, jobs: &mut Vec<Job>) {
         self.scrub(now);
         self.go_on_verifying();
         self.test_damage_again(now.at);
@@ -394,7 +432,7 @@ impl Store {
         while let Some(load) = self.next_range_to_load() {
             jobs.push(self.begin(now, Work::Range(load)));
         }
-        if self.failed.is_some() {
+        if self.has_failed {
             return;
         }
         self.evict(now.at);
@@ -405,7 +443,7 @@ impl Store {
         while let Some(step) = self.receiving.steps.pop_front_if(|_| self.wal.has_begun()) {
             jobs.push(self.begin(now, Work::Receive(Box::new(step))));
         }
-        if self.timers.background_needs_probe() {
+        if self.seat.needs_probe && self.seat.lock().timers.background_needs_probe() {
             jobs.push(self.begin(now, Work::Probe(Probe::default())));
         }
         jobs.extend(self.next_slice(now).map(|pass| self.begin(now, Work::Compaction(pass))));
@@ -420,49 +458,42 @@ impl Store {
         self.is_synced_on_demand = true;
     }
 
-    /// Whether [`Self::next_sync`] should be called. A write that is to be retried has a [deadline](Self::deadline) instead.
+    /// Whether [`Self::next_sync`] should be called. A write that is to be retried, or that waits for a rest, has a [deadline](Self::deadline) instead.
     pub fn wants_sync(&self) -> bool {
-        self.failed.is_none() && self.wal.has_frame_to_write()
+        !self.has_failed && self.wal.has_frame_to_write()
     }
 
     pub fn next_sync(&mut self, now: Now) -> Option<Job> {
-        if self.failed.is_some() {
-            return None;
-        }
-        let write = self.wal.poll(now.at, &self.room.reserve, &self.memo)?;
-        // A queued write is timed from the end of the one before it, so that a backlog does not pass for a slow disk.
-        Some(match write.is_queued() {
-            true => Job { work: Work::Wal(write), began: now.at, bundled: self.bundled.clone() },
-            false => self.begin(now, Work::Wal(write)),
-        })
+        self.meet(|state| state.next_sync(now.at))
     }
 
     fn begin(&mut self, now: Now, work: Work) -> Job {
         let job = Job { work, began: now.at, bundled: self.bundled.clone() };
-        self.timers.begin(job.lane(), now.at);
+        self.seat.lock().timers.begin(job.lane(), now.at);
         job
     }
 
     pub fn deadline(&self) -> Option<Moment> {
         let writing = earliest([
-            self.wal.deadline(),
             self.background.deadline(),
             self.upkeep_deadline(),
             self.sweep.deadline(),
             self.set_aside.retry_at,
         ]);
         let reading = earliest([self.reads.deadline(), self.repairing_deadline()]);
-        earliest([reading, self.timers.deadline(), writing.filter(|_| self.failed.is_none())])
+        let of_folder = self.seat.deadline.filter(|_| self.seat.is_keeper());
+        earliest([reading, of_folder, writing.filter(|_| !self.has_failed)])
     }
 
     /// The last append of a log that was still catching up carried an older high watermark. After a restart, only the
     /// newer one can tell that cutting those last records would be a loss. On full disks it may also be all that makes them readable.
-    fn wal_high_watermarks(&mut self) {
+    fn wal_high_watermarks(&mut self, ids: &[PartitionId]) {
         let may_be_last = |log: &Log| log.committed() == log.end() || self.is_full();
         // Before any log is opened, no frame may be counted: see [`Self::note_short_of`].
         let is_open = |log: &Log| log.retention.is_some();
         let is_news = |log: &Log| is_open(log) && log.committed() > log.logged_commit && may_be_last(log);
-        let news = self.logs.iter().filter(|(_, log)| is_news(log) && self.can_store(0));
+        let logs = ids.iter().filter_map(|id| self.logs.get_key_value(id));
+        let news = logs.filter(|(_, log)| is_news(log) && self.can_store(0));
         for (id, committed) in news.map(|(&id, log)| (id, log.committed())).collect::<Vec<_>>() {
             self.record(id, Change::Commit(committed));
         }
@@ -534,11 +565,11 @@ impl Store {
             }
             Change::Truncate { .. } | Change::Restart { .. } | Change::RestartWith { .. } => {
                 self.forget_past(id);
-                self.set_aside.give_up(id);
+                self.give_up_setting_aside(id);
             }
             Change::Remove => {
                 self.forget_past(id);
-                self.set_aside.give_up(id);
+                self.give_up_setting_aside(id);
                 self.logs.remove(&id);
             }
         }

@@ -1,4 +1,4 @@
-//! Keeps the producer state of all logs together within one budget.
+//! Keeps the producer state of all logs together within one budget, whichever stores have them.
 //!
 //! Each replica evicts by itself and WALs nothing about it. That is safe because an eviction only ever
 //! turns an answer into a refusal: see [`crate::Log::check_batch`].
@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use shoal_base::{PartitionId, mark};
 
 use super::Store;
+use super::common::Stores;
 use crate::log::{Log, Tier, TierBytes};
 
 /// Evicting this share of the budget more than is needed pays for looking at every log.
@@ -22,11 +23,13 @@ pub(super) struct ProducerBudget {
     evictions: u64,
 }
 
-impl ProducerBudget {
-    pub fn new(limit: u64) -> Self {
-        Self { limit, used: TierBytes::default(), most_saved: 0, evictions: 0 }
+impl Default for ProducerBudget {
+    fn default() -> Self {
+        Self { limit: u64::MAX, used: TierBytes::default(), most_saved: 0, evictions: 0 }
     }
+}
 
+impl ProducerBudget {
     fn evict(&mut self, log: &mut Log, tier: Tier) {
         mark!("storage: producers are evicted");
         self.used -= log.producer_bytes();
@@ -46,7 +49,7 @@ impl Store {
     /// Checkpoints keep it, so that it also holds during recovery.
     pub fn set_producer_budget(&mut self, bytes: u64) {
         self.producers.limit = bytes;
-        self.keep_total_budget();
+        self.keep_total_budget(true);
     }
 
     pub fn producer_usage(&self) -> ProducerUsage {
@@ -66,21 +69,29 @@ impl Store {
                 self.producers.evict(log, tier);
             }
         }
-        self.keep_total_budget();
+        self.keep_total_budget(true);
     }
 
-    /// The tier is chosen for the whole store, and the logs that hold the most of it give way first. So a
+    /// The tier is chosen for the whole folder, and the logs that hold the most of it give way first. So a
     /// flood in one partition costs the others nothing, and a flood in all of them spares steady producers.
-    fn keep_total_budget(&mut self) {
-        let budget = &mut self.producers;
-        while let Some(tier) = budget.used.giving_way(budget.limit) {
+    /// A store that holds less of it than most leaves that to the others, and wakes them if it has news.
+    pub(super) fn keep_total_budget(&mut self, mut has_news: bool) {
+        let (budget, others) = (&mut self.producers, self.seat.others.producers);
+        let total = |budget: &ProducerBudget| others.combine(budget.used, |others, own| others + own);
+        while let Some(tier) = total(budget).giving_way(budget.limit) {
+            if budget.used[tier] * (self.limits.stores as u64) < total(budget)[tier] {
+                self.seat.to_wake |=
+                    if has_news { Stores::all(self.limits.stores) } else { Stores::default() };
+                return;
+            }
+            has_news = true;
             let target = budget.limit - budget.limit / SLACK_SHARE;
             let mut fullest: Vec<_> = self.logs.iter_mut().collect();
             fullest.sort_unstable_by_key(|(id, log)| (Reverse(log.producer_bytes()[tier]), **id));
             let level = fullest[0].1.producer_bytes()[tier] / 4 * 3;
             for (_, log) in fullest.into_iter().take_while(|(_, log)| log.producer_bytes()[tier] > level) {
                 budget.evict(log, tier);
-                if budget.used.giving_way(target) != Some(tier) {
+                if total(budget).giving_way(target) != Some(tier) {
                     break;
                 }
             }

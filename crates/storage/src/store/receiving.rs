@@ -31,7 +31,7 @@ pub(super) struct Receiving {
     stopped: Vec<Transfer>,
     pub steps: VecDeque<Step>,
     /// Of all the ranges in memory.
-    unwritten_bytes: u64,
+    pub unwritten_bytes: u64,
     adopted_bytes: u64,
 }
 
@@ -138,13 +138,15 @@ impl Store {
 
     /// Ranges take nothing from the reserve, so they stay well clear of a full disk.
     fn ranges_leave(&self, bytes: u64) -> bool {
-        self.usable_bytes() >= bytes + self.receiving.unwritten_bytes + 2 * self.limits.margin
+        self.usable_bytes() >= bytes + self.unwritten_ranges() + 2 * self.limits.margin
+    }
+
+    fn unwritten_ranges(&self) -> u64 {
+        self.seat.others.ranges_unwritten + self.receiving.unwritten_bytes
     }
 
     fn has_room_to_receive(&self, bytes: u64) -> bool {
-        self.ranges_leave(bytes)
-            && !self.is_full()
-            && self.receiving.unwritten_bytes < 4 * self.limits.backlog
+        self.ranges_leave(bytes) && !self.is_full() && self.unwritten_ranges() < 4 * self.limits.backlog
     }
 
     /// Takes the next range, which must end after the last. It stops the transfer if that would not leave `spare_bytes` free.
@@ -228,7 +230,7 @@ impl Store {
     }
 
     pub(super) fn finish_step_to_receive(&mut self, step: Step) -> Result<(), Trouble> {
-        self.room.note_free_bytes(step.free_bytes);
+        self.note_free_bytes(step.free_bytes);
         let (id, Receiving { transfers, stopped, .. }) = (step.transfer.partition, &mut self.receiving);
         if let Some(transfer) = transfers.get_mut(&id).filter(|it| it.first_file == step.transfer) {
             transfer.jobs -= 1;

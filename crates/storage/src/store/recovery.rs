@@ -17,28 +17,19 @@
 //! | A short or missing bundle | The segments that have bytes in it are read through, and what they lack is marked damaged |
 //! | Damage that the last run knew of at its last checkpoint | Read again, and marked if it is still there |
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use shoal_base::{Incarnation, Moment, Offset, Timekeeper};
-use shoal_disk::Disk;
+use shoal_base::{Incarnation, Moment, Offset};
+use shoal_disk::{Disk, Reserve};
 
 use super::Store;
-use super::bundling::Bundling;
-use super::checkpointing::Checkpoints;
-use super::erasure::Erasures;
-use super::flushing::Tails;
-use super::producer_budget::ProducerBudget;
-use super::repairing::Repairing;
-use super::room::Room;
+use super::common::{Common, KEEPER, Seat};
+use super::logs::Logs;
+use super::room::Measures;
 use super::scrub::Scrub;
-use super::setting_aside::SetAside;
-use super::sharing::Sharing;
-use super::sweep::Sweep;
-use super::timing::Timers;
-use super::upkeep::Upkeep;
-use super::verifying::Unverified;
+use super::setting_aside::Files;
 use crate::background::{Background, Garbage};
 use crate::bookmark::Bookmark;
 use crate::bundle::{Bundle, Table, View};
@@ -49,7 +40,6 @@ use crate::limits::Limits;
 use crate::log::Log;
 use crate::lost::{self, LostFile};
 use crate::memo::Memo;
-use crate::reads::Reads;
 use crate::seal::Preamble;
 use crate::segment::{FileId, Scan, ScanError, Segment, blames_the_file};
 use crate::set_aside::PARTIAL;
@@ -115,51 +105,26 @@ impl Store {
             seal_keys,
             bundled,
         } = checkpoint.unwrap_or(Checkpoint::NONE);
-        let shared_from = replay_from.shared_file();
-        let room = Room::of(disk)?;
-        let mut store = Self {
-            limits,
-            logs: logs.into_iter().map(|(id, saved)| (id, Box::new(Log::restore(saved)))).collect(),
-            wal: Wal::new(limits, Mark::FIRST, [0; 2], false, 0),
-            memo: Memo::default(),
-            background: Background::new(first_copy, room.reserve.clone(), limits.last_resort()),
-            bundled: Table::default(),
-            bundling: Bundling::default(),
-            reads: Reads::default(),
-            tails: Tails::default(),
-            checkpoints: Checkpoints::default(),
-            erasures: Erasures::new(unerased_since_ms),
-            upkeep: Upkeep::new(&limits),
-            room,
-            sweep: Sweep::default(),
-            sharing: Sharing {
-                sizes: BTreeMap::new(),
-                open_from: shared_from,
-                majority: Default::default(),
-                replayed_from: shared_from,
-                bytes_written_once: 0,
-            },
-            scrub: Scrub::default(),
-            sending: super::Sending::default(),
-            receiving: super::Receiving::default(),
-            unverified: Unverified::default(),
-            repairing: Repairing::default(),
-            replacements: super::Replacements::default(),
-            producers: ProducerBudget::new(producer_budget),
-            set_aside: SetAside::among(&disk.list()?),
-            timers: Timers::default(),
-            notices: VecDeque::new(),
-            is_synced_on_demand: false,
-            failed: None,
-            timekeeper: Timekeeper::default(),
+        let restore = |(id, saved)| {
+            let mut log = Box::new(Log::restore(saved));
+            log.restore_keys(&seal_keys);
+            (id, log)
         };
-        store.timekeeper.resume_from(uptime_ms);
-        (store.checkpoints.begun, store.upkeep.next_file) = (number, next_file);
-        store.upkeep.note_format(shoal_disk::format_among(&disk.list()?).unwrap_or(0));
-        store.logs.values_mut().for_each(|log| log.restore_keys(&seal_keys));
+        let logs = Logs::from_iter(logs.into_iter().map(restore));
         let first_bundle = bundled.bundles().last().map_or(Bundle::default(), |last| last.next());
-        let table = Table::restore(bundled, &names_of(store.segments()));
-        (store.bundled, store.bundling) = (table.clone(), Bundling::with(table.load()));
+        let table = Table::restore(bundled, &names_of(logs.values().flat_map(|log| log.segments())));
+        let (wal, measures) = (Wal::new(limits, Mark::FIRST, [0; 2], false, 0), Measures::of(disk)?);
+        let seat = Seat::new(Common::new(wal, table.clone(), measures, Files::among(&disk.list()?)), KEEPER);
+        let background = Background::new(first_copy, Reserve::default(), limits.last_resort());
+        let mut store = Self { logs, ..Self::empty(limits, seat, background) };
+        store.timekeeper.resume_from(uptime_ms);
+        (store.checkpoints.begun, store.producers.limit) = (number, producer_budget);
+        store.erasures.next_since_ms = unerased_since_ms;
+        store.sharing.begin_at(replay_from.shared_file());
+        store.upkeep.skip_files(next_file);
+        store.upkeep.note_format(shoal_disk::format_among(&disk.list()?).unwrap_or(0));
+        store.bundling.load = table.load();
+        store.seat.lock().measures.bundled_bytes = store.bundling.room_needed();
         store.background.begin_bundles_at(first_bundle);
         let disk = &View { disk, table: &table };
         let with_gaps = BTreeSet::from_iter(disk.with_gaps()?);
@@ -209,14 +174,15 @@ impl Store {
                 }
                 if let Some(transferred) = change.adopted() {
                     adopted.extend_from_slice(&transferred.segments);
-                    let numbers = transferred.segments.iter().map(|segment| segment.file.number);
-                    store.upkeep.next_file = numbers.fold(store.upkeep.next_file, u64::max);
+                    transferred.segments.iter().for_each(|it| store.upkeep.skip_files(it.file.number));
                 }
                 store.timekeeper.resume_from(change.uptime_ms());
                 let useless = store.apply(*id, change);
                 store.remove_when_synced(useless);
             }
-            store.note_written(&written.into_written(&store.limits));
+            let written = written.into_written(&store.limits);
+            written.extent().into_iter().for_each(|it| store.seat.lock().note_shared_file(it));
+            store.note_written(&written);
             store.flush_now(disk)?;
             frame = replay.next_frame()?;
         }
@@ -244,13 +210,13 @@ impl Store {
         } else {
             store.remove_when_synced(strays.into_iter().map(Garbage::File));
         }
-        store.wal = replay.finish(remains, limits)?;
+        let mut wal = replay.finish(remains, limits)?;
+        wal.reserve = store.background.reserve().clone();
+        store.meet(|state| state.wal = wal);
         for file in disk.list()?.iter().filter_map(|name| SharedFile::parse(name)) {
             let size = disk.open_existing(&file.name()).and_then(|file| file.size());
-            store
-                .sharing
-                .sizes
-                .insert(file, size.or_else(|it| if blames_the_file(&it) { Ok(0) } else { Err(it) })?);
+            let size = size.or_else(|it| if blames_the_file(&it) { Ok(0) } else { Err(it) })?;
+            store.seat.lock().note_shared_file((file, size));
             store.sweep.touched = true;
         }
 
@@ -265,7 +231,7 @@ impl Store {
             store.inspect_whole(disk, segment)?;
         }
         store.scrub = Scrub::after(Duration::from_millis(store.timekeeper.uptime_ms()), Bookmark::read(disk));
-        store.room.note_free_bytes(Some(disk.free_bytes()?));
+        store.note_free_bytes(Some(disk.free_bytes()?));
         Ok(store)
     }
 
@@ -273,16 +239,13 @@ impl Store {
     pub fn begin_run(&mut self, disk: &dyn Disk, run: Incarnation) -> io::Result<Vec<Incarnation>> {
         let is_sound = !self.logs.values().any(|log| log.is_damaged());
         let (memo, earlier) = Memo::begin(disk, run, self.frames(), is_sound)?;
-        self.memo = memo;
+        self.seat.lock().memo = memo;
         Ok(earlier)
     }
 
     /// Blocks. It is for a clean stop, after which damage to the last write cannot pass for a write that was torn.
     pub fn note_stop(&self, disk: &dyn Disk) -> io::Result<()> {
-        self.wal.note_reach(disk)?;
-        // Until a run has registered, its folder may have to go back to a release that knows no seals.
-        let run = self.memo.run().filter(|_| self.wal.version() >= shoal_base::Version::V11);
-        run.map_or(Ok(()), |run| Identity::seal(disk, run, self.frames()))
+        self.shared_wal().note_stop(disk)
     }
 
     /// Finds the segments that no log names. If the state is not `known`, they may be all that is left of it, and so
@@ -294,7 +257,7 @@ impl Store {
             if name == PARTIAL {
                 disk.remove(&name)?;
             } else if let Some(number) = FileId::number_in(&name) {
-                self.upkeep.next_file = self.upkeep.next_file.max(number);
+                self.upkeep.skip_files(number);
                 strays.push(name);
             } else if let Some(bundle) = Bundle::parse(&name).filter(|&it| !self.bundled.has(it)) {
                 self.background.begin_bundles_at(self.background.current_bundle().max(bundle.next()));
@@ -316,6 +279,7 @@ impl Store {
             }
         }
         if let Some(mut round) = self.background.poll(Moment::START, false) {
+            self.tails.note_departure();
             round.run(disk);
             self.finish_round(Moment::START, *round).or_else(Trouble::unless_full)?;
             self.evict(Moment::START + self.limits.linger);

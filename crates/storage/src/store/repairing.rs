@@ -45,6 +45,13 @@ pub(super) struct Repairing {
     has_news: bool,
 }
 
+impl Repairing {
+    pub fn take_over_from(&mut self, first: &mut Self, is_ours: &dyn Fn(PartitionId) -> bool) {
+        self.bad_reads.extend(first.bad_reads.extract_if(.., |(id, _)| is_ours(*id)));
+        self.test_at = first.test_at;
+    }
+}
+
 struct Repair {
     input: Segment,
     /// Earlier outputs, each of which ends with a hole.
@@ -303,7 +310,7 @@ impl Store {
 
     pub(super) fn repairing_deadline(&self) -> Option<Moment> {
         let gives_up = self.repairing.repairs.iter().map(|repair| repair.last_step + PATIENCE).min();
-        let is_idle = !self.repairing.in_flight && self.failed.is_none();
+        let is_idle = !self.repairing.in_flight && !self.has_failed;
         earliest([self.repairing.test_at, gives_up.filter(|_| is_idle)])
     }
 
@@ -395,7 +402,7 @@ impl Store {
 
     pub(super) fn finish_slice_to_repair(&mut self, now: Moment, slice: Slice) -> Result<(), Trouble> {
         self.repairing.in_flight = false;
-        self.room.note_free_bytes(slice.free_bytes);
+        self.note_free_bytes(slice.free_bytes);
         let repairs = &mut self.repairing.repairs;
         let at = repairs.iter().position(|repair| repair.output.file == slice.output.file);
         let at = at.expect("no repair ends while a slice is in flight");

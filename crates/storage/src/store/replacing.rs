@@ -234,7 +234,7 @@ impl Store {
             draft.outputs.push(Segment::new(self.upkeep.new_file(id), base, created));
         }
         let name_of_surplus = (end == wanted.end && may_precede_ours(compacted)).then(|| {
-            let number = self.set_aside.next_number();
+            let number = self.seat.lock().set_aside.next_number();
             SetAsideFile::new(number, id, log.label(), draft.offsets.clone(), Certainty::Unconfirmed)
         });
         replacement.planned_for = Some(log.compacted());
@@ -255,10 +255,10 @@ impl Store {
         let Step { draft, input, name_of_surplus, stop, free_bytes, .. } = step;
         let (id, is_complete) = (draft.surplus.partition, name_of_surplus.is_some());
         self.replacements.in_flight = false;
-        self.room.note_free_bytes(free_bytes);
+        self.note_free_bytes(free_bytes);
         if let Some(file) = name_of_surplus.filter(|_| draft.surplus_bytes > 0 && stop.is_none()) {
             tracing::warn!("records of an outdated copy, which its leader lacks, are set aside in {file}");
-            self.set_aside.add(file);
+            self.seat.lock().set_aside.add(file);
         }
         if let Some((replacement, log)) = self.replacements.logs.get_mut(&id).zip(self.logs.get(&id)) {
             let still_suits = replacement.planned_for.take() == Some(log.compacted())

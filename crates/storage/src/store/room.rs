@@ -17,31 +17,63 @@ use crate::segment::Segment;
 /// Of a segment's batches in shared files, so many bytes are freed in one step.
 const HOLES_A_STEP: u64 = 4 << 20;
 
-pub(super) struct Room {
-    pub reserve: Reserve,
-    /// The reserve's size and the free space, as they were last measured.
+/// Of the whole folder, as any store last found them.
+#[derive(Clone, Copy)]
+pub(super) struct Measures {
+    /// The reserve's size and the free space.
     pub reserved_bytes: u64,
     pub free_bytes: u64,
     /// The most that the reserve has been asked to hold.
     asked_bytes: u64,
+    /// What unbundling all would take, before it frees anything.
+    pub bundled_bytes: u64,
+}
+
+impl Measures {
+    pub fn of(disk: &dyn Disk) -> io::Result<Self> {
+        Ok(Self {
+            reserved_bytes: Reserve::size_on(disk),
+            free_bytes: disk.free_bytes()?,
+            asked_bytes: 0,
+            bundled_bytes: 0,
+        })
+    }
+
+    pub fn note(&mut self, free_bytes: Option<u64>, reserved_bytes: Option<u64>) {
+        self.free_bytes = free_bytes.unwrap_or(self.free_bytes);
+        self.reserved_bytes = reserved_bytes.unwrap_or(self.reserved_bytes);
+    }
+}
+
+pub(super) struct Room {
+    pub measures: Measures,
     pub measure_at: Option<Moment>,
-    /// Whether records were deleted that the WAL's files may still hold.
+    /// Whether records were deleted that the WAL's files may still hold. Other stores pass it on to the keeper.
     pub has_deleted: bool,
 }
 
 impl Room {
-    pub fn of(disk: &dyn Disk) -> io::Result<Self> {
-        let reserved_bytes = Reserve::size_on(disk);
-        let (reserve, free_bytes) = (Reserve::default(), disk.free_bytes()?);
-        Ok(Self { reserve, reserved_bytes, free_bytes, asked_bytes: 0, measure_at: None, has_deleted: false })
-    }
-
-    pub fn note_free_bytes(&mut self, measured: Option<u64>) {
-        self.free_bytes = measured.unwrap_or(self.free_bytes);
+    pub fn with(measures: Measures) -> Self {
+        Self { measures, measure_at: None, has_deleted: false }
     }
 }
 
 impl Store {
+    pub(super) fn note_free_bytes(&mut self, measured: Option<u64>) {
+        self.meet(|state| state.measures.note(measured, None));
+    }
+
+    /// The weight of all stores' batches that no segment holds yet.
+    pub(super) fn without_segment(&self) -> u64 {
+        let others = &self.seat.others;
+        others.unflushed + others.flushing + self.tails.unflushed + self.tails.flushing_weight
+    }
+
+    /// Whether the last write of the WAL, or the last round of any store, found no room.
+    pub(super) fn is_stuck(&self) -> bool {
+        self.wal.is_stuck() || self.background.is_stuck() || self.seat.others.stuck > 0
+    }
+
     /// The sizes of all logs.
     pub fn stored_bytes(&self) -> u64 {
         self.logs.values().map(|log| log.bytes()).sum()
@@ -50,13 +82,13 @@ impl Store {
     /// How many more bytes of batches could be taken in before the disk counts as full, as last measured.
     /// It allows for all that the batches in memory may yet take: in the WAL, in segments and in the reserve.
     pub fn usable_bytes(&self) -> u64 {
-        let unwritten = self.wal.unsynced_weight() + self.tails.unflushed + self.tails.flushing_weight;
-        let growth = ahead_of(self.room_needed()).saturating_sub(self.room.reserved_bytes);
-        self.room.free_bytes.saturating_sub(self.limits.margin + unwritten + growth)
+        let unwritten = self.wal.unsynced_weight() + self.without_segment();
+        let growth = ahead_of(self.room_needed()).saturating_sub(self.room.measures.reserved_bytes);
+        self.room.measures.free_bytes.saturating_sub(self.limits.margin + unwritten + growth)
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.wal.is_stuck() || self.background.is_stuck() || !self.has_room_for(0)
+        self.is_stuck() || !self.has_room_for(0)
     }
 
     /// Whether so many more bytes could be written without the disk counting as full.
@@ -65,16 +97,19 @@ impl Store {
     }
 
     pub(super) fn spare_room(&self) -> Option<u64> {
-        let lacking = self.room_needed().saturating_sub(self.room.reserved_bytes);
-        self.room.free_bytes.checked_sub(self.limits.margin + lacking)
+        let lacking = self.room_needed().saturating_sub(self.room.measures.reserved_bytes);
+        self.room.measures.free_bytes.checked_sub(self.limits.margin + lacking)
     }
 
     /// Whether a batch of this size could be stored, in the WAL and then in a segment, and leave the store the
     /// room that it needs in order to make more. That may be so on a disk that counts as full, thanks to the margin.
     /// It must be asked for every batch, since one turn can bring more than the margin.
     pub fn can_store(&self, bytes: usize) -> bool {
-        let (has, needs) = (self.room.free_bytes + self.room.reserved_bytes, self.room_needed());
-        !self.wal.is_stuck() && !self.background.is_stuck() && has >= needs + 2 * bytes as u64
+        let (has, needs) =
+            (self.room.measures.free_bytes + self.room.measures.reserved_bytes, self.room_needed());
+        // Each other store may have taken in as much as this one, and not yet said so.
+        let unseen = (self.limits.stores as u64 - 1) * self.wal.untold_weight();
+        !self.is_stuck() && has >= needs + 2 * (unseen + bytes as u64)
     }
 
     pub fn has_half_its_margin(&self) -> bool {
@@ -84,16 +119,17 @@ impl Store {
 
     /// From where on this log's batches were taken in on an old measure of the disk, and have found no room there.
     pub fn unstored_from(&self, id: PartitionId) -> Option<Offset> {
-        self.wal.unstored_from(id)
+        self.wal.status.has_unstored.then(|| self.seat.lock().wal.unstored_from(id))?
     }
 
     /// What the store may yet write if it takes in no more records.
     fn room_needed(&self) -> u64 {
-        let batches = self.tails.unflushed + self.tails.flushing_weight;
+        let (batches, others) = (self.without_segment(), &self.seat.others);
         // Each log that is flushed may begin a block of its segment and one of its index.
-        let blocks = (2 * BLOCK as u64 * self.logs.len() as u64).min(batches);
+        let blocks = (2 * BLOCK as u64 * self.count_of_logs()).min(batches);
         // A checkpoint is kept twice, and encodes a producer in under half of its memory.
-        let new_producers = self.producers.used.total().saturating_sub(self.producers.most_saved);
+        let new_producers =
+            self.producer_bytes().saturating_sub(others.producers_saved + self.producers.most_saved);
         let checkpoints = 2 * self.limits.carried.min(batches) + new_producers;
         let last_resort = if self.has_stored_much() { self.limits.last_resort() } else { 0 };
         self.wal.unsynced_weight()
@@ -101,12 +137,17 @@ impl Store {
             + blocks
             + checkpoints
             + last_resort
-            + self.bundling.room_needed()
+            + self.room.measures.bundled_bytes
+    }
+
+    /// Of all stores.
+    pub(super) fn producer_bytes(&self) -> u64 {
+        self.seat.others.producers.total() + self.producers.used.total()
     }
 
     /// Until then no deletion could free anything, so an idle broker keeps no reserve.
     fn has_stored_much(&self) -> bool {
-        self.upkeep.next_file > 0 || self.wal.has_room_to_spare()
+        self.upkeep.last_file() > 0 || self.wal.has_room_to_spare()
     }
 
     /// The WAL's files are kept at their largest size, since overwriting is cheap. But they may be all
@@ -123,21 +164,21 @@ impl Store {
             return (None, false);
         }
         let needed = self.room_needed();
-        let has_grown = needed > self.room.asked_bytes;
+        let has_grown = needed > self.room.measures.asked_bytes;
         if has_grown {
-            self.room.asked_bytes = ahead_of(needed);
+            self.meet(|state| state.measures.asked_bytes = state.measures.asked_bytes.max(ahead_of(needed)));
         }
         // What it takes beyond the need must not make the disk count as full.
-        let affordable =
-            (self.room.reserved_bytes + self.room.free_bytes).saturating_sub(2 * self.limits.margin);
-        (Some(self.room.asked_bytes.min(affordable).max(needed)), has_grown)
+        let affordable = (self.room.measures.reserved_bytes + self.room.measures.free_bytes)
+            .saturating_sub(2 * self.limits.margin);
+        (Some(self.room.measures.asked_bytes.min(affordable).max(needed)), has_grown)
     }
 
     /// A shared file goes only once no segment points into it, and moving the last few out takes room. So where
     /// room is short, a segment that is removed first has holes made where its batches lie in those files.
     /// That must wait for a checkpoint, since until then recovery may replay them.
     pub(super) fn should_make_holes(&self, segment: &Segment) -> bool {
-        let shared_bytes = || self.sharing.sizes.values().sum::<u64>();
+        let shared_bytes = || self.seat.lock().shared_files.values().map(|it| it.size).sum::<u64>();
         segment.shared.is_some() && !self.background.is_stuck() && !self.has_room_for(shared_bytes() / 4)
     }
 

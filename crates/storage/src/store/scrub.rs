@@ -2,6 +2,7 @@
 //! to end within its period. It sets no timer: a poll makes up for the steps that have become due since the last.
 //!
 //! Restarts must not starve it. So a run's first pass begins where the last run's had got to, and goes round from there.
+//! Several stores go round side by side, and the one that is furthest behind leaves the bookmark.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -24,7 +25,10 @@ const MOST_MADE_UP: Duration = Duration::from_secs(1);
 /// A run is left alone for this long, however long earlier runs have waited for a scrub.
 const LEAST_FIRST_PAUSE: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
+/// How far a store's first pass has come: whether it has wrapped round, and where it is.
+pub(super) type Progress = (bool, PartitionId, Offset);
+
+#[derive(Clone, Default)]
 pub(super) struct Scrub {
     /// `None` while there are no segments.
     due: Option<Moment>,
@@ -38,11 +42,11 @@ pub(super) struct Scrub {
     loading: Option<u64>,
     period: Option<Duration>,
     /// Of this pass, as its steps count them.
-    bytes: u64,
+    pub bytes: u64,
     bookmarked_at: Moment,
     /// Whether this run has finished a pass.
     has_passed: bool,
-    /// What the last run left, until a pass begins there.
+    /// What the last run left.
     bookmark: Option<Bookmark>,
     /// For how long the folder was in use before this run.
     earlier_uptime: Duration,
@@ -65,7 +69,7 @@ impl Scrub {
     fn begin_pass(&mut self, logs: impl Iterator<Item = PartitionId>) {
         self.parts = logs.map(|id| (id, 0..Offset::MAX)).collect();
         self.parts.sort_unstable_by_key(|&(id, _)| Reverse(id));
-        let Some(Bookmark { log, offset }) = self.bookmark.take() else { return };
+        let Some(Bookmark { log, offset }) = self.bookmark.filter(|_| !self.has_passed) else { return };
         let ahead = self.parts.partition_point(|&(id, _)| id >= log);
         self.parts.rotate_left(ahead);
         if let Some((_, first)) = self.parts.last_mut().filter(|(id, _)| *id == log) {
@@ -84,9 +88,11 @@ impl Scrub {
         is_ours
     }
 
-    fn time_for(&self, bytes: u64, limits: &Limits) -> Duration {
+    /// The stores share the slowest pace, in proportion to what they have to read.
+    fn time_for(&self, bytes: u64, limits: &Limits, of_others: u64) -> Duration {
         let bytes = bytes.max(limits.scrub_step / LEAST_SHARE) as f64;
-        let slowest = LONGEST_STEP.mul_f64((bytes / limits.scrub_step as f64).min(1.0));
+        let stretch = (1.0 + of_others as f64 / self.bytes.max(1) as f64).min(limits.stores as f64);
+        let slowest = LONGEST_STEP.mul_f64((bytes / limits.scrub_step as f64).min(1.0) * stretch);
         let for_a_pass = self.period.map(|period| period - limits.scrub_pause.min(period / 2));
         for_a_pass.map_or(slowest, |time| slowest.min(time.mul_f64(bytes / bytes.max(self.bytes as f64))))
     }
@@ -127,17 +133,29 @@ impl Store {
                     && now.at - self.scrub.bookmarked_at >= LONGEST_STEP
                 {
                     self.scrub.bookmarked_at = now.at;
-                    self.background.save_bookmark(Bookmark { log: id, offset: rest.start });
+                    self.leave_bookmark(id, rest.start);
                 }
                 let began = due + (now.at - due).saturating_sub(MOST_MADE_UP);
-                (self.scrub.rest, self.scrub.due) =
-                    (Some(rest), Some(began + self.scrub.time_for(bytes, &self.limits)));
+                (self.scrub.rest, self.scrub.due) = (
+                    Some(rest),
+                    Some(began + self.scrub.time_for(bytes, &self.limits, self.seat.others.to_scrub)),
+                );
                 return;
             }
             self.scrub.parts.pop();
         }
-        self.scrub.has_passed = true;
+        (self.scrub.has_passed, self.scrub.bytes) = (true, 0);
+        self.seat.lock().members[self.seat.index].scrub = None;
         self.plan_scrub(now.at);
+    }
+
+    fn leave_bookmark(&mut self, log: PartitionId, offset: Offset) {
+        let has_wrapped = self.scrub.bookmark.is_some_and(|began| (log, offset) < (began.log, began.offset));
+        let members = &mut self.seat.lock().members;
+        members[self.seat.index].scrub = Some((has_wrapped, log, offset));
+        if members.iter().filter_map(|it| it.scrub).min() == members[self.seat.index].scrub {
+            self.background.save_bookmark(Bookmark { log, offset });
+        }
     }
 
     /// Passes over what is deleted or known to be damaged. Returns about how much it reads, if any of `rest` is on disk.

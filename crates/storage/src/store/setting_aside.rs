@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use shoal_base::{Moment, Offset, PartitionId, mark};
 
+use super::common::Chore;
 use super::{Notice, Store};
 use crate::segment::Segment;
 use crate::set_aside::{Certainty, Cursor, Part, SetAsideFile, Source};
@@ -13,11 +14,17 @@ use crate::trouble::Trouble;
 
 const RETRY: Duration = Duration::from_millis(500);
 
+/// Those of the whole folder.
+pub(super) struct Files {
+    /// Oldest first.
+    whole: Vec<SetAsideFile>,
+    /// Those that wait for room, each with its log.
+    postponed: Vec<(PartitionId, SetAsideFile)>,
+    last_number: u32,
+}
+
 #[derive(Default)]
 pub(super) struct SetAside {
-    /// The whole files in the folder, oldest first.
-    files: Vec<SetAsideFile>,
-    last_number: u32,
     /// At most one for each log. Only the first can have begun.
     tasks: VecDeque<Task>,
     in_flight: bool,
@@ -33,11 +40,11 @@ struct Task {
     was_postponed: bool,
 }
 
-impl SetAside {
+impl Files {
     pub fn among(names: &[String]) -> Self {
         let mut files: Vec<_> = names.iter().filter_map(|name| SetAsideFile::parse(name)).collect();
         files.sort_by_key(|file| file.number);
-        Self { last_number: files.last().map_or(0, |file| file.number), files, ..Self::default() }
+        Self { last_number: files.last().map_or(0, |file| file.number), whole: files, postponed: Vec::new() }
     }
 
     pub fn next_number(&mut self) -> u32 {
@@ -47,20 +54,22 @@ impl SetAside {
 
     /// For a whole file that another job has written.
     pub fn add(&mut self, file: SetAsideFile) {
-        self.files.push(file);
+        self.whole.push(file);
     }
 
-    /// The log no longer holds what was being copied.
-    pub fn give_up(&mut self, id: PartitionId) {
-        self.tasks.retain(|task| task.id != id);
+    fn forget_postponed(&mut self, id: PartitionId) {
+        self.postponed.retain(|(of, _)| *of != id);
     }
+}
 
+impl SetAside {
     /// A file that has not been begun lets the others go first.
-    fn postpone(&mut self, now: Moment, error: &io::Error) {
+    fn postpone(&mut self, now: Moment, error: &io::Error, files: &mut Files) {
         self.retry_at = Some(now + RETRY);
         let Some(task) = self.tasks.front_mut() else { return };
         if !std::mem::replace(&mut task.was_postponed, true) {
             tracing::error!("cannot write {} for now ({error}); its log is kept until then", task.file);
+            files.postponed.push((task.id, task.file.clone()));
         }
         if task.cursor.position == 0 {
             self.tasks.rotate_left(1);
@@ -84,7 +93,13 @@ impl Store {
             return true;
         }
         if aside.tasks.iter().all(|task| task.id != id) {
-            let file = SetAsideFile::new(aside.next_number(), id, log.label(), from..end, certainty);
+            let file = SetAsideFile::new(
+                self.seat.lock().set_aside.next_number(),
+                id,
+                log.label(),
+                from..end,
+                certainty,
+            );
             tracing::warn!("records that may exist nowhere else are being set aside in {file}");
             let cursor = Cursor { offset: from, position: 0 };
             aside.tasks.push_back(Task { id, file, from, end, cursor, was_postponed: false });
@@ -94,18 +109,35 @@ impl Store {
 
     /// Files that are set aside from now on get higher numbers than this, though its own file may have been removed.
     pub fn skip_set_aside_numbers(&mut self, through: u32) {
-        self.set_aside.last_number = self.set_aside.last_number.max(through);
+        let files = &mut self.seat.lock().set_aside;
+        files.last_number = files.last_number.max(through);
     }
 
     /// The files that were there at the start or have been written since, and those that wait for room.
-    pub fn set_aside_files(&self) -> impl Iterator<Item = &SetAsideFile> {
-        let waiting = self.set_aside.tasks.iter().filter(|task| task.was_postponed);
-        self.set_aside.files.iter().chain(waiting.map(|task| &task.file))
+    pub fn set_aside_files(&self) -> impl Iterator<Item = SetAsideFile> + use<> {
+        let Files { whole, postponed, .. } = &self.seat.lock().set_aside;
+        Vec::from_iter(whole.iter().chain(postponed.iter().map(|(_, file)| file)).cloned()).into_iter()
+    }
+
+    /// The log no longer holds what was being copied.
+    pub(super) fn give_up_setting_aside(&mut self, id: PartitionId) {
+        if let Some(at) = self.set_aside.tasks.iter().position(|task| task.id == id) {
+            self.set_aside.tasks.remove(at);
+            self.seat.lock().set_aside.forget_postponed(id);
+        }
     }
 
     pub(super) fn next_part_to_set_aside(&mut self, now: Moment) -> Option<Box<Part>> {
         self.set_aside.retry_at.take_if(|at| *at <= now);
-        if self.set_aside.in_flight || self.set_aside.retry_at.is_some() {
+        if self.set_aside.in_flight {
+            return None;
+        }
+        // All stores write their unfinished files under one name.
+        let (next, rests) = (self.set_aside.tasks.front(), self.set_aside.retry_at.is_some());
+        if next.is_none_or(|task| rests && task.cursor.position == 0) {
+            self.seat.give_up(Chore::SetAside);
+        }
+        if next.is_none() || rests || !self.seat.ask_for(Chore::SetAside) {
             return None;
         }
         let &Task { id, ref file, end, cursor, .. } = self.set_aside.tasks.front()?;
@@ -135,7 +167,7 @@ impl Store {
         aside.in_flight = false;
         match part.trouble {
             Some(Trouble::Passing(error)) => {
-                aside.postpone(now, &error);
+                aside.postpone(now, &error, &mut self.seat.lock().set_aside);
                 return Ok(());
             }
             Some(fatal) => return Err(fatal),
@@ -149,10 +181,11 @@ impl Store {
                 // Records that came meanwhile are not in the file.
                 log.set_aside_from = (log.end() == task.end).then_some(task.from);
                 self.notices.push_back(Notice::SetAside(task.id));
+                self.seat.lock().set_aside.forget_postponed(task.id);
                 aside.tasks.pop_front();
             }
         }
-        aside.files.extend(is_whole.then_some(part.file));
+        self.seat.lock().set_aside.whole.extend(is_whole.then_some(part.file));
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use shoal_base::{Moment, Now, Offset, PartitionId, Skip, Threshold, earliest, mark, threshold};
 
+use super::common::Chore;
 use super::{Notice, Store};
 use crate::background::Garbage;
 use crate::compaction::{Pass, Plan, Stop};
@@ -86,7 +87,8 @@ impl Store {
         };
         let time = self.timekeeper.time(now);
         let uptime = Moment::START + Duration::from_millis(time.uptime_ms.cast_unsigned());
-        for id in left.drain(..left.len().min(LOGS_A_POLL.get())) {
+        let ids = Vec::from_iter(left.drain(..left.len().min(LOGS_A_POLL.get())));
+        for &id in &ids {
             let Some(log) = self.logs.get_mut(&id) else { continue };
             let Some(retention) = log.retention else { continue };
             let mut wait = |time_left| next_in = [next_in, time_left].into_iter().flatten().min();
@@ -131,12 +133,13 @@ impl Store {
             }
             lap_ends = earliest([lap_ends, log.expire_producers(uptime)]);
         }
+        self.wal_high_watermarks(&ids);
         if !left.is_empty() {
             mark!("storage: a sweep goes on in the next poll");
-            sweep.running = Some(Running { began, left, refill, next_in, lap_ends, wasted });
+            self.sweep.running = Some(Running { began, left, refill, next_in, lap_ends, wasted });
             return;
         }
-        let next_in = next_in.into_iter().chain(self.review_erasure(time)).min();
+        let next_in = next_in.into_iter().chain(self.review_erasure(now.at, time)).min();
         self.sweep.due = earliest([
             self.sweep.due,
             next_in.map(|time_left| now.at + time_left.clamp(DELAY, LONGEST_DELAY)),
@@ -144,8 +147,7 @@ impl Store {
         ]);
         self.recount_producers();
         self.sweep.cramped.retain(|id, _| self.logs.get(id).is_some_and(|log| log.is_compacted()));
-        self.sweep.wasteful = self.sweep_shared_files().or(wasted);
-        self.wal_high_watermarks();
+        self.sweep.wasteful = self.sweep_shared_files(now.at).or(wasted);
         self.plan_scrub(now.at);
     }
 
@@ -158,7 +160,7 @@ impl Store {
             return None;
         }
         // A pass reads its inputs from disk, so none may still be on its way there.
-        while self.sweep.compacting.is_none() && self.background.is_caught_up() && !self.is_full() {
+        while self.sweep.compacting.is_none() && self.background.is_caught_up() && self.may_begin_pass() {
             let time = self.timekeeper.time(now);
             // An erasure and compaction take turns, since either may have work for hours.
             let may_erase = self.sweep.needy.is_empty() || mem::take(&mut self.sweep.has_compacted);
@@ -170,7 +172,7 @@ impl Store {
             let plan = match file {
                 Some(file) => self.logs.get_mut(&file.partition).and_then(|log| log.plan_copy(file)),
                 None => {
-                    let (id, until, skips) = self.sweep.needy.pop_front()?;
+                    let Some((id, until, skips)) = self.sweep.needy.pop_front() else { continue };
                     self.plan_compaction(now, id, until, skips)
                 }
             };
@@ -181,7 +183,9 @@ impl Store {
                     Some(Box::new(Pass::new(plan, self.limits, self.upkeep.new_file(id), time)));
             }
         }
-        let is_tidy = self.background.is_caught_up() && !self.upkeep.has_garbage();
+        self.finish_copying(now.at);
+        let has_garbage = self.upkeep.has_garbage() || !self.sharing.releasing.is_empty();
+        let is_tidy = self.background.is_caught_up() && !has_garbage;
         self.sweep.awaited_checkpoint.take_if(|number| *number <= self.checkpoints.saved() && is_tidy);
         if self.sweep.awaited_checkpoint.is_some() {
             return None;
@@ -191,6 +195,17 @@ impl Store {
         pass.spare_file.get_or_insert_with(|| self.upkeep.new_file(id));
         pass.room = self.spare_room().unwrap_or(0);
         Some(pass)
+    }
+
+    /// The stores take turns, since each pass needs memory for its keys and room for its output.
+    fn may_begin_pass(&mut self) -> bool {
+        let has_work =
+            self.sweep.wasteful.is_some() || !self.sweep.needy.is_empty() || self.erasures.has_to_copy();
+        if !has_work || self.is_full() {
+            self.seat.give_up(Chore::Compaction);
+            return false;
+        }
+        self.seat.ask_for(Chore::Compaction)
     }
 
     fn plan_compaction(
@@ -216,9 +231,17 @@ impl Store {
         }
     }
 
-    pub(super) fn finish_slice(&mut self, now: Now, mut pass: Box<Pass>) -> Result<(), Trouble> {
+    pub(super) fn finish_slice(&mut self, now: Now, pass: Box<Pass>) -> Result<(), Trouble> {
+        let outcome = self.review_pass(now, pass);
+        if self.sweep.compacting.is_none() {
+            self.seat.give_up(Chore::Compaction);
+        }
+        outcome
+    }
+
+    fn review_pass(&mut self, now: Now, mut pass: Box<Pass>) -> Result<(), Trouble> {
         let id = self.sweep.compacting.take().expect("a slice belongs to the pass in progress");
-        self.room.note_free_bytes(pass.free_bytes);
+        self.note_free_bytes(pass.free_bytes);
         // A pass is given up before it makes the disk count as full, which would stop the writes.
         let has_room = !self.is_full() && self.has_room_for(pass.room_needed());
         self.logs.get(&id).into_iter().for_each(|log| log.trim_plan(&mut pass.plan));
@@ -260,7 +283,7 @@ impl Store {
         if pass.has_dropped_records() {
             self.note_deletion();
         }
-        self.sweep.wasteful = self.sweep_shared_files();
+        self.sweep.wasteful = self.sweep_shared_files(now);
         self.sweep.touched = true;
         self.forget_past(id);
         if pass.part_end().is_some() {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use shoal_base::{JobTimer, Moment, Stall, Work, mark};
 
 use super::Store;
+use super::common::Stores;
 use crate::job::{self, Job, Lane};
 use crate::reads::{Reader, Want};
 
@@ -25,7 +26,8 @@ pub(super) struct Timers {
     congested_since: Option<Moment>,
     /// Whether they had been held back for too long at the last poll.
     pub overwhelmed: bool,
-    read_probes: usize,
+    /// The stores that have been asked to probe the WAL, or the readers, since the last job there, and had nothing to probe with.
+    unable: [Stores; 2],
 }
 
 impl Default for Timers {
@@ -38,7 +40,7 @@ impl Default for Timers {
             reads: JobTimer::new(Work::Reads),
             congested_since: None,
             overwhelmed: false,
-            read_probes: 0,
+            unable: Default::default(),
         }
     }
 }
@@ -46,6 +48,24 @@ impl Default for Timers {
 impl Timers {
     pub fn begin(&mut self, lane: Lane, now: Moment) {
         self.of(lane).into_iter().for_each(|timer| timer.begin(now));
+        if matches!(lane, Lane::Wal | Lane::Read) {
+            self.unable[usize::from(lane == Lane::Read)] = Stores::default();
+        }
+    }
+
+    /// A stall that no store can probe is over.
+    fn note_unable(&mut self, lane: Lane, store: usize, everyone: Stores) {
+        let unable = &mut self.unable[usize::from(lane == Lane::Read)];
+        unable.add(store);
+        if *unable == everyone {
+            self.of(lane).into_iter().for_each(JobTimer::forgive);
+        }
+    }
+
+    pub fn stall(&self, now: Moment, is_full: bool) -> Option<Stall> {
+        // A full disk has a backlog however fast it is, and is reported as full.
+        let backlog = self.backlog_stall(now).filter(|_| !is_full);
+        Stall::worst([self.wal.stall(now), self.background_stall(now), self.reads.stall(now), backlog])
     }
 
     pub fn end(&mut self, now: Moment, job: &Job) {
@@ -62,6 +82,10 @@ impl Timers {
                 self.background_late_since.get_or_insert(job.began);
             }
         }
+    }
+
+    pub fn has_background_job(&self) -> bool {
+        self.background.busy_since().is_some()
     }
 
     pub fn background_needs_probe(&self) -> bool {
@@ -104,30 +128,29 @@ impl Timers {
 }
 
 impl Store {
-    pub(super) fn stall(&self, now: Moment) -> Option<Stall> {
-        let timers = &self.timers;
-        // A full disk has a backlog however fast it is, and is reported as full.
-        let backlog = timers.backlog_stall(now).filter(|_| !self.is_full());
-        Stall::worst([timers.wal.stall(now), timers.background_stall(now), timers.reads.stall(now), backlog])
-    }
-
     /// Gives the WAL or the readers a small job if they are idle and their last was late, so that [`Health::stall`](super::Health::stall) stays true. To be
     /// called a few times a second. It costs nothing while the disk keeps up.
     pub fn probe(&mut self) {
-        if self.timers.wal.needs_probe() {
+        let (for_wal, for_reads) =
+            self.meet(|state| (state.timers.wal.needs_probe(), state.timers.reads.needs_probe()));
+        if for_wal {
             mark!("storage: a late WAL is probed");
             self.probe_wal();
         }
-        if self.timers.reads.needs_probe() {
+        if for_reads {
             mark!("storage: late reads are probed");
             self.probe_reads();
         }
     }
 
+    fn note_unable(&mut self, lane: Lane) {
+        self.seat.lock().timers.note_unable(lane, self.seat.index, Stores::all(self.limits.stores));
+    }
+
     fn probe_wal(&mut self) {
         match self.logs.keys().next().filter(|_| !self.is_full()) {
             Some(&id) => self.touch(id),
-            None => self.timers.wal.forgive(),
+            None => self.note_unable(Lane::Wal),
         }
     }
 
@@ -142,11 +165,11 @@ impl Store {
             });
             wants.filter(|want| want.from < want.segment.end)
         });
-        self.timers.read_probes += 1;
-        let turn = self.timers.read_probes % on_disk.clone().count().max(1);
+        self.read_probes += 1;
+        let turn = self.read_probes % on_disk.clone().count().max(1);
         match on_disk.clone().nth(turn) {
             Some(want) => self.reads.ask(Reader::Broker, want),
-            None => self.timers.reads.forgive(),
+            None => self.note_unable(Lane::Read),
         }
     }
 }

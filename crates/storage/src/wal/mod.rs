@@ -4,9 +4,14 @@
 //! Two files take turns: a checkpoint starts the other one from its beginning, and on finishing frees
 //! this one. They grow by writing zeros ahead and are then overwritten for ever, since a sync that
 //! changes no file size costs a third as much. A frame full of large batches goes to a [`shared`] file instead.
+//!
+//! Several stores may feed it, each through an [`Inlet`] of its own. A frame holds the parts of all, in the order of their coming.
 
+mod border;
 mod commit_record;
 mod frame;
+mod inlet;
+mod pace;
 mod payload;
 mod reach;
 mod reader;
@@ -28,7 +33,12 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{Moment, Offset, PartitionId, Threshold, Version, mark, threshold};
 use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
 
-use self::payload::Payload;
+pub(crate) use self::border::Border;
+use self::border::Joining;
+pub(crate) use self::inlet::Inlet;
+use self::inlet::Status;
+use self::pace::Pace;
+use self::payload::{Part, Payload};
 use self::reach::Reach;
 pub(crate) use self::replay::Replay;
 pub(crate) use self::salvage::salvage;
@@ -54,6 +64,9 @@ const HINT_EVERY: Duration = Duration::from_secs(1);
 const FRAME_WEIGHT: Threshold<u64> = threshold!("storage: weight of a frame", 8 << 20, 256);
 /// A full frame on the disk and one queued behind it keep any disk busy.
 const USEFUL_BACKLOG: u64 = 2 * FRAME_WEIGHT.usual;
+/// A saturated disk gets only what it stores in this time, but at least so much.
+const USEFUL_TIME: Duration = Duration::from_millis(300);
+const LEAST_BACKLOG: u64 = 2 << 20;
 /// Less is not worth a sync of its own: it is copied in a moment, and later changes would wait behind that sync.
 const QUEUED_WEIGHT: Threshold<u64> = threshold!("storage: weight of a queued frame", 1 << 20, 64);
 /// The buffer of queued writes is freed when there has been none for so long.
@@ -61,12 +74,14 @@ const SECOND_BUFFER_FOR: Duration = Duration::from_secs(1);
 /// A write waits behind the backlog twice, for its batch and for its high watermark, and is given up after 2.8 s.
 const LONGEST_BACKLOG: Duration = Duration::from_millis(750);
 const LARGEST_KEPT_BUFFER: usize = 10 << 20;
-/// Two take turns, and large batches are in neither.
-const LARGEST_KEPT_PAYLOAD: usize = 2 << 20;
 
-/// A place in the order of changes.
+/// A place in the order of one store's changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lsn(u64);
+
+/// A place in the order of all stores' changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Tally(u64);
 
 /// Where a frame goes, and its number.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -119,16 +134,15 @@ struct Frame {
     mark: Mark,
     size: u64,
     is_shared: bool,
-    needs_commit_record: bool,
     payload: Payload,
-    weight: u64,
     /// It holds the changes after this one, up to `last`.
-    after: Lsn,
-    last: Lsn,
+    after: Tally,
+    last: Tally,
 }
 
 pub(crate) struct Wal {
     limits: Limits,
+    pub reserve: Reserve,
     next: Mark,
     writer: Arc<Mutex<Writer>>,
     /// How much of each file has been written before, by the last report of the writer.
@@ -147,9 +161,7 @@ pub(crate) struct Wal {
     /// Bytes of frames since the last checkpoint began.
     length: u64,
     gathering: Payload,
-    gathered_weight: u64,
-    /// For the frame that is gathering.
-    needs_commit_record: bool,
+    joining: Option<Joining>,
     /// The count of frames that the disk has been found to be short of, until its folder says so.
     short_of: Option<u64>,
     /// The active cluster version, and the least that the folder is marked with.
@@ -157,8 +169,9 @@ pub(crate) struct Wal {
     marked: Version,
     /// Closed early by their size or by a checkpoint, or back from a full disk.
     waiting: VecDeque<Frame>,
-    /// Of all that is gathering, waiting or in flight.
+    /// Of all that is held, gathering, waiting or in flight; and the same for each store.
     weight: u64,
+    weights: Vec<u64>,
     /// Writes that are handed out: at most one on the disk, and one queued behind it.
     in_flight: usize,
     /// When the first of them had the disk to itself.
@@ -167,25 +180,26 @@ pub(crate) struct Wal {
     /// The weight of the last frame that was synced, and how long it took.
     last_write: (u64, Duration),
     saturation: Saturation,
+    pub pace: Pace,
     /// Whether the last frame with records that was closed is shared.
     is_sharing: bool,
     retry_at: Option<Moment>,
     /// Where each log's unsynced batches began when a write last found no room, and how far we had synced then.
-    unstored: Option<(Lsn, BTreeMap<PartitionId, Offset>)>,
+    unstored: Option<(Tally, BTreeMap<PartitionId, Offset>)>,
     measure_at: Moment,
     hint_at: Moment,
     spare_blocks: Vec<Blocks>,
-    spare_payload: Vec<u8>,
-    written: Lsn,
+    written: Tally,
     /// The last change that is in a frame.
-    framed: Lsn,
-    synced: Lsn,
+    framed: Tally,
+    synced: Tally,
 }
 
 impl Wal {
     pub fn new(limits: Limits, next: Mark, prepared: [u64; 2], other_is_free: bool, length: u64) -> Self {
         Self {
             limits,
+            reserve: Reserve::default(),
             next,
             writer: Arc::new(Mutex::new(Writer::new(limits, prepared, Version::V9))),
             prepared,
@@ -197,54 +211,80 @@ impl Wal {
             last_with_records: 0,
             length,
             gathering: Payload::default(),
-            gathered_weight: 0,
-            needs_commit_record: false,
+            joining: None,
             short_of: None,
             version: Version::V9,
             marked: Version::V9,
             waiting: VecDeque::new(),
             weight: 0,
+            weights: vec![0],
             in_flight: 0,
             began: Moment::START,
             last_queued: Moment::START,
             last_write: (0, Duration::ZERO),
             saturation: Saturation::default(),
+            pace: Pace::default(),
             is_sharing: false,
             retry_at: None,
             unstored: None,
             measure_at: Moment::START,
             hint_at: Moment::START + HINT_EVERY,
             spare_blocks: Vec::new(),
-            spare_payload: Vec::new(),
-            written: Lsn::default(),
-            framed: Lsn::default(),
-            synced: Lsn::default(),
+            written: Tally::default(),
+            framed: Tally::default(),
+            synced: Tally::default(),
         }
     }
 
-    pub fn push(&mut self, id: PartitionId, change: &Change) {
-        self.push_with(id, change, self.limits.large_batch);
+    pub fn share_among(&mut self, stores: usize) {
+        assert!(self.written == Tally::default(), "a WAL is shared before its first change");
+        self.weights = vec![0; stores];
     }
 
-    /// A batch of `large_batch` bytes or more gets a spot, if its frame is shared.
-    pub fn push_with(&mut self, id: PartitionId, change: &Change, large_batch: u64) {
-        self.gathered_weight += change.weight();
-        self.weight += change.weight();
-        self.gathering.push(id, change, large_batch);
-        self.written.0 += 1;
-        if self.gathered_weight >= FRAME_WEIGHT.get() {
+    fn take(&mut self, part: Part) {
+        self.weight += part.summary.weight;
+        self.weights[part.store] += part.summary.weight;
+        if let Some((_, first_offsets)) = self.unstored.as_mut().filter(|(synced, _)| *synced == self.synced)
+        {
+            note_first_offsets(first_offsets, &part);
+        }
+        match self.joining.as_mut().filter(|joining| joining.has_joined[part.store]) {
+            Some(joining) => joining.held.push(part),
+            None => self.gather(part),
+        }
+    }
+
+    fn gather(&mut self, part: Part) {
+        self.written.0 += part.summary.entries;
+        self.gathering.add(part);
+        if self.gathering.summary.weight >= FRAME_WEIGHT.get() {
             mark!("storage: a frame is closed by its size");
             self.close_frame();
         }
     }
 
-    /// A writer may be waiting for the next change.
-    pub fn note_writer(&mut self) {
-        self.gathering.is_awaited = true;
-    }
-
-    pub fn demand_commit_record(&mut self) {
-        self.needs_commit_record = true;
+    fn status(&self, store: usize) -> Status {
+        Status {
+            version: self.version,
+            marked: self.marked,
+            frames: self.last_synced,
+            length: self.length,
+            synced: self.synced,
+            used_bytes: self.used.iter().sum(),
+            first_unused_shared_file: self.in_unused_shared_file().shared_file(),
+            has_shared_backlog: !self.is_stuck() && self.waiting.iter().any(|frame| frame.is_shared),
+            may_be_overtaken: self.may_be_overtaken(),
+            has_unstored: self.unstored.as_ref().is_some_and(|(synced, _)| *synced == self.synced),
+            has_room_to_spare: self.prepared.iter().any(|&size| size > 2 * self.limits.last_resort()),
+            quickest: self.saturation.quickest.unwrap_or_default(),
+            is_stuck: self.is_stuck(),
+            is_saturated: self.saturation.is_on,
+            is_sharing: self.is_sharing,
+            weight: self.weight,
+            own_weight: self.weights[store],
+            gathered_weight: self.gathering.summary.weight,
+            lacking_weight: self.lacking_weight(),
+        }
     }
 
     /// The next write says so first. A disk that had as many frames again would otherwise pass for one that never went back.
@@ -252,42 +292,30 @@ impl Wal {
         self.short_of = Some(frames);
     }
 
-    /// The next write marks the folder first.
     pub fn version(&self) -> Version {
         self.version
     }
 
-    pub fn marked(&self) -> Version {
-        self.marked
-    }
-
-    pub fn raise_version(&mut self, version: Version) {
+    /// The next write marks the folder first.
+    fn raise_version(&mut self, version: Version) {
         self.version = self.version.max(version);
     }
 
     /// A checkpoint holds and counts the frames that it overtakes, so it must not come before that note or mark either.
-    pub fn may_be_overtaken(&self) -> bool {
+    fn may_be_overtaken(&self) -> bool {
         self.short_of.is_none() && self.marked >= self.version || self.synced == self.written
     }
 
-    pub fn written(&self) -> Lsn {
-        self.written
-    }
-
-    pub fn synced(&self) -> Lsn {
-        self.synced
-    }
-
-    pub fn length(&self) -> u64 {
-        self.length
-    }
-
-    pub fn unsynced_weight(&self) -> u64 {
-        self.weight
+    /// Once this far is synced, so is all that has been handed in. `None` while a checkpoint holds changes back.
+    pub fn written(&self) -> Option<Tally> {
+        self.joining.is_none().then_some(self.written)
     }
 
     /// What the disk writes in [`LONGEST_BACKLOG`]. Until whole frames queue, one is supposed to be as quick as the last write.
     pub fn bearable_backlog(&self) -> usize {
+        if let Some(weight) = self.saturation.weight_in(LONGEST_BACKLOG) {
+            return weight as usize;
+        }
         let (weight, took) = self.last_write;
         let weight = if self.waiting.is_empty() { weight.max(FRAME_WEIGHT.usual) } else { weight };
         (weight as f64 * LONGEST_BACKLOG.div_duration_f64(took)) as usize
@@ -295,13 +323,8 @@ impl Wal {
 
     /// How much more the WAL can take before its backlog only adds to the wait. Batches from other leaders count too.
     pub fn useful_room(&self) -> usize {
-        USEFUL_BACKLOG.saturating_sub(self.weight) as usize
-    }
-
-    /// Until then no segment may be written. Recovery would take a segment with neither a frame nor a checkpoint
-    /// for all that is left of a store that has lost both.
-    pub fn has_begun(&self) -> bool {
-        self.last_synced > 0
+        let slow = self.saturation.weight_in(USEFUL_TIME).map(|it| it.clamp(LEAST_BACKLOG, USEFUL_BACKLOG));
+        slow.unwrap_or(USEFUL_BACKLOG).saturating_sub(self.weight) as usize
     }
 
     /// How many frames are synced. It goes back only if the disk does.
@@ -324,22 +347,8 @@ impl Wal {
         Reach::replace(disk, noted, noted.map(|_| Reach(self.last_synced)))
     }
 
-    /// Whether whole frames are queueing for a shared file.
-    pub fn has_shared_backlog(&self) -> bool {
-        !self.is_stuck() && self.waiting.iter().any(|frame| frame.is_shared)
-    }
-
-    /// Whether a large batch of this change is likely to get a spot, and has none yet.
-    pub fn may_yet_share(&self, change: Lsn) -> bool {
-        self.is_sharing && !self.is_stuck() && change > self.synced
-    }
-
-    pub fn is_saturated(&self) -> bool {
-        self.saturation.is_on
-    }
-
     /// Whether the last write found no room.
-    pub fn is_stuck(&self) -> bool {
+    fn is_stuck(&self) -> bool {
         self.retry_at.is_some()
     }
 
@@ -355,27 +364,31 @@ impl Wal {
         }
         self.close_frame();
         let mut first_offsets = BTreeMap::new();
-        let unsynced = self.waiting.iter().filter(|frame| frame.last > self.synced);
-        for (id, change) in unsynced.flat_map(|frame| frame.payload.entries()) {
-            if let Change::Append { batch, .. } = change {
-                first_offsets.entry(id).or_insert(batch.0.header().base_offset());
-            }
+        let held = self.joining.iter().flat_map(|joining| &joining.held);
+        for part in self.waiting.iter().flat_map(|frame| &frame.payload.parts).chain(held) {
+            note_first_offsets(&mut first_offsets, part);
         }
         self.unstored = Some((self.synced, first_offsets));
     }
 
     pub fn has_frame_to_write(&self) -> bool {
-        let is_empty = self.waiting.is_empty() && self.gathering.is_empty();
-        !self.is_stuck() && if self.in_flight == 0 { !is_empty } else { self.may_queue() }
+        self.lacking_weight() == Some(0)
     }
 
+    /// With so much more there would be a frame to write.
     /// A queued frame directly follows the one in flight. So none is queued behind one that a checkpoint has overtaken.
-    fn may_queue(&self) -> bool {
-        let is_worth_it = match self.waiting.front() {
-            Some(frame) => frame.weight >= QUEUED_WEIGHT.get() && frame.last > self.synced,
-            None => self.gathered_weight >= QUEUED_WEIGHT.get(),
-        };
-        self.in_flight == 1 && !self.is_stuck() && is_worth_it
+    fn lacking_weight(&self) -> Option<u64> {
+        match (self.in_flight, self.waiting.front()) {
+            _ if self.is_stuck() || self.pace.rests_until.is_some() => None,
+            (1, _) if self.pace.debt > 0.0 && self.saturation.is_on => None,
+            (0, Some(_)) => Some(0),
+            (0, None) => Some(self.gathering.is_empty().into()),
+            (1, Some(frame)) => {
+                (frame.payload.summary.weight >= QUEUED_WEIGHT.get() && frame.last > self.synced).then_some(0)
+            }
+            (1, None) => Some(QUEUED_WEIGHT.get().saturating_sub(self.gathering.summary.weight)),
+            _ => None,
+        }
     }
 
     /// Since when the first write in flight has had the disk to itself.
@@ -384,39 +397,7 @@ impl Wal {
     }
 
     pub fn deadline(&self) -> Option<Moment> {
-        self.retry_at.filter(|_| self.in_flight == 0)
-    }
-
-    /// Whether a file is much longer than it would have to be on a full disk.
-    pub fn has_room_to_spare(&self) -> bool {
-        self.prepared.iter().any(|&size| size > 2 * self.limits.last_resort())
-    }
-
-    /// Gives up most of the file that the checkpoint in progress will free, and returns its name and new size.
-    /// It must be cut only once that checkpoint is saved, and before the next one begins to use it again.
-    pub fn shrink_other_file(&mut self) -> (&'static str, u64) {
-        assert!(!self.other_is_free, "a checkpoint is in progress");
-        let other = 1 - self.next.file;
-        let kept = (self.limits.last_resort() / 2).next_multiple_of(BLOCK as u64);
-        (FILES[other], *self.shrinking.insert(self.prepared[other].min(kept)))
-    }
-
-    pub fn used_bytes(&self) -> u64 {
-        self.used.iter().sum()
-    }
-
-    /// Returns its name too. Like a cut, the wipes must wait until the checkpoint in progress is saved.
-    pub fn wipe_other_file(&mut self) -> (&'static str, impl Iterator<Item = Wipe> + use<>) {
-        assert!(!self.other_is_free, "a checkpoint is in progress");
-        let (other, last_frame) = (1 - self.next.file, self.next.frames_before());
-        let end = mem::take(&mut self.used[other]).min(self.prepared[other]).next_multiple_of(BLOCK as u64);
-        let step = self.limits.wal_growth.next_multiple_of(BLOCK as u64);
-        let wipe = move |from| Wipe { name: FILES[other], blocks: from..end.min(from + step), last_frame };
-        (FILES[other], (0..end).step_by(step as usize).map(wipe))
-    }
-
-    pub fn first_unused_shared_file(&self) -> SharedFile {
-        self.in_unused_shared_file().shared_file()
+        self.retry_at.filter(|_| self.in_flight == 0).or(self.pace.rests_until)
     }
 
     /// Returns the first shared file that gets no entry so far. No later entry goes to an earlier one.
@@ -431,43 +412,18 @@ impl Wal {
         if self.next.shared.position > 0 { self.next.in_next_shared_file() } else { self.next }
     }
 
-    /// Returns where a replay would go on from a checkpoint of the present state.
-    pub fn begin_checkpoint(&mut self) -> Mark {
-        self.close_frame();
-        if mem::take(&mut self.other_is_free) {
-            mark!("storage: the WAL wraps");
-            self.next = self.next.in_other_file();
-        }
-        self.length = 0;
-        self.next
-    }
-
-    /// The checkpoint holds every change up to `covered`, even those that found no room here.
-    pub fn finish_checkpoint(&mut self, covered: Lsn) {
-        assert!(covered <= self.framed, "a checkpoint holds only the changes that were made before it began");
-        self.other_is_free = true;
-        if let Some(size) = self.shrinking.take() {
-            let other = 1 - self.next.file;
-            self.prepared[other] = size;
-            self.cuts[other] = Cut { count: self.cuts[other].count + 1, size };
-        }
-        self.synced = self.synced.max(covered);
-    }
-
-    pub fn poll(&mut self, now: Moment, reserve: &Reserve, memo: &Memo) -> Option<Box<Write>> {
+    pub fn poll(&mut self, now: Moment, memo: &Memo) -> Option<Box<Write>> {
         let is_queued = self.in_flight > 0;
-        if is_queued && !self.may_queue() || self.retry_at.is_some_and(|at| now < at) {
+        self.pace.review_rest(now);
+        let is_resting = self.pace.rests_until.is_some();
+        if is_resting || is_queued && !self.has_frame_to_write() || self.retry_at.is_some_and(|at| now < at) {
             return None;
-        }
-        while let Some(covered) = self.waiting.pop_front_if(|frame| frame.last <= self.synced) {
-            mark!("storage: a checkpoint overtakes a frame");
-            self.weight -= covered.weight;
         }
         if self.waiting.is_empty() {
             self.close_frame();
         }
         let Some(frame) = self.waiting.pop_front() else {
-            self.retry_at = None;
+            (self.retry_at, self.pace.rested_since) = (None, None);
             return None;
         };
         self.in_flight += 1;
@@ -486,8 +442,8 @@ impl Wal {
             self.measure_at = now + MEASURE_EVERY;
         }
         // A high watermark follows the last records of a log that falls quiet.
-        let must_hint =
-            if frame.payload.has_records { self.hint_at <= now } else { frame.payload.has_commit };
+        let summary = frame.payload.summary;
+        let must_hint = if summary.has_records { self.hint_at <= now } else { summary.has_commit };
         if must_hint {
             self.hint_at = now + HINT_EVERY;
         }
@@ -497,7 +453,7 @@ impl Wal {
             is_queued,
             blocks,
             is_encoded: false,
-            reserve: reserve.clone(),
+            reserve: self.reserve.clone(),
             memo: memo.clone(),
             must_measure,
             must_hint,
@@ -508,8 +464,8 @@ impl Wal {
         }))
     }
 
-    /// Writes must come back in the order in which they were handed out.
-    pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<Written, Trouble> {
+    /// Writes must come back in the order in which they were handed out. Returns the parts that are now stored.
+    pub fn handle_done(&mut self, now: Moment, write: Write) -> Result<Vec<Written>, Trouble> {
         self.in_flight = self.in_flight.checked_sub(1).expect("only a write that was handed out comes back");
         let (began, report) = (mem::replace(&mut self.began, now), write.report);
         // A write takes a file for longer than it is, if that was cut after it had been handed out.
@@ -528,7 +484,7 @@ impl Wal {
             Outcome::Skipped => {
                 assert!(self.is_stuck(), "a write is skipped only after one that failed");
                 self.take_back(now, write.frame);
-                return Ok(Written { large: Vec::new(), shared_at: None });
+                return Ok(Vec::new());
             }
             Outcome::Failed(trouble) => {
                 self.take_back(now, write.frame);
@@ -537,19 +493,36 @@ impl Wal {
         }
         assert!(self.last_synced < write.frame.mark.number, "frames are synced in order, and once");
         (self.retry_at, self.last_synced) = (None, write.frame.mark.number);
-        let Frame { mark, size, is_shared, mut payload, weight, after, last, .. } = write.frame;
+        let Frame { mark, size, is_shared, payload, after, last } = write.frame;
         assert!(after <= self.synced, "a change counts as synced only once all before it are");
-        if payload.has_records {
+        if payload.summary.has_records {
             self.last_with_records = mark.number;
         }
-        self.weight -= weight;
-        self.last_write = (weight, now - began);
-        self.saturation.note_write(began, now, size, &self.limits);
+        self.take_off_weight(&payload);
+        self.last_write = (payload.summary.weight, now - began);
+        let since = self.pace.rested_since.take().unwrap_or(began);
+        self.saturation.note_write(since, now, (size, payload.summary.weight), &self.limits);
+        if self.saturation.is_on && self.in_flight == 0 && self.weight > 0 {
+            self.pace.begin_rest(now, now - began);
+        }
         self.synced = self.synced.max(last);
-        self.spare_payload = payload.take_buffer();
-        self.spare_payload.clear();
-        self.spare_payload.shrink_to(LARGEST_KEPT_PAYLOAD);
-        Ok(Written { large: payload.large, shared_at: is_shared.then_some((mark.shared, size)) })
+        self.drop_overtaken_frames();
+        Ok(Written::parts_of(payload, is_shared.then_some((mark.shared, size))).collect())
+    }
+
+    /// While a write is in flight they stay, so that no later frame is queued behind it.
+    fn drop_overtaken_frames(&mut self) {
+        while let Some(covered) =
+            self.waiting.pop_front_if(|frame| self.in_flight == 0 && frame.last <= self.synced)
+        {
+            mark!("storage: a checkpoint overtakes a frame");
+            self.take_off_weight(&covered.payload);
+        }
+    }
+
+    fn take_off_weight(&mut self, payload: &Payload) {
+        self.weight -= payload.summary.weight;
+        payload.parts.iter().for_each(|part| self.weights[part.store] -= part.summary.weight);
     }
 
     /// For a frame that is not stored. The write that was queued behind it comes back too, before anything is tried again.
@@ -558,6 +531,7 @@ impl Wal {
         self.waiting.insert(place, frame);
         self.retry_at = Some(now + RETRY);
         if self.in_flight == 0 {
+            self.drop_overtaken_frames();
             self.note_unstored();
         }
     }
@@ -566,18 +540,12 @@ impl Wal {
         if self.gathering.is_empty() {
             return;
         }
-        // A backlog's frames are all as long, and growing to that would copy each once more.
-        if self.gathered_weight >= FRAME_WEIGHT.get() {
-            self.spare_payload.reserve((self.gathering.len() - self.gathering.large_bytes) / 8 * 9);
-        }
-        let next = Payload::reusing(mem::take(&mut self.spare_payload));
-        let (mut payload, weight) =
-            (mem::replace(&mut self.gathering, next), mem::take(&mut self.gathered_weight));
+        let mut payload = mem::take(&mut self.gathering);
         payload.close();
         // If the very first frame were kept, a store that has lost its checkpoint would look like a young one.
         let is_shared =
-            self.next.number > 1 && shared::is_worth_sharing(&payload, &self.limits, self.is_saturated());
-        if payload.has_records {
+            self.next.number > 1 && shared::is_worth_sharing(&payload, &self.limits, self.saturation.is_on);
+        if payload.summary.has_records {
             self.is_sharing = is_shared;
         }
         if is_shared && self.next.shared.position >= self.limits.shared_file {
@@ -585,20 +553,18 @@ impl Wal {
             self.next = self.next.in_next_shared_file();
         }
         let (mark, size) = (self.next, frame::size_for(payload.len()));
-        let (needs_commit_record, last) = (mem::take(&mut self.needs_commit_record), self.written);
-        let after = mem::replace(&mut self.framed, last);
+        let (after, last) = (mem::replace(&mut self.framed, self.written), self.written);
         assert!(after < last && self.last_synced < mark.number, "a new frame follows all earlier ones");
-        self.waiting.push_back(Frame {
-            mark,
-            size,
-            is_shared,
-            needs_commit_record,
-            payload,
-            weight,
-            after,
-            last,
-        });
+        self.waiting.push_back(Frame { mark, size, is_shared, payload, after, last });
         self.next = mark.after(size, is_shared);
         self.length += size;
+    }
+}
+
+fn note_first_offsets(first_offsets: &mut BTreeMap<PartitionId, Offset>, part: &Part) {
+    for (id, change) in part.entries() {
+        if let Change::Append { batch, .. } = change {
+            first_offsets.entry(id).or_insert(batch.0.header().base_offset());
+        }
     }
 }

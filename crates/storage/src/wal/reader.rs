@@ -8,7 +8,8 @@ use shoal_disk::{BLOCK, File};
 
 use super::frame::{self, Header};
 
-const READ_AHEAD: Threshold<u64> = threshold!("storage: bytes that a replay reads ahead", 1 << 20, 4 << 10);
+/// As much again is on its way meanwhile. A kernel would ask for up to 16 MB, and every sync of that device would wait behind it.
+const READ_AHEAD: Threshold<u64> = threshold!("storage: bytes that a replay reads ahead", 256 << 10, 4 << 10);
 
 pub(super) struct Reader {
     pub file: Arc<dyn File>,
@@ -23,6 +24,7 @@ pub(super) struct Reader {
 impl Reader {
     pub fn new(file: Arc<dyn File>) -> io::Result<Self> {
         let size = file.size()? / BLOCK as u64 * BLOCK as u64;
+        file.stop_reading_ahead();
         Ok(Self { file, size, window: Vec::new(), window_at: 0, careful_until: 0 })
     }
 
@@ -60,6 +62,8 @@ impl Reader {
     fn fill(&mut self, at: u64, len: u64) -> io::Result<()> {
         self.window.resize(len as usize, 0);
         self.window_at = at;
-        self.file.read_at(at, &mut self.window).inspect_err(|_| self.window.clear())
+        self.file.read_at(at, &mut self.window).inspect_err(|_| self.window.clear())?;
+        self.file.expect_read(at + len..self.size.min(at + len + READ_AHEAD.get()));
+        Ok(())
     }
 }

@@ -10,21 +10,32 @@ use shoal_base::{Moment, mark};
 use crate::limits::Limits;
 
 const WINDOW: Duration = Duration::from_millis(250);
+const LEAST_WORK: Duration = Duration::from_micros(1);
 
 #[derive(Default)]
 pub(super) struct Saturation {
     pub is_on: bool,
-    quickest: Option<Duration>,
+    /// The weight that the WAL has lately stored in a second of work.
+    rate: f64,
+    pub quickest: Option<Duration>,
     /// When the present window's first write began.
     since: Option<Moment>,
     busy: Duration,
     frames: u64,
     bytes: u64,
+    weight: u64,
 }
 
 impl Saturation {
-    pub fn note_write(&mut self, began: Moment, now: Moment, size: u64, limits: &Limits) {
+    /// What the disk stores in this time, if it is saturated.
+    pub fn weight_in(&self, time: Duration) -> Option<u64> {
+        self.is_on.then_some((self.rate * time.as_secs_f64()) as u64)
+    }
+
+    /// A rest counts as part of the write after it.
+    pub fn note_write(&mut self, began: Moment, now: Moment, (size, weight): (u64, u64), limits: &Limits) {
         let took = now - began;
+        self.weight += weight;
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |it| it.min(took)));
         (self.busy, self.frames, self.bytes) =
             (self.busy + (took - quickest), self.frames + 1, self.bytes + size);
@@ -38,6 +49,8 @@ impl Saturation {
         if is_on {
             mark!("storage: the disk is saturated");
         }
-        *self = Self { is_on, quickest: self.quickest, ..Self::default() };
+        let rate =
+            self.weight as f64 / (self.busy + quickest * self.frames as u32).max(LEAST_WORK).as_secs_f64();
+        *self = Self { is_on, rate: rate.midpoint(self.rate), quickest: self.quickest, ..Self::default() };
     }
 }

@@ -13,14 +13,14 @@ use shoal_base::{Batch, PartitionId};
 use shoal_disk::File;
 
 use super::frame;
-use super::payload::{Large, Payload};
+use super::payload::{Large, Part, Payload, Summary};
 use crate::change::Entry;
 use crate::limits::Limits;
 
 const PREFIX: &str = "journal-shared-";
 
 /// Shared files are numbered in the order of their writing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct SharedFile(pub u32);
 
 impl SharedFile {
@@ -77,11 +77,15 @@ impl Cursor {
     }
 }
 
-/// The rest of a shared frame is still copied to segments, and here it is waste. A saturated disk accepts more of that, but
-/// not the quarter at which shared files are copied out.
+/// The rest of a shared frame is still copied to segments, and here it is waste. Where a second write is dear, more of that is
+/// accepted, but not the quarter at which shared files are copied out. So are smaller frames, whose padding then counts.
 pub(super) fn is_worth_sharing(payload: &Payload, limits: &Limits, is_saturated: bool) -> bool {
-    let least = if is_saturated { payload.len() / 5 * 4 } else { payload.len() / 8 * 7 };
-    payload.len() as u64 >= limits.large_frame && payload.large_bytes >= least
+    let (len, Summary { large_bytes, has_medium, .. }) = (payload.len(), payload.summary);
+    if (len as u64) < limits.large_frame {
+        let padded = frame::size_for(len) as usize;
+        return has_medium && len as u64 >= limits.large_frame / 4 && large_bytes >= padded / 4 * 3;
+    }
+    large_bytes >= if is_saturated || has_medium { len / 5 * 4 } else { len / 8 * 7 }
 }
 
 /// A frame as a start finds it.
@@ -93,24 +97,35 @@ pub(crate) struct Replayed {
 
 impl Replayed {
     pub fn into_written(self, limits: &Limits) -> Written {
-        let mut payload = Payload::default();
-        if self.shared_at.is_some() && !self.entries.is_empty() {
-            self.entries.iter().for_each(|(id, change)| payload.push(*id, change, limits.large_batch));
-            payload.close();
+        let (mut payload, mut part) = (Payload::default(), Part::default());
+        if self.shared_at.is_some() {
+            self.entries.iter().for_each(|(id, change)| part.push(*id, change, limits.large_batch));
         }
+        payload.add(part);
+        payload.close();
         // If an earlier format encoded it otherwise, the batches lie elsewhere, and are better written again.
-        let large = if payload.len() == self.len { payload.large } else { Vec::new() };
-        Written { large, shared_at: self.shared_at }
+        let shared_at = self.shared_at.filter(|_| payload.len() == self.len);
+        Written::parts_of(payload, shared_at).next().expect("it has one part")
     }
 }
 
-/// A frame that is safely stored, and where if it is shared.
+/// A part that is safely stored, and where if its frame is shared.
 pub(crate) struct Written {
-    pub(super) large: Vec<Large>,
-    pub(super) shared_at: Option<(Cursor, u64)>,
+    pub(super) part: Part,
+    /// In its frame's payload.
+    position: usize,
+    shared_at: Option<(Cursor, u64)>,
 }
 
 impl Written {
+    pub(super) fn parts_of(payload: Payload, shared_at: Option<(Cursor, u64)>) -> impl Iterator<Item = Self> {
+        payload.into_parts().map(move |(position, part)| Self { part, position, shared_at })
+    }
+
+    pub fn store(&self) -> usize {
+        self.part.store
+    }
+
     /// The shared file that it is in, and that file's size with it.
     pub fn extent(&self) -> Option<(SharedFile, u64)> {
         self.shared_at.map(|(at, size)| (at.file, at.position + size))
@@ -118,9 +133,9 @@ impl Written {
 
     /// The batches that need not be written again.
     pub fn spots(&self) -> impl Iterator<Item = (PartitionId, &Batch, Spot)> {
-        self.large.iter().filter_map(|Large { id, batch, position }| {
+        self.part.large.iter().filter_map(|Large { id, batch, position }| {
             let (at, _) = self.shared_at?;
-            let position = u32::try_from(at.position + frame::position_of(*position)).ok()?;
+            let position = u32::try_from(at.position + frame::position_of(self.position + position)).ok()?;
             Some((*id, batch, Spot { file: at.file, position: NonZeroU32::new(position)? }))
         })
     }

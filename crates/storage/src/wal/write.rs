@@ -70,7 +70,7 @@ impl Write {
         self.encode();
         let writer = Arc::clone(&self.writer);
         let mut writer = writer.try_lock().expect("the writes of a WAL run one at a time");
-        match self.frame.payload.is_awaited {
+        match self.frame.payload.summary.is_awaited {
             true => disk.for_writers(self.frame.size as usize, &mut || writer.store(disk, self)),
             false => writer.store(disk, self),
         }

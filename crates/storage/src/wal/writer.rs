@@ -93,7 +93,7 @@ impl Writer {
         };
         let mut outcome = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, attempt);
         let (synced, mut has_taken_room) = (Reach(write.frame.mark.number), attempts > 1);
-        if write.frame.needs_commit_record && outcome.is_ok() {
+        if write.frame.payload.summary.needs_commit_record && outcome.is_ok() {
             mark!("storage: a frame gets a commit record");
             let attempt =
                 || self.commit_records.write(disk, &reserve, synced).inspect_err(|_| has_taken_room = true);
@@ -123,9 +123,14 @@ impl Writer {
             let ahead = (*prepared).clamp(growth / 4, growth).max(BLOCK as u64);
             // Each step is a dear sync, which a busy broker would otherwise pay for every other frame.
             let ahead = ahead.max((*prepared / 32).min(8 * growth));
-            let zeros = Blocks::zeroed((end + ahead - *prepared) as usize);
-            file.write_through(*prepared, &zeros).map_err(Trouble::of_write)?;
-            *prepared += zeros.len() as u64;
+            // Zeros under a large frame would cost more than they save it.
+            let from = if end - *prepared >= growth { end } else { *prepared };
+            if from > *prepared {
+                file.allocate(end).map_err(Trouble::of_write)?;
+            }
+            let zeros = Blocks::zeroed((end + ahead - from) as usize);
+            file.write_through(from, &zeros).map_err(Trouble::of_write)?;
+            *prepared = from + zeros.len() as u64;
             write.must_measure = true;
         }
         // Even an overwrite may find no room, if the file system copies on write. A retry writes all again.

@@ -17,7 +17,7 @@ thread_local! {
 }
 
 /// Runs a test in which every piece goes to a bundle, and few bundles may be in use.
-fn with_bundles(also_lowered: &str, test: impl FnOnce()) {
+pub fn with_bundles(also_lowered: &str, test: impl FnOnce()) {
     let lowered = [
         "files that are written without a bundle",
         "bundles in use",

@@ -6,9 +6,10 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{LeaderEpoch, NewBatch, PartitionId};
 use shoal_disk::Disk;
-use shoal_storage::{Limits, Lsn, Notice, Store};
+use shoal_storage::{Limits, Notice, Store};
 
 use crate::faults::{for_seeds, scripted};
+use crate::folder::Places;
 use crate::rig::{P, PREAMBLE, Rig, keep_all, partition, stored};
 use crate::twin::observe;
 
@@ -40,12 +41,9 @@ pub fn any_file_can_be_flipped_cut_or_lost() {
         let mut after = rig.after_power_cut(seed);
         let seen = observe(&mut after);
         let is_damaged = |id| after.store.log(id).unwrap().is_damaged();
-        let oldest = if name.starts_with("journal") { Lsn::default() } else { rig.store.synced() };
-        let once_held = script.states_since(oldest).any(|state| {
-            state.keys().eq(seen.keys())
-                && state.iter().zip(seen.values()).all(|((&id, held), seen)| {
-                    held == seen || (is_damaged(id) && held.batches.starts_with(&seen.batches))
-                })
+        let oldest = if name.starts_with("journal") { Places::default() } else { rig.store.synced() };
+        let once_held = script.once_held(oldest, &seen, |id, held, seen| {
+            held == seen || (is_damaged(id) && held.batches.starts_with(&seen.batches))
         });
         assert!(once_held, "{name}");
 

@@ -73,8 +73,8 @@ fn filled(rng: &mut SmallRng) -> Rig {
     rig
 }
 
-#[test]
-pub fn every_kind_of_deletion_leaves_every_file_of_a_store_that_falls_idle() {
+/// Returns the kinds of files that held deleted records before the deadline.
+pub fn delete_in_every_way() -> BTreeSet<String> {
     let mut kinds = BTreeSet::new();
     for seed in 0..150 {
         let (mut rng, mut rig) = (SmallRng::seed_from_u64(seed), open(Rig::new(keep_all())));
@@ -108,6 +108,12 @@ pub fn every_kind_of_deletion_leaves_every_file_of_a_store_that_falls_idle() {
         assert_eq!(rig.store.unerased_for(), None);
         assert_eq!(served(&mut open(rig.after_power_cut(seed))), before);
     }
+    kinds
+}
+
+#[test]
+pub fn every_kind_of_deletion_leaves_every_file_of_a_store_that_falls_idle() {
+    let kinds = delete_in_every_way();
     assert_eq!(
         kinds.len(),
         4 + usize::from(crate::bundles::ARE_FORCED.get()),

@@ -8,8 +8,9 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{LeaderEpoch, NewBatch};
 use shoal_disk::MemoryDisk;
-use shoal_storage::{Lane, Limits, Lsn, Store};
+use shoal_storage::{Lane, Limits, Store};
 
+use crate::folder::Places;
 use crate::rig::{P, Rig, keep_all};
 use crate::twin::{Script, observe};
 
@@ -20,6 +21,7 @@ pub const ENOSPC: i32 = 28;
 pub fn for_seeds(count: u64, test: impl Fn(u64)) {
     let factor = std::env::var("SHOAL_STORAGE_SEEDS").map_or(1, |factor| factor.parse().unwrap());
     for seed in 0..count * factor {
+        crate::folder::SEED.set(seed);
         assert!(catch_unwind(AssertUnwindSafe(|| test(seed))).is_ok(), "seed {seed} failed");
     }
 }
@@ -86,7 +88,7 @@ pub fn every_disk_call_can_fail_and_what_a_restart_then_shows_is_durable() {
             let mut restarted = Rig::on(rig.disk.copy());
             let mut cut = restarted.after_power_cut(call);
             script.resume(&mut restarted, rig.store.synced());
-            script.resume(&mut cut, Lsn::default());
+            script.resume(&mut cut, Places::default());
         }
     });
 }
@@ -99,7 +101,7 @@ pub fn every_disk_call_can_find_no_room() {
             let mut restarted = Rig::on(rig.disk.copy());
             let mut cut = restarted.after_power_cut(call);
             script.resume(&mut restarted, rig.store.synced());
-            script.resume(&mut cut, Lsn::default());
+            script.resume(&mut cut, Places::default());
         }
     });
 }
@@ -115,7 +117,7 @@ pub fn power_can_fail_at_every_disk_call_of_a_recovery() {
             disk.fail_calls(0..0);
             disk.cut_power(call);
             let recovered = observe(&mut Rig::on(disk));
-            assert!(script.states_since(rig.store.synced()).any(|state| *state == recovered));
+            assert!(script.once_was(rig.store.synced(), &recovered));
             if finished {
                 break;
             }

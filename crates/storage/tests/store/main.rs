@@ -9,6 +9,7 @@ mod deletion;
 mod erasure;
 mod failing_work;
 mod faults;
+mod folder;
 mod many_keys;
 mod marks;
 mod memos;
@@ -23,7 +24,13 @@ mod saturation;
 mod seals;
 mod set_aside;
 mod sharing;
+mod slow_volumes;
 mod starts;
+mod together;
 mod transactions;
 mod transfers;
 mod twin;
+
+/// There is one store, and it has every log.
+const DEALS: &[(usize, usize)] = &[(1, 0)];
+mod volume;

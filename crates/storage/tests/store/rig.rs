@@ -9,6 +9,8 @@ use shoal_base::{
 use shoal_disk::MemoryDisk;
 use shoal_storage::{Done, Expiry, Job, Lane, Limits, Log, Lookup, Notice, Store};
 
+use crate::folder::Folder;
+
 pub const P: PartitionId = partition(0);
 pub const LANES: [Lane; 3] = [Lane::Wal, Lane::Background, Lane::Read];
 
@@ -32,15 +34,16 @@ pub fn keep_all() -> Retention {
 
 pub struct Rig {
     pub disk: MemoryDisk,
-    pub store: Store,
+    pub store: Folder,
     pub now: Now,
     /// Whether other brokers' clocks bear ours out.
     pub is_date_agreed: bool,
     /// All but those of expiry, which the rig acts on as a leader without followers would.
     notices: VecDeque<Notice>,
-    jobs: Vec<Job>,
+    /// Each with the store that made it.
+    jobs: Vec<(usize, Job)>,
     /// Run, but not yet reported.
-    done: VecDeque<Done>,
+    done: VecDeque<(Option<usize>, Done)>,
 }
 
 impl Rig {
@@ -51,7 +54,7 @@ impl Rig {
     pub fn with(store: Store, disk: MemoryDisk) -> Self {
         Self {
             disk,
-            store,
+            store: Folder::of_recovered(store),
             now: Now::default(),
             is_date_agreed: true,
             notices: VecDeque::new(),
@@ -112,25 +115,30 @@ impl Rig {
     }
 
     pub fn jobs_in(&self, lane: Lane) -> usize {
-        self.jobs.iter().filter(|job| job.lane() == lane).count()
+        self.jobs.iter().filter(|(_, job)| job.lane() == lane).count()
     }
 
     pub fn run_one(&mut self, lane: Lane) {
-        if let Some(at) = self.jobs.iter().position(|job| job.lane() == lane) {
-            self.done.push_back(self.jobs.remove(at).run(&self.disk));
+        if let Some(at) = self.jobs.iter().position(|(_, job)| job.lane() == lane) {
+            self.run(at);
         }
     }
 
     /// For a lane whose jobs may run in any order.
     pub fn run_newest(&mut self, lane: Lane) {
-        if let Some(at) = self.jobs.iter().rposition(|job| job.lane() == lane) {
-            self.done.push_back(self.jobs.remove(at).run(&self.disk));
+        if let Some(at) = self.jobs.iter().rposition(|(_, job)| job.lane() == lane) {
+            self.run(at);
         }
     }
 
+    fn run(&mut self, at: usize) {
+        let (store, job) = self.jobs.remove(at);
+        self.done.push_back(((job.lane() != Lane::Wal).then_some(store), job.run(&self.disk)));
+    }
+
     pub fn report_one(&mut self) {
-        if let Some(done) = self.done.pop_front() {
-            self.store.handle_done(self.now, done);
+        if let Some((store, done)) = self.done.pop_front() {
+            self.store.handle_done(self.now, store, done);
         }
     }
 
@@ -138,7 +146,7 @@ impl Rig {
     pub fn settle(&mut self) {
         for _ in 0..10_000 {
             self.poll();
-            if self.jobs.is_empty() && self.done.is_empty() {
+            if self.jobs.is_empty() && self.done.is_empty() && !self.store.awaits_turn() {
                 assert!(self.store.deadline().is_none_or(|at| at > self.now.at), "a deadline has passed");
                 return;
             }
@@ -151,6 +159,11 @@ impl Rig {
     }
 
     pub fn tick(&mut self, by: Duration) {
+        self.store.call_all();
+        self.let_time_pass(by);
+    }
+
+    fn let_time_pass(&mut self, by: Duration) {
         self.now = Now { at: self.now.at + by, unix_ms: self.now.unix_ms + by.as_millis() as i64 };
     }
 
@@ -159,7 +172,7 @@ impl Rig {
         let until = self.now.at + Duration::from_secs(seconds);
         self.settle();
         while let Some(deadline) = self.store.deadline().filter(|&deadline| deadline <= until) {
-            self.tick(deadline - self.now.at);
+            self.let_time_pass(deadline - self.now.at);
             self.settle();
         }
         self.tick(until - self.now.at);
@@ -183,7 +196,7 @@ impl Rig {
     }
 
     /// `None` if it met damage.
-    pub fn ask<T>(&mut self, mut look_up: impl FnMut(&mut Store) -> Lookup<T>) -> Option<T> {
+    pub fn ask<T>(&mut self, mut look_up: impl FnMut(&mut Folder) -> Lookup<T>) -> Option<T> {
         for _ in 0..100 {
             match look_up(&mut self.store) {
                 Lookup::Found(found) => return Some(found),

@@ -157,6 +157,12 @@ fn a_full_disk_gets_room_from_shared_files_that_must_stay_and_no_power_cut_harms
         rig.report_one();
     }
     rig.wait(2);
+    if crate::DEALS.len() > 1 {
+        // Several stores have written less twice. What they keep is still being copied out, which takes room until
+        // a checkpoint, two seconds later, and the sweep after that.
+        assert!(!rig.store.health(rig.now).full);
+        rig.wait(3);
+    }
     assert!(!rig.store.health(rig.now).full && rig.disk.used_bytes() < used / 2);
     assert_eq!(rig.after_power_cut(0).read_all(P), kept);
 }

@@ -182,7 +182,7 @@ fn after_a_clean_stop_no_harm_to_the_wal_loses_anything_unnoticed() {
         let mut after = rig.after_power_cut(seed);
         let seen = observe(&mut after);
         let is_damaged = after.store.partitions().any(|id| after.store.log(id).unwrap().is_damaged());
-        let is_whole = script.states_since(rig.store.synced()).any(|state| *state == seen);
+        let is_whole = script.once_was(rig.store.synced(), &seen);
         assert!(is_whole || is_damaged || is_disowned(&after.disk), "{name}");
     });
 }

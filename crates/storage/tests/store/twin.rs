@@ -6,8 +6,9 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use shoal_base::{Batch, LeaderEpoch, NewBatch, Offset, PartitionId, Sequence};
-use shoal_storage::{Lookup, Lsn, PastProducers, Pick, Query, Reader, SequenceCheck};
+use shoal_storage::{Lookup, PastProducers, Pick, Query, Reader, SequenceCheck};
 
+use crate::folder::{Deal, Places};
 use crate::rig::{LANES, Rig, keep_all, partition};
 
 const LOGS: u32 = 3;
@@ -37,8 +38,8 @@ pub fn observe(rig: &mut Rig) -> State {
 pub struct Script {
     rng: SmallRng,
     state: State,
-    /// Every state so far, with the LSN that makes it durable.
-    history: Vec<(Lsn, State)>,
+    /// Every state so far, with the LSNs that make it durable.
+    history: Vec<(Places, State)>,
     epoch: LeaderEpoch,
     /// For each start that a log has had, the batches below it, whose producers the log still knows.
     deleted: BTreeMap<(PartitionId, Offset), Vec<Batch>>,
@@ -50,20 +51,36 @@ impl Script {
         Self { rng, state: State::new(), history, epoch: LeaderEpoch(0), deleted: BTreeMap::new() }
     }
 
-    /// From the last that was reported durable.
-    pub fn states_since(&self, synced: Lsn) -> impl Iterator<Item = &State> {
-        let durable = self.history.partition_point(|(lsn, _)| *lsn <= synced) - 1;
-        self.history[durable..].iter().map(|(_, state)| state)
+    /// Whether each store's logs are like what they were at some one time, since the last that was reported durable.
+    pub fn once_held(
+        &self,
+        synced: Places,
+        seen: &State,
+        is_like: impl Fn(PartitionId, &NaiveLog, &NaiveLog) -> bool,
+    ) -> bool {
+        let deal = self.history.last().map(|(places, _)| places.deal).filter(|deal| deal.count > 0);
+        let deal = deal.unwrap_or(Deal { count: 1, first: 0 });
+        (0..deal.count).all(|store| {
+            let durable =
+                self.history.partition_point(|(places, _)| places.lsns[store] <= synced.lsns[store]) - 1;
+            self.history[durable..].iter().any(|(_, state)| {
+                let [held, seen] =
+                    [state, seen].map(|it| it.iter().filter(|(id, _)| deal.owner(**id) == store));
+                held.clone().map(|it| it.0).eq(seen.clone().map(|it| it.0))
+                    && held.zip(seen).all(|((&id, held), (_, seen))| is_like(id, held, seen))
+            })
+        })
+    }
+
+    pub fn once_was(&self, synced: Places, seen: &State) -> bool {
+        self.once_held(synced, seen, |_, held, seen| held == seen)
     }
 
     /// Holds a recovered store to the history, and goes on from the state that it came back in.
-    pub fn resume(&mut self, rig: &mut Rig, synced: Lsn) {
+    pub fn resume(&mut self, rig: &mut Rig, synced: Places) {
         self.state = observe(rig);
-        assert!(
-            self.states_since(synced).any(|state| *state == self.state),
-            "recovered a state it should not"
-        );
-        self.history = vec![(Lsn::default(), self.state.clone())];
+        assert!(self.once_was(synced, &self.state), "recovered a state it should not");
+        self.history = vec![(Places::default(), self.state.clone())];
         for id in self.state.keys() {
             assert!(!rig.store.log(*id).unwrap().is_damaged());
         }

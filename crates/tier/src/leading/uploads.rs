@@ -64,6 +64,8 @@ pub struct Uploads {
     pub rests_until: Option<Moment>,
     /// Since they were last reported.
     pub bytes_gathered: u64,
+    /// How many other deciders upload now.
+    others: usize,
 }
 
 pub struct Upload {
@@ -229,13 +231,25 @@ impl Uploads {
         }
     }
 
+    /// `sharers` hears whether this decider uploads, and says how many do then.
+    pub fn share(&mut self, sharers: impl FnOnce(bool) -> usize) {
+        self.others =
+            sharers(!(self.due.is_empty() && self.gathering.is_empty() && self.under_way.is_empty())) - 1;
+    }
+
+    fn most_at_once(&self) -> usize {
+        MOST / (1 + self.others)
+    }
+
     fn has_room(&self, now: Moment, lanes: &Lanes) -> bool {
         let coming = self.gathering.len() as u64 * OBJECT_BYTES.get();
         let parked = self.parked.iter().map(|it| it.upload.name.bytes);
-        self.gathering.len() < MOST_GATHERING
-            && self.gathering.len() + self.under_way.len() < lanes.width(now, Lane::Uploads, MOST)
+        self.gathering.len() < MOST_GATHERING.div_ceil(1 + self.others)
+            && self.gathering.len() + self.under_way.len()
+                < lanes.width(now, Lane::Uploads, self.most_at_once())
             && self.parked.len() < MOST_PARKED
-            && self.under_way.values().map(|it| it.1).chain(parked).sum::<u64>() + coming < MOST_BYTES
+            && self.under_way.values().map(|it| it.1).chain(parked).sum::<u64>() + coming
+                < MOST_BYTES / (1 + self.others as u64)
     }
 
     pub fn park(&mut self, number: u64, upload: Box<Upload>, to_announce: Offset) {
@@ -254,7 +268,7 @@ impl Uploads {
     }
 
     fn unpark(&mut self, now: Moment, led: &mut BTreeMap<PartitionId, Led>, lanes: &mut Lanes) {
-        if !self.is_stirred || !lanes.has_room(now, Lane::Uploads, MOST) {
+        if !self.is_stirred || !lanes.has_room(now, Lane::Uploads, self.most_at_once()) {
             return;
         }
         self.is_stirred = false;
@@ -266,7 +280,7 @@ impl Uploads {
             if name.end <= led.recorded.start {
                 // The start may have passed it before its announcement.
                 led.uploads.give_up(at);
-            } else if is_ready && lanes.has_room(now, Lane::Uploads, MOST) {
+            } else if is_ready && lanes.has_room(now, Lane::Uploads, self.most_at_once()) {
                 parked.upload.look.iter_mut().for_each(|it| it.announced = announced);
                 let number = lanes.begin(now, Lane::Uploads, &led.folder, Work::Upload(parked.upload));
                 self.under_way.insert(number, (parked.id, name.bytes));

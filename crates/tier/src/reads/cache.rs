@@ -12,15 +12,10 @@ use crate::listing::Listing;
 use crate::name::Name;
 use crate::object::Block;
 
-pub const ROOM: Threshold<usize> = threshold!("tier: bytes of the cache", 256 << 20, 256 << 10);
+const ROOM: Threshold<usize> = threshold!("tier: bytes of the cache", 256 << 20, 256 << 10);
 /// What a slot counts for at least, which bounds their number.
 pub const SMALLEST: usize = 2 << 10;
 const LINGER: Duration = Duration::from_secs(10);
-
-/// For all that no reader has passed yet.
-pub fn room_ahead() -> usize {
-    ROOM.get() / 4 * 3
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -88,9 +83,21 @@ pub struct Cache {
     /// Of the slots that no reader has passed.
     pub wanted_bytes: usize,
     pub expire_at: Option<Moment>,
+    /// How many other deciders read from the store now.
+    pub others: usize,
 }
 
 impl Cache {
+    /// This decider's share of the broker's.
+    pub fn room(&self) -> usize {
+        ROOM.get() / (1 + self.others)
+    }
+
+    /// For all that no reader has passed yet.
+    pub fn room_ahead(&self) -> usize {
+        self.room() / 4 * 3
+    }
+
     pub fn get(
         &mut self,
         now: Moment,
@@ -122,7 +129,7 @@ impl Cache {
             Cached::Block(pieces, _) => (Kind::Block, pieces.iter().map(|it| it.len()).sum()),
         };
         let bytes = bytes.max(SMALLEST);
-        if self.bytes + bytes > ROOM.get() {
+        if self.bytes + bytes > self.room() {
             self.evict(now, bytes);
         }
         let replaced =
@@ -146,7 +153,7 @@ impl Cache {
         let is_needed = |&(rank, bytes): &(_, usize)| {
             let was = left;
             left -= bytes;
-            was > ROOM.get() / 8 * 7 && rank < (true, now)
+            was > self.room() / 8 * 7 && rank < (true, now)
         };
         let last = slots.into_iter().take_while(is_needed).last().map(|(rank, _)| rank);
         self.retain(|_, slot| Some(rank(slot)) > last);

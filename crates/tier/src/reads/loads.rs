@@ -10,7 +10,7 @@ use shoal_metadata::BadObject;
 use shoal_storage::{AbortedBatches, History};
 
 use super::MOST_LOADS;
-use super::cache::{ByOffsets, Cache, Cached, Kind, Object, ROOM, room_ahead};
+use super::cache::{ByOffsets, Cache, Cached, Kind, Object};
 use crate::job::{Outcome, Work};
 use crate::lanes::{Lane, Lanes};
 use crate::name::Name;
@@ -109,14 +109,18 @@ impl Loads {
         has_room
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.under_way.is_empty()
+    }
+
     /// Whether a load that nobody waits for yet would hold up none, and push out nothing that is wanted.
     pub fn have_room_to_spare(&self, cache: &Cache) -> bool {
         let queued = self.queue.iter().map(Load::bytes);
-        self.queue.len() + self.under_way.len() < MOST_LOADS / 4 * 3
-            && cache.wanted_bytes + self.bytes_under_way + queued.sum::<usize>() < room_ahead()
+        self.queue.len() + self.under_way.len() < MOST_LOADS / (1 + cache.others) / 4 * 3
+            && cache.wanted_bytes + self.bytes_under_way + queued.sum::<usize>() < cache.room_ahead()
     }
 
-    pub fn poll(&mut self, now: Moment, lanes: &mut Lanes) {
+    pub fn poll(&mut self, now: Moment, cache: &Cache, lanes: &mut Lanes) {
         if self.retry_at.take_if(|at| *at <= now).is_some() {
             self.progress.retain(|_, it| {
                 let Progress::Failed { at } = *it else { return true };
@@ -124,8 +128,8 @@ impl Loads {
                 now < at + PAUSE
             });
         }
-        while self.under_way.len() < MOST_LOADS
-            && self.bytes_under_way < ROOM.get() / 2
+        while self.under_way.len() < MOST_LOADS / (1 + cache.others)
+            && self.bytes_under_way < cache.room() / 2
             && let Some(load) = self.queue.pop_front()
         {
             self.bytes_under_way += load.bytes();

@@ -15,7 +15,7 @@ use shoal_base::{Batches, Moment, Offset, PartitionId, Recent, earliest, mark};
 use shoal_metadata::BadObject;
 use shoal_storage::{AbortedBatches, Log, Pick, Query, Reader, Span};
 
-use self::cache::{Cache, Cached, Kind, Object, ROOM, SMALLEST, room_ahead};
+use self::cache::{Cache, Cached, Kind, Object, SMALLEST};
 pub use self::loads::Finding;
 use self::loads::{Load, Loads, Progress, What};
 use crate::job::Outcome;
@@ -301,7 +301,7 @@ impl Reads {
         let (mut blocks, mut bytes) = (vec![object.blocks[first]], 0);
         for &block in &object.blocks[first + 1..] {
             let begins = blocks[blocks.len() - 1].end;
-            if bytes >= load_bytes.min(ROOM.get() / LOAD_SHARE)
+            if bytes >= load_bytes.min(self.cache.room() / LOAD_SHARE)
                 || begins >= held.end
                 || self.cache.get(place.now, place.id, Kind::Block, begins).is_some()
                 || self.progress(place.id, Kind::Block, begins).is_some()
@@ -343,7 +343,7 @@ impl Reads {
         if next >= place.log.start() {
             self.streams.remove(&key);
         }
-        let window = (GROWTH * earlier).min(room_ahead() / self.streams.len().max(FEWEST_SHARES));
+        let window = (GROWTH * earlier).min(self.cache.room_ahead() / self.streams.len().max(FEWEST_SHARES));
         let (mut offset, mut ahead) = (next, 0);
         for _ in 0..MOST_STEPS_AHEAD {
             if ahead >= window || offset >= place.log.start() {
@@ -382,8 +382,13 @@ impl Reads {
         self.loads.handle_done(now, number, outcome, &mut self.cache);
     }
 
+    /// `sharers` hears whether this decider reads, and says how many do then.
+    pub fn share(&mut self, sharers: impl FnOnce(bool) -> usize) {
+        self.cache.others = sharers(self.cache.expire_at.is_some() || !self.loads.is_idle()) - 1;
+    }
+
     pub fn poll(&mut self, now: Moment, lanes: &mut Lanes) {
-        self.loads.poll(now, lanes);
+        self.loads.poll(now, &self.cache, lanes);
         if self.cache.expire_at.is_some_and(|at| at <= now) {
             self.cache.expire(now);
             self.streams.retain(|_, stream| now < stream.used + STREAM_LINGERS);

@@ -1,5 +1,6 @@
 //! The transactional ids of one partition of the topic, in memory, with their timers.
 
+mod leaps;
 mod lost_records;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -105,6 +106,10 @@ pub struct Shard {
     is_log_settled: bool,
     /// When each open transaction began, as far as we have seen.
     open: BTreeMap<Arc<str>, Moment>,
+    /// The date by which those have their beginnings on record, as of a moment.
+    dated: (i64, Moment),
+    /// Of the last batch that was loaded.
+    written_unix_ms: Option<i64>,
     pause: Pause,
     turn: Turn<Output>,
 }
@@ -547,6 +552,8 @@ impl shoal_coordinator::Shard for Shard {
             changes: 0,
             is_log_settled: false,
             open,
+            dated: (0, now),
+            written_unix_ms: None,
             pause,
             turn,
         }
@@ -565,10 +572,15 @@ impl shoal_coordinator::Shard for Shard {
         Some(())
     }
 
+    fn restore_date(&mut self, unix_ms: i64) {
+        self.written_unix_ms = Some(unix_ms);
+    }
+
     /// Any connection that is older than our term may hold the end of a transaction before the open one.
     fn resume(&mut self, shared: &mut Shared, now: Now, replicas: &ReplicaHandle) {
         let world = &mut World { now, replicas, shared };
         let (unix_ms, expiry, image) = (world.unix_ms(), world.expiry(), replicas.image());
+        self.dated = (self.date_by_log(world), now.at);
         for (name, mut entry) in std::mem::take(&mut self.entries) {
             entry.started = self.elected;
             entry.state.resume();
@@ -585,7 +597,8 @@ impl shoal_coordinator::Shard for Shard {
                     Some(Box::new(SpotCheck::new(entry.state.number() + 1, with_markers.copied().collect())));
             }
             if entry.state.is_open() {
-                (entry.inherited, entry.lapses) = (self.elected, now.at + entry.state.time_left(unix_ms));
+                (entry.inherited, entry.lapses) =
+                    (self.elected, now.at + entry.state.time_left(self.dated.0));
                 let awaited_until = entry.lapses.max(now.at + ExpectedOffsets::CONNECTS_WITHIN);
                 world.expect_offsets(&name, &entry.state, awaited_until, entry.state.possible_partitions());
             } else {
@@ -620,6 +633,7 @@ impl shoal_coordinator::Shard for Shard {
         {
             self.ring(world, &name);
         }
+        self.follow_leap(world);
         self.save(world);
     }
 

@@ -22,7 +22,8 @@ pub fn prelude(shape: &Shape) -> Option<Bytes> {
 
 /// `None` if the shape's version cannot say it.
 pub fn build(shape: &Shape) -> Option<Bytes> {
-    let built = [data, groups, transactions, admin, access].into_iter().find_map(|family| family(shape));
+    let built =
+        [data, groups, shares, transactions, admin, access].into_iter().find_map(|family| family(shape));
     built.unwrap_or_else(|| panic!("give {:?} a shape here", shape.key))
 }
 
@@ -133,6 +134,56 @@ fn groups(s: &Shape) -> Built {
         ApiKey::ListGroups => request!(s, ListGroupsRequest, states_filter: s.names(|state| state)),
         _ => return None,
     })
+}
+
+fn shares(s: &Shape) -> Built {
+    let (group, id) = (|| GroupId("s".into()), |name: StrBytes| topic_id(&name));
+    Some(match s.key {
+        ApiKey::ShareGroupHeartbeat => {
+            request!(s, ShareGroupHeartbeatRequest, group_id: group(), member_id: s.name(),
+                subscribed_topic_names: Some(s.names(|name| name)))
+        }
+        ApiKey::ShareGroupDescribe => request!(s, ShareGroupDescribeRequest, group_ids: s.names(|id| id)),
+        ApiKey::ShareFetch => {
+            use share_fetch_request::*;
+            let partition = |index| with!(FetchPartition, partition_index: index);
+            let topic = |name| with!(FetchTopic, topic_id: id(name), partitions: s.indexes(partition));
+            request!(s, ShareFetchRequest, group_id: Some(group()), member_id: Some(s.name()), max_records: s.number,
+                topics: s.names(topic))
+        }
+        ApiKey::ShareAcknowledge => {
+            use share_acknowledge_request::*;
+            let batch = |index: i32| with!(AcknowledgementBatch, first_offset: index.into(), last_offset: index.into(), acknowledge_types: vec![1]);
+            let partition = || with!(AcknowledgePartition, acknowledgement_batches: s.indexes(batch));
+            let topic = |name| with!(AcknowledgeTopic, topic_id: id(name), partitions: vec![partition()]);
+            request!(s, ShareAcknowledgeRequest, group_id: Some(group()), member_id: Some(s.name()), share_session_epoch: -1,
+                topics: s.names(topic))
+        }
+        ApiKey::DescribeShareGroupOffsets => {
+            use describe_share_group_offsets_request::*;
+            let topic = |name| with!(DescribeShareGroupOffsetsRequestTopic, topic_name: name, partitions: s.indexes(|index| index));
+            let one =
+                with!(DescribeShareGroupOffsetsRequestGroup, group_id: group(), topics: Some(s.names(topic)));
+            let whole = |id| with!(DescribeShareGroupOffsetsRequestGroup, group_id: id, topics: None);
+            request!(s, DescribeShareGroupOffsetsRequest, groups: if s.switch { s.names(whole) } else { vec![one] })
+        }
+        ApiKey::AlterShareGroupOffsets => {
+            use alter_share_group_offsets_request::*;
+            let partition = |index| with!(AlterShareGroupOffsetsRequestPartition, partition_index: index, start_offset: s.number.into());
+            let topic = |name| with!(AlterShareGroupOffsetsRequestTopic, topic_name: name, partitions: s.indexes(partition));
+            request!(s, AlterShareGroupOffsetsRequest, group_id: group(), topics: s.names(topic))
+        }
+        ApiKey::DeleteShareGroupOffsets => {
+            let topic = |name| with!(delete_share_group_offsets_request::DeleteShareGroupOffsetsRequestTopic, topic_name: name);
+            request!(s, DeleteShareGroupOffsetsRequest, group_id: group(), topics: s.names(topic))
+        }
+        _ => return None,
+    })
+}
+
+/// One of no topic, as a stranger would send. The same name gives the same id.
+fn topic_id(name: &str) -> uuid::Uuid {
+    uuid::Uuid::from_u128(shoal_base::crc32c(name.as_bytes()).into())
 }
 
 fn transactions(s: &Shape) -> Built {

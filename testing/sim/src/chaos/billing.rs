@@ -110,6 +110,10 @@ impl Billing {
         Self { sim: sim.clone(), applications, outputs, others, resumed: None }
     }
 
+    pub fn outputs(&self) -> &[TopicPartition] {
+        &self.outputs
+    }
+
     pub fn any_output(&self) -> TopicPartition {
         self.sim.roll(|dice| dice.pick(&self.outputs))
     }

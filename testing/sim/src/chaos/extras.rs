@@ -1,4 +1,4 @@
-//! The clients that some seeds have beside their load: those of transactions, and mirrors.
+//! The clients that some seeds have beside their load: those of transactions, mirrors and share groups.
 //!
 //! They work through the storm and through the story that ends the seed.
 
@@ -8,6 +8,7 @@ use std::rc::Rc;
 use super::billing::Billing;
 use super::mirrored::Mirroring;
 use super::plan::Plan;
+use super::queues::Queues;
 use crate::check::TIME_TO_REPAIR;
 use crate::{Sim, Task};
 
@@ -15,6 +16,8 @@ use crate::{Sim, Task};
 pub struct Extras {
     billing: Option<Billing>,
     mirroring: Option<Mirroring>,
+    /// They end with the storm.
+    queues: Option<Queues>,
 }
 
 pub struct Opening {
@@ -29,7 +32,9 @@ impl Opening {
         let task = sim.spawn(async move |sim| {
             let mirroring = if plan.has_mirror { Some(Mirroring::begin(&sim).await) } else { None };
             let billing = if plan.has_transactions { Some(Billing::begin(&sim, "").await) } else { None };
-            opened.set(Extras { billing, mirroring });
+            let outputs = billing.as_ref().map_or(&[][..], Billing::outputs);
+            let queues = if plan.has_queues { Some(Queues::begin(&sim, outputs).await) } else { None };
+            opened.set(Extras { billing, mirroring, queues });
         });
         Self { task, extras }
     }
@@ -54,6 +59,9 @@ impl Extras {
     pub async fn pause(&mut self) {
         if let Some(billing) = &mut self.billing {
             billing.finish().await;
+        }
+        if let Some(queues) = self.queues.take() {
+            queues.finish().await;
         }
         if let Some(mirroring) = self.mirroring.as_mut().filter(|it| !it.outlasts_the_storm()) {
             mirroring.finish().await;

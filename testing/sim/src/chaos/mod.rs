@@ -27,6 +27,7 @@ mod mishaps;
 mod nemesis;
 mod outage;
 mod plan;
+mod queues;
 mod rebalances;
 mod rot;
 mod second_lives;
@@ -47,7 +48,7 @@ use self::nemesis::Nemesis;
 use self::plan::{Plan, Story};
 use crate::check::TIME_TO_REPAIR;
 use crate::dice::micros;
-use crate::{Dice, Floating, Report, Setup, Sim, ms, secs};
+use crate::{Deciders, Dice, Floating, Report, Setup, Sim, ms, secs};
 
 pub fn run(seed: u64, brokers: Option<usize>) -> Report {
     let drawn = draw_setup(seed);
@@ -76,6 +77,11 @@ pub fn run_disaster(seed: u64, brokers: Option<usize>) -> Report {
 pub fn has_transactions(seed: u64) -> bool {
     let plan = Plan::draw(seed);
     plan.has_transactions && plan.story == Story::Storm
+}
+
+pub fn has_queues(seed: u64) -> bool {
+    let plan = Plan::draw(seed);
+    plan.has_queues && plan.story == Story::Storm
 }
 
 fn draw_setup(seed: u64) -> Setup {
@@ -109,6 +115,9 @@ fn draw_setup(seed: u64) -> Setup {
         versions,
         io_threads: dice.pick(&[None, None, None, Some(1), Some(2)]),
         io_delay: dice.pick(&[ms(0), ms(1), ms(5), ms(20)]),
+        deciders: dice.pick(&[&[1][..], &[2], &[1, 2, 4], &[1, 2, 4, 8, 16]]),
+        place_of_deciders: dice.pick(&[Deciders::AtHome, Deciders::Away, Deciders::Wandering]),
+        decider_delay: dice.pick(&[ms(0), ms(1), ms(5), ms(20)]),
         costly_requests: 0.02,
     }
 }

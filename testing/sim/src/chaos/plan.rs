@@ -20,6 +20,7 @@ pub struct Plan {
     /// The rest are for a storm. This one makes a run several times slower, by its coordinators' partitions.
     pub has_transactions: bool,
     pub has_mirror: bool,
+    pub has_queues: bool,
     pub has_upgrade: bool,
     /// After the storm, for an upgrade after which the cluster raises itself.
     pub has_full_stop: bool,
@@ -37,9 +38,18 @@ impl Plan {
             0 | 1 => Versions::LAST_RELEASE,
             _ => Versions::SUPPORTED,
         };
-        let [has_object_store, has_transactions, has_mirror, wants_upgrade, has_full_stop] =
-            [0.33, 0.1, 0.12, 0.6, 0.08].map(|share| dice.chance(share));
+        let [has_object_store, has_transactions, has_mirror, wants_upgrade, has_full_stop, has_queues] =
+            [0.33, 0.1, 0.12, 0.6, 0.08, 0.1].map(|share| dice.chance(share));
         let has_upgrade = wants_upgrade && versions != Versions::SUPPORTED;
-        Self { story, has_object_store, versions, has_transactions, has_mirror, has_upgrade, has_full_stop }
+        Self {
+            story,
+            has_object_store,
+            versions,
+            has_transactions,
+            has_mirror,
+            has_queues,
+            has_upgrade,
+            has_full_stop,
+        }
     }
 }

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use shoal_base::Version;
+
 use crate::check::TIME_TO_REPAIR;
 use crate::{Bookmark, Dice, Group, Member, Protocol, Sim, Task, TopicPartition, ms, secs};
 
@@ -20,9 +22,10 @@ pub struct Seats {
 impl Seats {
     pub fn fill(sim: &Sim, partitions: Vec<TopicPartition>) -> Rc<Self> {
         let dice = &mut sim.dice();
+        let protocols = [Protocol::Classic, Protocol::Consumer, Protocol::Mixed];
         let group = Group {
             name: "members".into(),
-            protocol: dice.pick(&[Protocol::Classic, Protocol::Consumer]),
+            protocol: dice.pick(&protocols[..if sim.image().version >= Version::V12 { 3 } else { 2 }]),
             partitions: partitions.into(),
             rebalance_timeout: dice.span(ms(400), secs(4)),
         };

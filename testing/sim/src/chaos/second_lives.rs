@@ -102,7 +102,7 @@ async fn expect_exit(sim: &Sim, victim: BrokerId, is_remembered: bool) {
         }
     };
     if sim.timeout(secs(30), exit).await.is_none() {
-        let synced = sim.world().process(victim).map(|it| it.data.replicas().store().frames());
+        let synced = sim.world().process(victim).map(|it| it.data.replicas().first().store().frames());
         if is_remembered || sim.image().disk_of(victim).map(|it| it.mark.frames) > synced {
             broken!(Progress, "not within 30s: the reverted run exits");
         }

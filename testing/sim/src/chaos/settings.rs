@@ -54,11 +54,11 @@ fn draw_value<T>(dice: &mut Dice, key: &ConfigKey<T>) -> Option<String> {
         "local.retention.ms" | "local.retention.bytes" | "remote.storage.enable" => {
             return Some(key.default.to_owned());
         }
-        // These take no other.
+        // These take no other, the last below cluster version 12.
         "remote.copy.lag.ms"
         | "remote.copy.lag.bytes"
-        | "errors.deadletterqueue.group.enable"
-        | "unclean.leader.election.enable" => return Some(key.default.to_owned()),
+        | "unclean.leader.election.enable"
+        | "errors.deadletterqueue.group.enable" => return Some(key.default.to_owned()),
         // Any other would refuse our operator for good.
         "delete.topic.enable" => return Some(key.default.to_owned()),
         // Overrides, which void a promise.

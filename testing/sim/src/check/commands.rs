@@ -54,6 +54,7 @@ pub fn note_command(admin: &Admin) {
         Admin::DeleteTopic(_) => mark!("operator: deletes a topic"),
         Admin::AddPartitions { .. } => mark!("operator: grows a topic"),
         Admin::ConfigureTopic { .. } | Admin::EditTopicLists { .. } => mark!("operator: configures a topic"),
+        Admin::ConfigureGroup { .. } => mark!("operator: configures a group"),
         Admin::ConfigureCluster { .. } => mark!("operator: changes the settings"),
         Admin::DeleteRecords { .. } => mark!("operator: deletes records"),
         Admin::Reassign { replicas: Some(_), .. } => mark!("operator: reassigns a partition"),

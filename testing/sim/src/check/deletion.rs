@@ -73,7 +73,7 @@ impl World {
             && image.is_current(broker, process.incarnation)
             && replicas.image().index == image.index;
         let start = replicas.log(id).filter(|_| is_current)?.kept_from();
-        Some((start, replicas.is_synced()))
+        Some((start, replicas.of(id).is_synced()))
     }
 }
 
@@ -86,7 +86,7 @@ impl Sim {
             let world = self.world();
             let date_at = |broker| {
                 let now = world.machine(broker).clock.read(world.now);
-                Some(world.process(broker)?.data.replicas().store().timekeeper().time(now))
+                Some(world.process(broker)?.data.replicas().first().store().timekeeper().time(now))
             };
             let right_ms = world.unix_ms() - Date::TOLERANCE_MS.cast_signed();
             let (clocks, voters) = (&world.checks.ledger.clocks, world.voters());

@@ -271,8 +271,7 @@ impl World {
         let is_silent = |&broker: &BrokerId| {
             let unheard_at = self.checks.liveness.unheard_at[broker.0 as usize];
             unheard_at.is_some_and(|at| self.now - at <= NEW_LEADER_WITHIN)
-                // Only a registered run can speak, and one that is kept from its floating address does not register.
-                && (!self.is_steady(broker) || !self.could_serve(broker) && !self.is_registered(broker))
+                && !self.is_steady(broker)
                 && !self.is_excused(broker)
         };
         let silent = Vec::from_iter(self.brokers().filter(is_silent));
@@ -291,8 +290,9 @@ impl World {
     /// Decisions are known to be lost, and a broker without a replica on record may have the latest log. Either it has one
     /// that goes beyond every replica's, or it is down, has had no time to say so, and has not been given up.
     fn may_have_moved(&self, image: &Image, id: PartitionId, partition: &Partition) -> bool {
-        let rank =
-            |broker| self.process(broker)?.data.replicas().store().log(id).map(|it| (it.stamp(), it.end()));
+        let rank = |broker| {
+            self.process(broker)?.data.replicas().of(id).store().log(id).map(|it| (it.stamp(), it.end()))
+        };
         let may_hold = |broker| match self.process(broker) {
             Some(_) => partition.brokers().all(|it| rank(it) < rank(broker)),
             None => {
@@ -386,7 +386,8 @@ impl World {
             members().filter(has_its_disk).any(|it| !self.is_restored(it.broker, LogDisk::needs_override));
         let logs = |it: &Replica| self.process(it.broker)?.data.replicas().log(id);
         let registered = self.brokers().filter(|&broker| self.is_registered(broker));
-        let heard = registered.filter_map(|broker| self.process(broker)?.data.replicas().store().log(id));
+        let heard =
+            registered.filter_map(|broker| self.process(broker)?.data.replicas().of(id).store().log(id));
         let committed = heard.filter(|log| log.committed() > log.start()).map(|log| log.committed()).max();
         let have_all_forgotten = members().all(|it| {
             self.checks.ever_forgetful.contains(&it.broker) && logs(it).map(|log| log.end()) < committed

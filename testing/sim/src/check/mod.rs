@@ -22,6 +22,7 @@ mod order;
 mod overrides;
 mod ownership;
 mod progress;
+mod queues;
 mod registers;
 mod remains;
 mod replicas;
@@ -40,6 +41,8 @@ pub(crate) use ledger::{Attempt, RecordId};
 pub(crate) use objects::Key;
 pub(crate) use overrides::check_take_over;
 pub(crate) use ownership::{Exchange, MemberNumber};
+pub use queues::Verdict;
+pub(crate) use queues::{Delivery, Job};
 use shoal_base::BrokerId;
 pub(crate) use survivors::{Demands, Survivors};
 pub use transactions::Cleanup;
@@ -62,6 +65,7 @@ pub(crate) struct Checks {
     pub bookmarks: Bookmarks,
     pub ownership: Ownership,
     pub transactions: Transactions,
+    pub queues: queues::Queues,
     pub evictions: Evictions,
     pub order: Order,
     pub registers: Registers,
@@ -89,6 +93,7 @@ impl Checks {
             bookmarks: Bookmarks::default(),
             ownership: Ownership::default(),
             transactions: Transactions::default(),
+            queues: Default::default(),
             evictions: Evictions::default(),
             order,
             registers: Registers::default(),

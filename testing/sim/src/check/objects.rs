@@ -136,20 +136,26 @@ impl World {
         if let Some(topic) = self.checks.order.newest.topic_with_uuid(key.topic) {
             let partition = TopicPartition { topic: topic.name.as_str().into(), index: key.index };
             self.checks.ledger.clocks.unix_ms = self.unix_ms();
-            // Records may go early if a sound object has the very same.
-            let records =
-                |object: &str, from| Some(records_in(self.bucket.sent.get(object)?.clone(), from..key.end));
-            let stands_in = |other: &str, base: Offset| {
-                let from = base.max(key.base);
-                self.bucket.is_as_sent(other) && records(other, from) == records(deleted, from)
+            // Records may go early if sound objects have the very same, without a gap up to this one's end.
+            let held_from = |end: Offset| {
+                let records =
+                    |object: &str, from| Some(records_in(self.bucket.sent.get(object)?.clone(), from..end));
+                let stands_in = |other: &str, base: Offset| {
+                    let from = base.max(key.base);
+                    self.bucket.is_as_sent(other) && records(other, from) == records(deleted, from)
+                };
+                let others =
+                    self.bucket.objects.range(folder.to_owned()..).take_while(|it| it.0.starts_with(folder));
+                let held = others.filter_map(|(other, _)| {
+                    Key::parse(other)
+                        .filter(|it| (it.base + 1..=it.end).contains(&end) && stands_in(other, it.base))
+                });
+                held.map(|it| it.base).min()
             };
-            let others =
-                self.bucket.objects.range(folder.to_owned()..).take_while(|it| it.0.starts_with(folder));
-            let held = others.filter_map(|(other, _)| {
-                Key::parse(other)
-                    .filter(|it| (it.base + 1..=it.end).contains(&key.end) && stands_in(other, it.base))
-            });
-            self.checks.ledger.check_start(&partition, held.map(|it| it.base).fold(key.end, Offset::min));
+            let starts =
+                std::iter::successors(Some(key.end), |&end| held_from(end).filter(|_| key.base < end));
+            let start = starts.last().expect("there is a first");
+            self.checks.ledger.check_start(&partition, start);
         }
     }
 }

@@ -47,7 +47,7 @@ pub(super) fn check_moves(earlier: &Image, later: &Image) {
 impl World {
     /// Whether the broker runs, and refuses writes for lack of room.
     fn is_full(&self, broker: BrokerId) -> bool {
-        self.process(broker).is_some_and(|it| it.data.replicas().disk_health(Now::default()).full)
+        self.process(broker).is_some_and(|it| it.data.replicas().first().disk_health(Now::default()).full)
     }
 
     /// Whether that is because its disk has a size. Its word counts only once it has used half of its room.
@@ -97,7 +97,7 @@ impl Sim {
             // A batch goes into the WAL and into a segment, so one can be too large for a disk that is not yet full.
             let needed = device.disk.used_bytes() + world.setup.storage.margin() + 2 * next as u64;
             let is_small = world.is_full(broker) || device.size.is_some_and(|size| size < needed);
-            Some(is_small && !world.process(broker)?.data.replicas().store().can_store(next))
+            Some(is_small && !world.process(broker)?.data.replicas().first().store().can_store(next))
         };
         let mut suspects = state.replicas.iter().filter(|it| it.replica_state == ReplicaState::Suspect);
         suspects.any(|it| is_short(it.broker) == Some(true))

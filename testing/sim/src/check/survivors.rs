@@ -125,7 +125,7 @@ impl Survivors {
         let is_left = || {
             let (image, world) = (sim.image(), sim.world());
             let is_left_at = |broker, id| {
-                world.process(broker).is_some_and(|it| it.data.replicas().store().log(id).is_some())
+                world.process(broker).is_some_and(|it| it.data.replicas().of(id).store().log(id).is_some())
                     && image.partition(id).is_some_and(|it| it.replica(broker).is_none())
             };
             self.acknowledged.keys().any(|&id| world.brokers().any(|broker| is_left_at(broker, id)))

@@ -14,8 +14,10 @@ mod producer;
 mod routing;
 #[path = "../../../../crates/api/tests/api/samples.rs"]
 mod samples;
+mod share_admin;
 mod subscriber;
 mod transactions;
+mod worker;
 
 use std::fmt;
 use std::rc::Rc;
@@ -36,6 +38,7 @@ pub(crate) use routing::Route;
 pub(crate) use samples::GROUP as FLOODERS_GROUP;
 pub use subscriber::Subscriber;
 pub use transactions::{CommittedReader, Flow, Habit, Position, TransactionalProducer, Work};
+pub use worker::{ShareGroup, ShareSession};
 
 /// A partition as clients name it. The ledger follows only the first topic of a name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

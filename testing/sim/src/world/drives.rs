@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_base::BrokerId;
+use shoal_base::{BrokerId, Decider};
 use shoal_disk::MemoryDisk;
 use shoal_node::{ControlInput, DataInput};
 use shoal_storage::Lane;
@@ -102,14 +102,14 @@ pub struct Backup {
 
 pub enum Work {
     Metadata(shoal_quorum::Job),
-    Logs(shoal_storage::Job),
+    Logs(Decider, shoal_storage::Job),
 }
 
 impl Work {
     fn kind(&self) -> JobKind {
         match self {
             Self::Metadata(_) => JobKind::Metadata,
-            Self::Logs(job) => match job.lane() {
+            Self::Logs(_, job) => match job.lane() {
                 Lane::Wal => JobKind::Wal,
                 Lane::Background | Lane::Transfer => JobKind::Segments,
                 Lane::Read => JobKind::Reads,
@@ -124,7 +124,7 @@ impl Work {
     fn must_follow(&self, earlier: &Self) -> bool {
         match (self, earlier) {
             (Self::Metadata(_), Self::Metadata(_)) => true,
-            (Self::Logs(this), Self::Logs(earlier)) => {
+            (Self::Logs(_, this), Self::Logs(_, earlier)) => {
                 this.lane() == earlier.lane() && matches!(this.lane(), Lane::Wal | Lane::Background)
             }
             _ => false,
@@ -184,7 +184,7 @@ impl World {
         let disk = device.disk.clone();
         match machine.jobs.remove(at).work {
             Work::Metadata(job) => self.tell_control(broker, ControlInput::Disk(job.run(&disk))),
-            Work::Logs(job) => {
+            Work::Logs(decider, job) => {
                 let kind = match job.lane() {
                     Lane::Wal => "storage: WAL jobs",
                     Lane::Background => "storage: background jobs",
@@ -192,7 +192,10 @@ impl World {
                     Lane::Transfer => "storage: jobs of transfers",
                 };
                 self.tally.add(kind, 1);
-                self.tell_data(broker, DataInput::Disk(job.run(&disk)));
+                match job.run(&disk) {
+                    done if done.lane() == Lane::Wal => self.finish_sync(broker, done),
+                    done => self.tell_data(broker, DataInput::Disk(decider, done)),
+                }
             }
         }
         self.start_jobs(broker);
@@ -206,7 +209,7 @@ impl World {
             disk.fail_calls(disk.calls() + self.dice.scale(1, 32) - 1..u64::MAX);
             match job.work {
                 Work::Metadata(job) => drop(job.run(disk)),
-                Work::Logs(job) => drop(job.run(disk)),
+                Work::Logs(_, job) => drop(job.run(disk)),
             }
             disk.fail_calls(0..0);
             self.tally.add("disk: jobs cut short", 1);

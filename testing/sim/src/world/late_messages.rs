@@ -14,7 +14,8 @@ impl World {
         to: BrokerId,
         messages: &mut Vec<TransactionMessage>,
     ) {
-        let Some(from) = self.process(from).and_then(|it| it.data.replicas().own_registration()) else {
+        let Some(from) = self.process(from).and_then(|it| it.data.replicas().first().own_registration())
+        else {
             return;
         };
         let from = from.registration.sender();

@@ -15,6 +15,7 @@ use tracing::info;
 
 use super::clients::{Clients, HONEST_USERS};
 use super::clock::Clock;
+use super::deciders::DeciderThread;
 use super::drives::{Device, Job};
 use super::network::{Cargo, address_of};
 use super::turns::Thread;
@@ -60,6 +61,8 @@ pub struct Process {
     pub data: DataPlane,
     pub control_thread: Thread,
     pub data_thread: Thread,
+    pub(super) decider_threads: Vec<DeciderThread>,
+    pub(super) unreported_syncs: Vec<shoal_storage::Done>,
     pub serving: bool,
     pub terminating: bool,
     /// A sync may have failed under it, and then it may stay out of service until it is restarted.
@@ -160,6 +163,8 @@ impl World {
                     incarnation: config.registration.incarnation,
                     versions: config.versions,
                     control,
+                    decider_threads: DeciderThread::all_of(&data),
+                    unreported_syncs: Vec::new(),
                     data,
                     control_thread: Thread::default(),
                     data_thread: Thread::default(),
@@ -224,6 +229,10 @@ impl World {
             leases_addresses: self.setup.floating == Some(Floating::Leased),
             policy: if self.setup.has_logins { self.policy_with_logins() } else { Policy::default() },
             seed: self.dice.seed(),
+            deciders: match self.setup.deciders {
+                &[only] => only,
+                counts => self.dice.pick(counts),
+            },
         }
     }
 
@@ -305,7 +314,7 @@ impl World {
             broken!(Survival, "broker {broker} exited unasked: {outcome:?}");
         }
         let process = self.process(broker).expect("it runs");
-        _ = process.data.replicas().store().note_stop(&self.machine(broker).device(Drive::Logs).disk);
+        _ = process.data.replicas().first().store().note_stop(&self.machine(broker).device(Drive::Logs).disk);
         kill(self);
         // Its supervisor starts the binary that has been installed since.
         let active = self.checks.order.newest.version;

@@ -4,6 +4,7 @@ mod addresses;
 mod agenda;
 mod clients;
 mod clock;
+mod deciders;
 mod drives;
 mod io_threads;
 mod late_messages;
@@ -30,6 +31,7 @@ use shoal_storage::Limits;
 pub(crate) use self::addresses::{Addresses, Route, floating_ip_of};
 pub use self::addresses::{Floating, HookFault, ROUTER};
 use self::agenda::{Agenda, Alarm};
+pub use self::deciders::Deciders;
 pub(crate) use self::drives::Rot;
 pub use self::drives::{Backup, Drive, HANG, JobKind, holds_segments};
 pub(crate) use self::machine::{Machine, Process};
@@ -80,6 +82,11 @@ pub struct Setup {
     pub io_threads: Option<usize>,
     /// The longest that the messages between a data thread and an I/O thread are now and then held up.
     pub io_delay: Duration,
+    /// Each run of each broker has one of these counts of deciders.
+    pub deciders: &'static [usize],
+    pub place_of_deciders: Deciders,
+    /// The longest that a decider's thread is now and then held up.
+    pub decider_delay: Duration,
     /// The share of requests that stand for one that takes long to parse. Each brings its connection back from an I/O thread.
     pub costly_requests: f64,
 }
@@ -103,6 +110,9 @@ impl Setup {
             has_object_store: false,
             io_threads: None,
             io_delay: Duration::ZERO,
+            deciders: &[1],
+            place_of_deciders: Deciders::AtHome,
+            decider_delay: Duration::ZERO,
             costly_requests: 0.02,
         }
     }
@@ -131,6 +141,7 @@ pub(crate) enum Cue {
 enum Event {
     Alarm(TaskId),
     Turn(BrokerId, Plane),
+    DecidersTurn(BrokerId, usize),
     Packet(Packet),
     /// The first segment on its way to this socket is due.
     Segment(Socket),
@@ -236,6 +247,7 @@ impl World {
                 Event::Alarm(task) if self.alarms[task].rings(now) => self.wake(task),
                 Event::Alarm(_) => {}
                 Event::Turn(broker, plane) => self.take_turn(broker, plane),
+                Event::DecidersTurn(broker, index) => self.take_deciders_turn(broker, index),
                 Event::Packet(packet) => self.deliver_packet(packet),
                 Event::Segment(socket) => self.deliver_segments(socket),
                 Event::DialTimeout(socket) => self.give_up_dialling(socket),

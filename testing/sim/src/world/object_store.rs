@@ -10,7 +10,7 @@ use std::ops::{Bound, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_base::{Batch, BrokerId, Version};
+use shoal_base::{Batch, BrokerId, Decider, Version};
 use shoal_node::DataInput;
 use shoal_node::tier::{Done, Job, ObjectStore};
 
@@ -83,8 +83,8 @@ impl Bucket {
 }
 
 pub(super) enum Step {
-    Run(Job, Origin),
-    Answer(Done),
+    Run(Decider, Job, Origin),
+    Answer(Decider, Done),
     LatePut(String, Bytes),
 }
 
@@ -157,13 +157,13 @@ impl ObjectStore for Visit<'_> {
 }
 
 impl World {
-    pub(super) fn submit_to_store(&mut self, broker: BrokerId, job: Job) {
+    pub(super) fn submit_to_store(&mut self, broker: BrokerId, decider: Decider, job: Job) {
         let image = self.process(broker).map(|it| it.data.replicas().image());
         let era = image
             .filter(|it| it.version >= Version::V12)
             .map(|it| (self.bucket.blackouts, it.lineage().leaps));
         let origin = Origin { era, is_at_old_store: self.bucket.at_old_store.contains(&broker) };
-        self.take_step_later(broker, self.machine(broker).starts, Step::Run(job, origin));
+        self.take_step_later(broker, self.machine(broker).starts, Step::Run(decider, job, origin));
     }
 
     fn take_step_later(&mut self, broker: BrokerId, start: u64, step: Step) {
@@ -178,7 +178,7 @@ impl World {
 
     pub(super) fn take_step_at_store(&mut self, broker: BrokerId, start: u64, step: Step) {
         match step {
-            Step::Run(job, Origin { era, is_at_old_store }) => {
+            Step::Run(decider, job, Origin { era, is_at_old_store }) => {
                 let (other, is_misled) = (&mut BTreeMap::new(), self.bucket.misled.contains(&broker));
                 let ours =
                     if is_at_old_store { &mut self.bucket.old_objects } else { &mut self.bucket.objects };
@@ -194,7 +194,7 @@ impl World {
                     put: RefCell::default(),
                     deleted: RefCell::default(),
                 };
-                let (kind, answer) = (job.kind(), Step::Answer(job.run(&visit)));
+                let (kind, answer) = (job.kind(), Step::Answer(decider, job.run(&visit)));
                 let Visit { late, put, deleted, .. } = visit;
                 self.bucket.eras.extend(put.take().into_iter().filter_map(|key| Some((key, era?))));
                 // A deletion is judged by what its own store has.
@@ -213,10 +213,10 @@ impl World {
                     .for_each(|it| self.take_step_later(broker, start, it));
                 self.tally.add(kind, 1);
             }
-            Step::Answer(done) if self.machine(broker).starts == start => {
-                self.tell_data(broker, DataInput::ObjectStore(done))
+            Step::Answer(decider, done) if self.machine(broker).starts == start => {
+                self.tell_data(broker, DataInput::ObjectStore(decider, done))
             }
-            Step::Answer(_) => {}
+            Step::Answer(..) => {}
             Step::LatePut(key, bytes) => _ = self.bucket.objects.insert(key, bytes),
         }
     }

@@ -4,7 +4,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use shoal_base::{BrokerId, Moment, Now, Offset, earliest, marks};
+use shoal_base::{BrokerId, Decider, Moment, Now, Offset, earliest, marks};
 use shoal_node::turn::{self, Host, Parts, Pause};
 use shoal_node::{
     ConnectionId, ControlInput, ControlOutput, DataInput, DataOutput, DataOutputs, FromData, ParseJob,
@@ -23,7 +23,7 @@ use crate::promise::broken;
 use crate::trace::Stamp;
 
 /// How long a thread may take to wake, so that inputs pile up and the two threads race.
-const WAKING: Duration = micros(150);
+pub(super) const WAKING: Duration = micros(150);
 /// How often a paced turn leaves a socket unread, so that the server does not sleep after it.
 const UNREAD: f64 = 0.05;
 /// How often a sleeping thread wakes much too late, as on a machine that is short of CPU.
@@ -31,7 +31,7 @@ const OVERSLEEPING: f64 = 0.05;
 /// How long the data thread says that it has run between two reviews of its pace.
 const RUNNING_A_REVIEW: Duration = micros(10_000);
 /// Turns in a row that had no work and yet asked for another at once.
-const MOST_IDLE_TURNS: u32 = 1000;
+pub(super) const MOST_IDLE_TURNS: u32 = 1000;
 /// The only work that needs no input: a coordinator reads as much of its log as one turn allows.
 const LOADS_A_PIECE: &str = "coordinator: loading takes several polls";
 
@@ -197,6 +197,8 @@ impl World {
 
     fn data_turn(&mut self, broker: BrokerId) {
         let now = self.machine(broker).clock.read(self.now);
+        self.report_syncs(broker, now);
+        self.move_deciders(broker);
         self.review_pace(broker, now.at);
         let Some(process) = self.process_mut(broker) else { return };
         let had_input = !process.data_inbox.is_empty();
@@ -216,6 +218,7 @@ impl World {
         let deadline = earliest([deadline, host.process().clients.deadline()]);
         self.let_work_gather(broker, now.at, gathering);
         self.sleep_until(broker, Plane::Data, deadline, had_work);
+        self.wake_deciders(broker);
     }
 
     fn carry_out(&mut self, broker: BrokerId, output: DataOutput) {
@@ -234,8 +237,8 @@ impl World {
             }
             DataOutput::LinkSend(link, frame) => self.write(Socket::numbered(link.0), frame.to_bytes()),
             DataOutput::Hangup(link) => self.close(Socket::numbered(link.0)),
-            DataOutput::Disk(job) => self.submit_job(broker, Work::Logs(job)),
-            DataOutput::ObjectStore(job) => self.submit_to_store(broker, job),
+            DataOutput::Disk(decider, job) => self.submit_job(broker, Work::Logs(decider, job)),
+            DataOutput::ObjectStore(decider, job) => self.submit_to_store(broker, decider, job),
             DataOutput::Control(FromData::Ask(request)) if (self.machine(broker).loses_request)(&request) => {
             }
             DataOutput::Control(mut word) => {
@@ -254,7 +257,7 @@ impl World {
 
     fn start_sync(&mut self, broker: BrokerId, now: Now) {
         if let Some(sync) = self.process_mut(broker).and_then(|process| process.data.next_sync(now)) {
-            self.submit_job(broker, Work::Logs(sync));
+            self.submit_job(broker, Work::Logs(Decider::ONLY, sync));
         }
     }
 

@@ -86,9 +86,8 @@ fn a_leader_that_reaches_the_controller_but_no_follower_gives_way() {
     });
 }
 
-/// Seed 900002427 of bcb67db6, and `journal/bugs/leader-that-two-cannot-reach-stays.md`. About one run in twelve is late.
+/// Seed 900002427 of bcb67db6, and `journal/bugs/leader-that-two-cannot-reach-stays.md`. About one run in twelve was late.
 #[test]
-#[should_panic(expected = "the one that all reach leads")]
 fn an_idle_leader_that_two_of_three_followers_cannot_reach_gives_way() {
     for seed in 0..150 {
         script(Setup { seed, ..Setup::of(5) }, async |sim| {

@@ -112,6 +112,16 @@ fn tailing_at(broker: BrokerId, story: impl AsyncFnOnce(&Sim, TopicPartition, Pr
 }
 
 #[test]
+fn a_session_comes_with_its_first_view_from_a_decider_that_is_away() {
+    let setup = Setup { deciders: &[4], place_of_deciders: shoal_sim::Deciders::Away, ..busy() };
+    apart_on(setup, async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
+        Tail::lent(sim, sim.connect(A), &partition, &mut producer).await;
+        assert_eq!(marks::times_reached("api: a fetch on an I/O thread needs the logs"), 0);
+    });
+}
+
+#[test]
 fn a_consumer_that_keeps_up_stays_on_its_io_thread_and_is_metered() {
     for broker in [A, C] {
         tailing_at(broker, async move |sim, _, mut producer, mut tail| {

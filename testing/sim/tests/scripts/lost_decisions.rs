@@ -2,7 +2,7 @@
 
 use shoal_base::BrokerId;
 use shoal_metadata::{ReplicaState, Topic};
-use shoal_sim::{Bookmark, Drive, JobKind, Setup, Sim, TopicPartition, secs};
+use shoal_sim::{Bookmark, Drive, Floating, HookFault, JobKind, Setup, Sim, TopicPartition, secs};
 
 use crate::cast::*;
 use crate::restores::back_up;
@@ -138,6 +138,65 @@ fn old_replicas_do_not_lead_if_any_broker_that_is_up_knows_of_lost_decisions() {
 #[test]
 fn old_replicas_wait_though_no_broker_that_is_up_knows_better() {
     forget_a_move(&[A, B, C]);
+}
+
+#[test]
+fn once_decisions_are_known_to_be_lost_elections_wait_for_a_single_dead_broker() {
+    apart(async |sim| {
+        let (partition, mut producer) = written(sim, "t", &[A, B]).await;
+        let backups = back_up(sim);
+        sim.configure_topic("t", &[("retention.ms", (-1).to_string())]).await;
+        sim.sleep(secs(3)).await;
+        blackout(sim);
+        sim.waive_all();
+        sim.restore_all_metadata(&backups[..A.0 as usize]);
+        start_all_but(sim, &[C]);
+        // This outlasts the other waits. After 15 s the checker would demand a leader the moment that C starts.
+        sim.sleep(secs(10)).await;
+        assert_eq!(sim.leader_of(&partition), None, "it may have moved to C");
+        sim.start(C);
+        assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+    });
+}
+
+/// Seed 626 at 31e9cab8. A and B could hold a whole ISR, and cannot register without their floating addresses.
+#[test]
+fn brokers_that_cannot_register_end_the_wait_unless_they_know_of_lost_decisions() {
+    for has_moved in [false, true] {
+        apart_on(Setup { floating: Some(Floating::Hook), ..Setup::of(8) }, async move |sim| {
+            let (partition, mut producer) = written(sim, "t", &[BrokerId(0), BrokerId(1)]).await;
+            let backups = back_up(sim);
+            if has_moved {
+                sim.reassign(&partition, Some(&[A, B])).await.unwrap();
+                sim.sleep(secs(5)).await;
+                assert_eq!(producer.write().await, 1);
+                sim.sleep(secs(3)).await;
+            }
+            blackout(sim);
+            if has_moved {
+                sim.waive_all();
+                sim.restore_all_metadata(&backups[..A.0 as usize]);
+                backups[..A.0 as usize].iter().for_each(|backup| sim.restore(backup, &[Drive::Logs]));
+            }
+            [A, B].into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Fails)));
+            start_all_but(sim, if has_moved { &[A, B, C] } else { &[A, B] });
+            // By then the controller has registered, and they are fenced.
+            sim.sleep(secs(5)).await;
+            [A, B].into_iter().for_each(|it| sim.start(it));
+            if has_moved {
+                sim.sleep(FOR_GOOD).await;
+                assert!(sim.image().losses().are_settings_in_doubt());
+                assert_eq!(sim.leader_of(&partition), None, "the old replicas lead");
+                sim.heal();
+                sim.expect(FAILOVER, "they register", || sim.image().unheard().is_empty()).await;
+                sim.sleep(secs(5)).await;
+                sim.force_leader(&partition).await.unwrap();
+            } else {
+                assert_eq!(sim.within(FAILOVER, "writes resume", producer.write()).await, 1);
+                assert!([A, B].iter().all(|it| sim.image().unheard().contains(it)));
+            }
+        });
+    }
 }
 
 #[test]

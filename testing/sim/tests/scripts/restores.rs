@@ -148,10 +148,11 @@ fn an_override_prefers_a_copy_whose_committed_records_reach_beyond_a_stamped_one
             producer.write().await;
         }
         sim.configure_cluster(&[("rebuild.bytes.per.second", 100_000.to_string())]).await;
-        sim.reassign(&partition, Some(&[BrokerId(4), A, B])).await.unwrap();
+        // Not of any broker, since B is down.
+        sim.reassign_at(A, &partition, Some(&[BrokerId(4), A, B])).await.unwrap();
         _ = sim.elect_preferred_leaders().await;
         sim.expect(FAILOVER, "a new epoch begins", || sim.leader_of(&partition) == Some(BrokerId(4))).await;
-        sim.reassign(&partition, Some(&[BrokerId(4), A, B, C])).await.unwrap();
+        sim.reassign_at(A, &partition, Some(&[BrokerId(4), A, B, C])).await.unwrap();
         let committed = || sim.log_of(C, &partition).map_or(0, |it| it.committed);
         sim.expect(FOR_GOOD, "C overtakes B", || committed() > 1).await;
         sim.sleep(ms(100)).await;

@@ -207,3 +207,29 @@ fn nor_does_a_controller_that_stalls_for_two_seconds() {
         pause(sim, sim.controller().unwrap(), secs(2)).await
     });
 }
+
+/// A client's writes share their connection, and so all wait for as long as one follower holds any of them.
+#[test]
+fn a_stalled_controller_holds_the_writes_that_it_follows_for_600_ms_at_most() {
+    script(nine(), async |sim| {
+        let (load, victim, began) = (calm_load(sim).await, sim.controller().unwrap(), sim.now());
+        pause(sim, victim, secs(2)).await;
+        sim.sleep(secs(7)).await;
+        let longest = load.longest(began - ms(100)..sim.now(), |it| sim.leader_of(it) != Some(victim));
+        println!("FIGURES stall of the controller: {longest:.1?}");
+        assert!(longest <= ms(600), "{longest:?}");
+        assert!(is_whole(sim) && leaders_moved(sim) == 0);
+        load.stop(sim);
+    });
+}
+
+#[test]
+fn leaders_leave_a_disk_that_takes_300_ms_a_write_within_three_and_a_half_seconds() {
+    script(nine(), async |sim| {
+        let (load, began) = (calm_load(sim).await, sim.now());
+        sim.delay_jobs(BYSTANDER, JobKind::Wal, ms(300));
+        sim.expect(ms(3500), "it leads nothing", || !leads_anything(sim, BYSTANDER)).await;
+        println!("FIGURES crawling disk: {:.2?}", sim.now() - began);
+        load.stop(sim);
+    });
+}

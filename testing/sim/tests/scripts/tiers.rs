@@ -532,6 +532,29 @@ fn a_bad_object_that_nobody_reads_is_found_within_a_period_although_leaders_chan
     }
 }
 
+/// `journal/bugs/object-alarm-outlasts-short-epochs.md`
+#[test]
+fn the_alarm_for_an_object_that_is_put_back_ends_although_no_epoch_lasts_long() {
+    apart_on(with_store(8), async |sim| {
+        let (partition, mut producer) = tiered(sim, &[A, B, C]).await;
+        write_and_trim(sim, &partition, &mut producer, 10).await;
+        sim.harm_object(&sim.objects()[0], |_| None);
+        sim.timeout(secs(5), sim.fetch_remote_batches_from(&partition, 0)).await;
+        sim.expect(secs(5), "there is an alarm", || !bad_offsets(sim).is_empty()).await;
+        for (turn, replicas) in [[B, A, C], [A, B, C]].iter().cycle().take(6).enumerate() {
+            sim.reassign(&partition, Some(replicas)).await.unwrap();
+            _ = sim.elect_preferred_leaders().await;
+            sim.expect(secs(1), "the leader changes", || sim.leader_of(&partition) == Some(replicas[0]))
+                .await;
+            if turn == 0 {
+                sim.heal_store();
+            }
+            sim.sleep(secs(4)).await;
+        }
+        assert_eq!(bad_offsets(sim), []);
+    });
+}
+
 /// Its only replica has a hundred records, and so has the store.
 async fn uploaded_and_local(sim: &Sim) -> TopicPartition {
     let (partition, mut producer) = tiered(sim, &[A]).await;

@@ -92,6 +92,83 @@ fn an_acknowledged_commit_outlasts_a_blackout_before_any_marker_is_stored() {
     }
 }
 
+fn set_all_clocks(sim: &Sim, error_ms: i64) {
+    sim.brokers().into_iter().for_each(|broker| sim.set_wall_clock_error(broker, error_ms));
+}
+
+/// A transaction of 40 s is open. Its neighbour writes to the same log of the coordinator.
+async fn leap_amid_a_transaction(sim: &Sim, story: Leap) -> (TransactionalProducer, TopicPartition) {
+    let partitions = [output(sim, "t", &[A, B, C]).await];
+    let mut producer = producer(sim, Flow::Explicit, secs(40)).await;
+    let home = |name: &str| shoal_transactions::home_of(&sim.image(), name);
+    let name = (0..).map(|it| format!("neighbour{it}")).find(|it| home(it) == home(NAME)).unwrap();
+    let mut neighbour = sim.transactional_producer(&name, &name, Flow::Explicit);
+    write(&mut producer, &partitions).await;
+    sim.sleep(secs(10)).await;
+    for step in story {
+        match *step {
+            Step::Clocks(error_ms) => set_all_clocks(sim, error_ms),
+            Step::Neighbour => neighbour.init().await.unwrap(),
+            Step::Crash => {
+                let broker = coordinator(sim);
+                sim.crash(broker);
+                sim.sleep(secs(1)).await;
+                sim.start(broker);
+            }
+            Step::Blackout(error_ms) => {
+                blackout(sim);
+                set_all_clocks(sim, error_ms);
+                sim.brokers().into_iter().for_each(|broker| sim.start(broker));
+            }
+        }
+        sim.sleep(secs(4)).await;
+    }
+    let [partition] = partitions;
+    (producer, partition)
+}
+
+enum Step {
+    Clocks(i64),
+    Neighbour,
+    Crash,
+    Blackout(i64),
+}
+
+type Leap = &'static [Step];
+
+const HOUR_MS: i64 = 3_600_000;
+const LEAPS: [Leap; 5] = [
+    &[Step::Clocks(HOUR_MS), Step::Crash],
+    &[Step::Clocks(HOUR_MS), Step::Neighbour, Step::Crash],
+    &[Step::Clocks(-HOUR_MS), Step::Neighbour, Step::Crash],
+    &[Step::Blackout(HOUR_MS)],
+    &[Step::Blackout(HOUR_MS), Step::Neighbour, Step::Crash],
+];
+
+/// `journal/bugs/leap-of-the-clocks-aborts-transactions.md`
+#[test]
+fn a_leap_of_all_wall_clocks_times_no_transaction_out_at_a_new_coordinator() {
+    for leap in LEAPS {
+        apart(async move |sim| {
+            let (mut producer, _) = leap_amid_a_transaction(sim, leap).await;
+            producer.commit().await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn nor_does_it_let_the_time_out_begin_anew() {
+    for leap in LEAPS {
+        apart(async move |sim| {
+            let (_producer, partition) = leap_amid_a_transaction(sim, leap).await;
+            // Up to 10 s of running time are forgotten in a blackout.
+            let slack = if matches!(leap[0], Step::Blackout(_)) { 12 } else { 2 };
+            let left = secs(30 - 4 * leap.len() as u64 + slack);
+            sim.within(left, "readers get past the transaction", read_to(sim, &partition, 2)).await;
+        });
+    }
+}
+
 #[test]
 fn a_transaction_that_began_without_a_write_is_aborted_though_its_producer_and_its_coordinator_are_gone() {
     apart(async |sim| {

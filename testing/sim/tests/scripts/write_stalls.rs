@@ -126,7 +126,10 @@ fn any_broker_says_failing_for_as_long_as_a_leader_that_stays_takes_no_write() {
     apart(async |sim| {
         let (partition, _) = written(sim, "t", &[A, B]).await;
         sim.configure_cluster(&[("slow.broker.detection.enable", false.to_string())]).await;
-        // With two in sync a write crosses that link once.
+        // With two in sync a write crosses that link once, so this delay makes none overdue.
+        sim.set_uplink(A, BadLink { delay: ms(1600), ..BadLink::default() });
+        assert!(longest_write_stall(sim, &partition, FOR_GOOD).await <= FAILOVER);
+        assert_ne!(sim.status_at(C).await.unwrap().health, Health::Failing);
         sim.set_uplink(A, BadLink { delay: ms(2900), ..BadLink::default() });
         assert!(longest_write_stall(sim, &partition, FOR_GOOD).await > FAILOVER);
         let status = sim.status_at(C).await.unwrap();

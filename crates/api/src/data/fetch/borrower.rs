@@ -104,10 +104,12 @@ impl Borrower {
             self.views.ask_for_put_off(now, Duration::ZERO);
             self.sessions.wake_all();
         }
-        self.views.handle_pushes(now, pushes, |id, woken| match woken {
-            Woken::All => self.sessions.wake(id),
-            Woken::AtBarrier => self.sessions.wake_at_barrier(id),
-        });
+        for pushes in pushes {
+            self.views.handle_pushes(now, pushes, |id, woken| match woken {
+                Woken::All => self.sessions.wake(id),
+                Woken::AtBarrier => self.sessions.wake_at_barrier(id),
+            });
+        }
         for (seat, loan) in loans {
             let connection = loan.consumer.connection;
             if !accept(connection, seat) {

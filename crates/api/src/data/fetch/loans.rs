@@ -84,7 +84,7 @@ pub struct ToBorrower {
     pub(super) between_trickles: Duration,
     /// These concern the loans that were made before this message.
     pub(super) recalls: Vec<ConnectionId>,
-    pub(super) pushes: Pushes,
+    pub(super) pushes: Vec<Pushes>,
     pub(super) loans: Vec<(Seat, Loan)>,
 }
 

@@ -118,7 +118,9 @@ impl Handler for FetchRequest {
         session.begin(Poll::new(now.at, &self, to, circumstances), api.pace.between_trickles(now.at));
         quota.into_iter().for_each(|(debt, bytes_a_second)| session.throttle(now.at, debt, bytes_a_second));
         match seat {
-            None => _ = fetches.attempt(now, connection, replicas, connections),
+            None if replicas.replies_at_once() => _ = fetches.attempt(now, connection, replicas, connections),
+            // All of a turn's fetches then share one borrowing of each decider.
+            None => fetches.sessions.wake_fetch(connection),
             Some(_) if fetches.nudge(connection, connections).is_some() => {}
             Some((seat, client_id)) => {
                 let session = fetches.sessions.remove(connection).expect("its fetch has begun");

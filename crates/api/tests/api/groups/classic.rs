@@ -241,7 +241,7 @@ fn neither_a_group_nor_its_offsets_are_deleted_while_it_reads_them() {
 }
 
 #[test]
-fn a_group_changes_protocol_only_when_it_is_empty() {
+fn below_cluster_version_12_a_group_changes_protocol_only_when_it_is_empty() {
     let (mut cluster, [member]) = stable([None]);
     let other = consumer::join_request("a");
     assert_eq!(cluster.ask(0, 1, &other).error_code, ErrorCode::GroupIdNotFound.code());

@@ -90,6 +90,11 @@ impl IoThreads {
         self.demand.threads > 0
     }
 
+    /// The links too.
+    pub fn have_all_sockets(&self) -> bool {
+        self.demand.threads > 1
+    }
+
     /// With the size of each reply of one turn.
     pub fn note_replies(&mut self, now: Moment, sizes: impl Iterator<Item = usize>) {
         if sizes.filter(|&bytes| bytes >= LARGE_REPLY).count() >= LARGE_REPLIES {
@@ -142,7 +147,7 @@ impl IoThreads {
                 mailbox.send(Orders {
                     clients: clients.take(),
                     links: mem::take(links),
-                    pace: pace.min(SHORT_PACE).max(pace / PACE_SHARE),
+                    pace: pace_of_helpers(pace),
                 });
                 sent += 1;
             }
@@ -166,6 +171,11 @@ impl Threads<Connection> for IoThreads {
     fn orders(&mut self, thread: usize) -> &mut clients::Orders<Connection> {
         &mut self.threads[thread].1.clients
     }
+}
+
+/// For how long other threads may let work gather, while the data thread does for so long.
+pub fn pace_of_helpers(pace: Duration) -> Duration {
+    pace.min(SHORT_PACE).max(pace / PACE_SHARE)
 }
 
 /// Lamping and Veach's consistent hash: one more place takes its share from each of the others, and nothing else moves.

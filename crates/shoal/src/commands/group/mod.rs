@@ -1,4 +1,4 @@
-//! `shoal group`: consumer groups, and how far behind they are.
+//! `shoal group`: consumer groups and share groups, and how far behind they are.
 
 mod seek;
 mod why;
@@ -38,7 +38,7 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
             format.show(&find(&client, &group).await?.context(missing(&group))?, describe)
         }
         Action::Why { group } => format.show(&why::diagnose(&client, &group).await?, why::explain),
-        Action::Seek(args) => format.done(seek::run(&client, args).await?),
+        Action::Seek(args) => seek::run(&client, format, args).await,
         Action::Delete { group } => {
             is_stopped(&find(&client, &group).await?.context(missing(&group))?)?;
             client.delete_group(&group).await?;

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use serde::Serialize;
 use shoal_client::position::{self, Position, offsets_at};
 use shoal_client::{Client, Counted, Edge};
 
 use crate::connect::find_whole_topic;
-use crate::print;
+use crate::print::{self, Format, Table};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,10 +19,20 @@ pub struct Args {
     /// [default: all]
     #[arg(short, long)]
     partition: Option<i32>,
+    /// Only show the old and the new offsets
+    #[arg(long)]
+    dry_run: bool,
 }
 
-/// Says what it has done.
-pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Args) -> Result<String> {
+#[derive(Serialize)]
+struct Step {
+    partition: i32,
+    old: Option<i64>,
+    new: i64,
+}
+
+pub async fn run(client: &Client, format: Format, args: Args) -> Result<()> {
+    let Args { group, topic: name, to, partition, dry_run } = args;
     let found = find_whole_topic(client, &name, client.config().patience).await?;
     let mut topics = [found.context("no controller confirms the topic's partitions; see `shoal status`")?];
     let last = topics[0].partitions.len() - 1;
@@ -32,7 +43,9 @@ pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Ar
         chosen == 1 || !matches!(to, Position::At(_)),
         "each partition has its own offsets; name one with -p"
     );
-    let is_new = super::find(client, &group).await?.as_ref().map(super::is_stopped).transpose()?.is_none();
+    let known = super::find(client, &group).await?;
+    // A dry run is for planning, so the consumers may still run.
+    known.iter().filter(|_| !dry_run).try_for_each(super::is_stopped)?;
 
     let starts = client.offsets(&topics, Edge::Start).await.remove(&name).unwrap_or_default();
     // Before the time is looked up, or a record that came between the two would be skipped.
@@ -62,8 +75,30 @@ pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Ar
         };
         offsets.insert(at, offset);
     }
-    client.commit_offsets(&group, &[(name.clone(), offsets)].into()).await?;
-    if is_new {
+    // Before the commit, whose answer may be lost.
+    let committed = known.iter().flat_map(|it| &it.positions).filter(|it| it.topic == name);
+    let old = BTreeMap::from_iter(committed.map(|it| (it.partition, it.committed)));
+    let steps =
+        offsets.iter().map(|(&partition, &new)| Step { partition, old: old.get(&partition).copied(), new });
+    format.show(&Vec::from_iter(steps), |steps| {
+        let mut table = Table::new(&[">partition", ">old", ">new"]);
+        steps.iter().for_each(|it| table.row(&[&it.partition, &print::list(it.old), &it.new]));
+        table
+    })?;
+    if dry_run {
+        let note = if known.is_none() {
+            format!("There is no group {}. ", print::visible(&group))
+        } else {
+            String::new()
+        };
+        return format.done(format!("{note}Nothing was changed."));
+    }
+    let offsets = [(name.clone(), offsets)].into();
+    match known.as_ref().is_some_and(|it| it.is_share()) {
+        true => client.reset_share_group(&group, &offsets).await?,
+        false => client.commit_offsets(&group, &offsets).await?,
+    }
+    if known.is_none() {
         let group = print::visible(&group);
         eprintln!(
             "There was no group {group}, so it has been made. If that is a slip, `shoal group delete` removes it."
@@ -77,5 +112,5 @@ pub async fn run(client: &Client, Args { group, topic: name, to, partition }: Ar
         Position::Time(time) => format!("{time:.0}"),
     };
     let what = partition.map_or(name.clone(), |at| format!("{name}-{at}"));
-    Ok(format!("{group} will read {what} from {place}."))
+    format.done(format!("{group} will read {what} from {place}."))
 }

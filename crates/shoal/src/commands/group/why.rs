@@ -49,7 +49,12 @@ struct Stuck {
 
 pub async fn diagnose(client: &Client, name: &str) -> Result<Diagnosis> {
     let look = async || super::find(client, name).await?.context(super::missing(name));
-    let Group { members, mut positions, mut uncommitted, mut lag, .. } = look().await?;
+    let group = look().await?;
+    ensure!(
+        !group.is_share(),
+        "{name} is a share group, which one record does not hold up; see `shoal group describe`"
+    );
+    let Group { members, mut positions, mut uncommitted, mut lag, .. } = group;
     let past_the_end = Vec::from_iter(positions.extract_if(.., |it| it.is_past_the_end()));
     ensure!(
         positions.iter().all(|it| it.lag.is_some()),

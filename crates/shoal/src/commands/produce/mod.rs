@@ -20,6 +20,7 @@ use crate::connect::{Connect, find_topic};
 const READ_BYTES: usize = 64 << 10;
 const READS_AHEAD: usize = 64;
 const RECORD_OVERHEAD: usize = 8;
+const HEADER_OVERHEAD: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,11 +34,27 @@ pub struct Args {
     /// [default: by key as Kafka's Java client does; lines without a key all go to one partition, in order]
     #[arg(short, long)]
     partition: Option<u32>,
+    /// A header of every record. It may be given several times
+    #[arg(short = 'H', long = "header", value_name = "NAME=VALUE", value_parser = header)]
+    headers: Vec<(String, String)>,
+    /// Write a tombstone where the value is just this text, which may be empty
+    #[arg(long, value_name = "TEXT")]
+    null_marker: Option<String>,
     #[command(flatten)]
     connect: Connect,
 }
 
-pub fn run(Args { topic: name, key, key_separator, partition, connect }: Args) -> Result<()> {
+fn header(typed: &str) -> Result<(String, String), &'static str> {
+    let sides = typed.split_once('=').filter(|(name, _)| !name.is_empty());
+    sides.map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE")
+}
+
+pub fn run(
+    Args { topic: name, key, key_separator, partition, headers, null_marker, connect }: Args,
+) -> Result<()> {
+    let headers = Vec::from_iter(headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())));
+    let header_bytes: usize =
+        headers.iter().map(|(name, value)| name.len() + value.len() + HEADER_OVERHEAD).sum();
     let separator = key_separator.map(String::from);
     connect.run(async |client| {
         find_topic(&client, &name).await?;
@@ -50,7 +67,7 @@ pub fn run(Args { topic: name, key, key_separator, partition, connect }: Args) -
             eprintln!("Each line is a record for {name}. Ctrl-D ends.");
         }
 
-        let mut input = read_in_thread(key.as_ref().map_or(0, String::len));
+        let mut input = read_in_thread(key.as_ref().map_or(0, String::len) + header_bytes);
         let add = |round: &mut Round, text: Vec<u8>| -> Result<()> {
             let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as i64;
             let mut start = 0;
@@ -59,7 +76,8 @@ pub fn run(Args { topic: name, key, key_separator, partition, connect }: Args) -
                     split(&text[mem::replace(&mut start, end + 1)..end], separator.as_deref());
                 let key = own_key.or(key.as_deref().map(str::as_bytes));
                 let at = partition.or(key.map(|key| partition_of(key, partitions))).unwrap_or(keyless);
-                round.push(at as i32, now, key, value);
+                let value = Some(value).filter(|&it| Some(it) != null_marker.as_deref().map(str::as_bytes));
+                round.push(at as i32, now, key, value, &headers);
             }
             Ok(())
         };
@@ -98,12 +116,13 @@ struct Input {
     thread: JoinHandle<io::Result<()>>,
 }
 
-fn read_in_thread(key_bytes: usize) -> Input {
+/// `added_bytes` is what the flags add to each line.
+fn read_in_thread(added_bytes: usize) -> Input {
     let (sender, lines) = mpsc::channel(READS_AHEAD);
     let thread = thread::spawn(move || {
         let mut input = BufReader::with_capacity(READ_BYTES, io::stdin());
         loop {
-            let text = next_lines(&mut input, key_bytes)?;
+            let text = next_lines(&mut input, added_bytes)?;
             if text.is_empty() || sender.blocking_send(text).is_err() {
                 return Ok(());
             }
@@ -113,13 +132,13 @@ fn read_in_thread(key_bytes: usize) -> Input {
 }
 
 /// Waits for one line, and takes those that have arrived with it.
-fn next_lines(input: &mut BufReader<Stdin>, key_bytes: usize) -> io::Result<Vec<u8>> {
+fn next_lines(input: &mut BufReader<Stdin>, added_bytes: usize) -> io::Result<Vec<u8>> {
     let (mut text, mut overhead) = (Vec::with_capacity(READ_BYTES), 0);
     while input.read_until(b'\n', &mut text)? > 0 {
         if !text.ends_with(b"\n") {
             text.push(b'\n');
         }
-        overhead += key_bytes + RECORD_OVERHEAD;
+        overhead += added_bytes + RECORD_OVERHEAD;
         if text.len() + overhead >= READ_BYTES || !input.buffer().contains(&b'\n') {
             break;
         }

@@ -31,7 +31,14 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn push(&mut self, partition: i32, unix_ms: i64, key: Option<&[u8]>, value: &[u8]) {
+    pub fn push(
+        &mut self,
+        partition: i32,
+        unix_ms: i64,
+        key: Option<&[u8]>,
+        value: Option<&[u8]>,
+        headers: &[(&str, &[u8])],
+    ) {
         let batches = self.batches.entry(partition).or_default();
         if batches.last().is_none_or(|last| last.size() >= FULL_BATCH) {
             batches.push(BatchBuilder::default());
@@ -39,7 +46,7 @@ impl Round {
         }
         let batch = batches.last_mut().expect("one was just made if need be");
         let before = batch.size();
-        batch.push(unix_ms, key, Some(value));
+        batch.push_with_headers(unix_ms, key, value, headers);
         (self.records, self.bytes) = (self.records + 1, self.bytes + batch.size() - before);
     }
 
@@ -153,7 +160,9 @@ fn halves(batch: &Batch) -> [Batch; 2] {
     let (mut halves, mut records) = (<[BatchBuilder; 2]>::default(), Records::of(batch).expect(OURS));
     while let Some(record) = records.next_record().expect(OURS) {
         let half = usize::from(record.offset >= batch.header().end_offset() / 2);
-        halves[half].push(record.timestamp, record.key, record.value);
+        let headers =
+            record.headers().map(|(name, value)| (str::from_utf8(name).expect(OURS), value.expect(OURS)));
+        halves[half].push_with_headers(record.timestamp, record.key, record.value, &Vec::from_iter(headers));
     }
     let mut sequence = batch.header().sequence().expect(OURS);
     halves.map(|half| finish(half, &mut sequence))

@@ -1,6 +1,7 @@
 //! `shoal topic`.
 
 mod describe;
+pub mod replicas;
 
 use anyhow::{Result, bail};
 use kafka_protocol::ResponseError;
@@ -56,6 +57,10 @@ pub enum Action {
         #[arg(short, long)]
         partitions: i32,
     },
+    /// Move a partition's replicas to other brokers, where the balancer then leaves them
+    Move(replicas::Move),
+    /// Change a topic's replication factor; the balancer then leaves its replicas where they are
+    Replicas(replicas::Resize),
     /// Delete a topic and all its records
     Delete {
         topic: String,
@@ -95,6 +100,8 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
             client.grow_topic(&topic, partitions).await?;
             format.done(format!("{topic} now has {}.", count(partitions as usize, "partition")))
         }
+        Action::Move(args) => format.done(replicas::move_one(&client, args).await?),
+        Action::Replicas(args) => format.done(replicas::resize(&client, args).await?),
         Action::Delete { topic, yes } => {
             let found = find_topic(&client, &topic).await?;
             let partitions = count(found.partitions.len(), "partition");

@@ -39,16 +39,22 @@ public class Waits {
         writing = false;
     }
 
+    static final long EPOCH_MS = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+
+    static long nowMs() {
+        return EPOCH_MS + System.nanoTime() / 1_000_000;
+    }
+
     static void say(String name, String event, Object what) {
-        System.out.println(name + " " + event + " " + System.currentTimeMillis() + " " + what);
+        System.out.println(name + " " + event + " " + nowMs() + " " + what);
     }
 
     static void write(Map<String, Object> settings, String name, String topic, boolean synchronous, long pauseMs) {
         var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
-        long due = System.currentTimeMillis() + ThreadLocalRandom.current().nextLong(pauseMs);
-        for (; writing; due = pauseMs + (synchronous ? System.currentTimeMillis() : due)) {
+        long due = nowMs() + ThreadLocalRandom.current().nextLong(pauseMs);
+        for (; writing; due = pauseMs + (synchronous ? nowMs() : due)) {
             try {
-                Thread.sleep(Math.max(due - System.currentTimeMillis(), 0));
+                Thread.sleep(Math.max(due - nowMs(), 0));
                 String key = name + "@" + due;
                 say(name, "sent", key);
                 var answer = producer.send(new ProducerRecord<>(topic, key, "freight"), (at, error) -> {

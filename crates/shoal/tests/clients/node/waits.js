@@ -9,13 +9,14 @@ const ssl = authority !== 'plaintext' && { ca: fs.readFileSync(authority) }
 const logCreator = () => entry => console.error(JSON.stringify(entry.log))
 let writing = true
 
-const say = (name, event, what) => console.log(`${name} ${event} ${Date.now()} ${what}`)
+const nowMs = () => Math.floor(performance.timeOrigin + performance.now())
+const say = (name, event, what) => console.log(`${name} ${event} ${nowMs()} ${what}`)
 
 async function write(kafka, name, synchronous, topic, pauseMs) {
   const producer = kafka.producer()
   await producer.connect()
-  for (let due = Date.now() + Math.floor(Math.random() * pauseMs); writing; due = pauseMs + (synchronous ? Date.now() : due)) {
-    await sleep(Math.max(due - Date.now(), 0))
+  for (let due = nowMs() + Math.floor(Math.random() * pauseMs); writing; due = pauseMs + (synchronous ? nowMs() : due)) {
+    await sleep(Math.max(due - nowMs(), 0))
     const key = `${name}@${due}`
     say(name, 'sent', key)
     const answered = producer.send({ topic, messages: [{ key, value: 'freight' }] }).then(

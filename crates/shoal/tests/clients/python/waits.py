@@ -14,6 +14,7 @@ QUICK = {
     "retry.backoff.ms": 50,
     "retry.backoff.max.ms": 200,
 }
+EPOCH = time.time() - time.monotonic()
 bootstrap, speed, authority, *clients = sys.argv[1:]
 settings = {"bootstrap.servers": bootstrap, **(QUICK if speed == "quick" else {})}
 if authority != "plaintext":
@@ -22,7 +23,7 @@ stopped = threading.Event()
 
 
 def now_ms():
-    return int(time.time() * 1000)
+    return int((EPOCH + time.monotonic()) * 1000)
 
 
 def say(name, event, what):

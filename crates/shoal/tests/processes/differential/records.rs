@@ -142,7 +142,7 @@ fn offsets(probe: &mut Probe) {
     probe.create("empty", &[]);
     for (topic, time) in ["log", "empty", "nothing"]
         .into_iter()
-        .flat_map(|topic| [-4, -3, -2, -1, 0, 2500, 9000].map(|time| (topic, time)))
+        .flat_map(|topic| [-6, -5, -4, -3, -2, -1, 0, 2500, 9000].map(|time| (topic, time)))
     {
         probe.ask(&format!("time {time} of {topic}"), list(topic, time, -1));
     }

@@ -1,4 +1,5 @@
 //! The classic protocol, with an eager assignor: a member gives up all its partitions before it joins again.
+//! In a mixed group some members are cooperative, and all embed what real consumers do.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use kafka_protocol::messages::{
     HeartbeatRequest, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, SyncGroupRequest,
 };
 
-use super::{Member, REQUEST_TIMEOUT};
+use super::{Member, Protocol, REQUEST_TIMEOUT};
 use crate::clients::{TopicPartition, Trouble, outcome, text};
 use crate::promise::broken;
 use crate::{ms, secs};
@@ -31,7 +32,7 @@ impl Member {
             }
         };
         self.confirm(asked);
-        self.renewed_at = Some(asked);
+        self.renewed_at = self.epoch.map(|_| asked);
         Ok(())
     }
 
@@ -54,8 +55,10 @@ impl Member {
     }
 
     async fn join(&mut self) -> Result<JoinGroupResponse, Trouble> {
+        let is_mixed = self.group.protocol == Protocol::Mixed;
+        let subscription = if is_mixed { self.subscription() } else { SUBSCRIPTION };
         let protocol =
-            JoinGroupRequestProtocol::default().with_name(text("deal")).with_metadata(SUBSCRIPTION);
+            JoinGroupRequestProtocol::default().with_name(text("deal")).with_metadata(subscription);
         let request = JoinGroupRequest::default()
             .with_group_id(self.group_id())
             .with_session_timeout_ms(SESSION.as_millis() as i32)
@@ -73,6 +76,10 @@ impl Member {
         let (_, answer) = self.call(&request, version, timeout).await?;
         self.id = answer.member_id.clone();
         outcome(answer.error_code)?;
+        // In a consumer group nobody leads, and each member has a generation of its own.
+        if is_mixed {
+            return Ok(answer);
+        }
         // The id of a static member begins with its instance's name.
         let leader = match answer.leader.split_once('-') {
             Some((instance, _)) if !instance.is_empty() => instance,
@@ -83,15 +90,25 @@ impl Member {
     }
 
     async fn sync(&mut self, joined: &JoinGroupResponse) -> Result<Duration, Trouble> {
+        let is_mixed = self.group.protocol == Protocol::Mixed;
+        let assignments = match is_mixed {
+            _ if joined.skip_assignment => Vec::new(),
+            true => self.assign_cooperatively(joined),
+            false => self.assign(joined),
+        };
         let request = SyncGroupRequest::default()
             .with_group_id(self.group_id())
             .with_generation_id(joined.generation_id)
             .with_member_id(self.id.clone())
             .with_group_instance_id(self.instance.clone())
-            .with_assignments(if joined.skip_assignment { Vec::new() } else { self.assign(joined) });
+            .with_assignments(assignments);
         let (asked, answer) = self.call(&request, 4, self.group.rebalance_timeout + REQUEST_TIMEOUT).await?;
         outcome(answer.error_code)?;
-        let Some(owned) = self.read_assignment(joined.generation_id, answer.assignment) else {
+        let owned = match is_mixed {
+            true => super::embedded::read_assignment(answer.assignment),
+            false => self.read_assignment(joined.generation_id, answer.assignment),
+        };
+        let Some(owned) = owned else {
             broken!(
                 OneOwner,
                 "member {} of {} was not given its assignment of generation {}",
@@ -100,7 +117,8 @@ impl Member {
                 joined.generation_id
             )
         };
-        self.epoch = Some(joined.generation_id);
+        // A cooperative member that has given something up joins again, to say so.
+        self.epoch = owned.is_superset(&self.owned).then_some(joined.generation_id);
         self.set_owned(owned);
         Ok(asked)
     }

@@ -3,6 +3,7 @@
 
 mod classic;
 mod consumer;
+mod embedded;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -28,6 +29,8 @@ pub enum Protocol {
     Classic,
     /// KIP-848.
     Consumer,
+    /// Each member speaks one of those two, so that the group changes back and forth while it runs.
+    Mixed,
 }
 
 /// What all the members of a group agree on.
@@ -44,6 +47,9 @@ pub struct Member {
     sim: Sim,
     group: Group,
     number: MemberNumber,
+    is_classic: bool,
+    /// It keeps its partitions while it joins again, and gives up only those that it is told to.
+    is_cooperative: bool,
     /// The lasting name of a static member.
     instance: Option<StrBytes>,
     id: StrBytes,
@@ -59,7 +65,16 @@ pub struct Member {
 impl Sim {
     /// It joins with its first [`Member::poll`].
     pub fn member(&self, group: &Group, instance: Option<&str>) -> Member {
+        let is_mixed = group.protocol == Protocol::Mixed;
+        let is_classic =
+            group.protocol == Protocol::Classic || is_mixed && self.roll(|dice| dice.chance(0.6));
         Member {
+            is_classic,
+            // A static one may miss a generation, and its leader then cannot know what it owns.
+            is_cooperative: is_mixed
+                && is_classic
+                && instance.is_none()
+                && self.roll(|dice| dice.chance(0.5)),
             sim: self.clone(),
             group: group.clone(),
             number: self.world().checks.ownership.add_member(),
@@ -83,10 +98,7 @@ impl Member {
     /// Sends one heartbeat, or makes one attempt to join. Then reads the offsets of any partitions that it gained.
     pub async fn poll(&mut self) -> Result<(), Trouble> {
         let before = self.owned.clone();
-        let outcome = match self.group.protocol {
-            Protocol::Classic => self.poll_classic().await,
-            Protocol::Consumer => self.poll_consumer().await,
-        };
+        let outcome = if self.is_classic { self.poll_classic().await } else { self.poll_consumer().await };
         debug!(
             "member {} of {} at {:?}: {outcome:?}, {:?}",
             self.number, self.group.name, self.epoch, self.owned
@@ -123,15 +135,13 @@ impl Member {
     /// Gives up its partitions, and tries once to say so.
     pub async fn leave(mut self) {
         self.set_owned(BTreeSet::new());
-        _ = match self.group.protocol {
-            Protocol::Classic => self.leave_classic().await,
-            Protocol::Consumer => self.leave_consumer().await,
-        };
+        _ = if self.is_classic { self.leave_classic().await } else { self.leave_consumer().await };
     }
 
     fn handle_trouble(&mut self, trouble: Trouble) {
         use ResponseError::*;
         match trouble {
+            Trouble::Refused(RebalanceInProgress) if self.is_cooperative => self.join_again(),
             Trouble::Refused(RebalanceInProgress | IllegalGeneration | MemberIdRequired) => self.must_join(),
             Trouble::Refused(UnreleasedInstanceId) => {}
             Trouble::Refused(UnknownMemberId | FencedMemberEpoch) => {
@@ -163,8 +173,12 @@ impl Member {
         self.sim.world().tally.add("clients: members expelled", 1);
     }
 
-    fn must_join(&mut self) {
+    fn join_again(&mut self) {
         (self.epoch, self.renewed_at) = (None, None);
+    }
+
+    fn must_join(&mut self) {
+        self.join_again();
         self.set_owned(BTreeSet::new());
     }
 

@@ -6,6 +6,7 @@ mod producer;
 mod reader;
 mod writer;
 
+pub(super) use coordinator::{Coordinator, GROUP};
 pub use producer::{Flow, Position, TransactionalProducer};
 pub use reader::CommittedReader;
 pub use writer::{Habit, Work};

@@ -68,6 +68,10 @@ impl CommittedReader {
         last_stable
     }
 
+    pub async fn start(&mut self) -> Offset {
+        self.list_offset(EARLIEST, READ_COMMITTED).await
+    }
+
     pub async fn high_watermark(&mut self) -> Offset {
         self.list_offset(LATEST, READ_UNCOMMITTED).await
     }

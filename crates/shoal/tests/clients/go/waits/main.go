@@ -29,6 +29,11 @@ type library interface {
 }
 
 var stopped atomic.Bool
+var started = time.Now()
+
+func unixMs(moment time.Time) int64 {
+	return started.Add(moment.Sub(started)).UnixMilli()
+}
 
 func main() {
 	library := map[string]library{"franz-go": franz{}, "Sarama": ibm{}, "kafka-go": segment{}}[os.Args[1]]
@@ -55,7 +60,7 @@ func (c client) write(library library, pause time.Duration) {
 	send := library.producer(c)
 	for due := time.Now().Add(rand.N(pause)); !stopped.Load(); due = due.Add(pause) {
 		time.Sleep(time.Until(due))
-		key := fmt.Sprintf("%s@%d", c.name, due.UnixMilli())
+		key := fmt.Sprintf("%s@%d", c.name, unixMs(due))
 		c.say("sent", key)
 		send(key)
 		if c.synchronous {
@@ -65,7 +70,7 @@ func (c client) write(library library, pause time.Duration) {
 }
 
 func (c client) say(event string, what any) {
-	fmt.Println(c.name, event, time.Now().UnixMilli(), what)
+	fmt.Println(c.name, event, unixMs(time.Now()), what)
 }
 
 func (c client) answered(key any, err error) {

@@ -1,0 +1,162 @@
+//! A share group at its coordinator. Its host stores what it writes, and holds its answers until that is committed.
+
+mod deal;
+mod members;
+mod tenures;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId, TopicId, Undecodable, decode, encode};
+use shoal_metadata::{GroupConfig, Image};
+
+#[cfg(test)]
+pub(crate) use self::members::Member;
+use self::members::Members;
+pub use self::members::{Beat, Described, Membership, Profile, Step};
+#[cfg(test)]
+pub(crate) use self::tenures::Saved;
+use self::tenures::Tenures;
+use crate::{Progress, ToCoordinator, ToLeader};
+
+/// Each record makes sense by itself, so a crash may keep any prefix of them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Key<'a> {
+    Member(&'a str),
+    Progress(PartitionId),
+}
+
+/// What a group may see and do while it decides something.
+pub struct Host<'a> {
+    pub now: Moment,
+    pub image: &'a Image,
+    pub config: &'a GroupConfig,
+    /// Grows when a topic is created, grown or deleted.
+    pub topics_version: u64,
+    /// The bytes by which the group may grow.
+    pub room: usize,
+    pub random: u64,
+    /// Without a value it erases the key.
+    pub write: &'a mut dyn FnMut(Key<'_>, Option<&[u8]>),
+}
+
+impl Host<'_> {
+    fn save(&mut self, key: Key<'_>, value: &impl Serialize) {
+        (self.write)(key, Some(&encode(value)));
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    UnknownMember,
+    NotEmpty,
+    Full,
+    Invalid(&'static str),
+}
+
+#[derive(Default)]
+pub struct Group {
+    members: Members,
+    tenures: Tenures,
+}
+
+impl Group {
+    pub fn has_members(&self) -> bool {
+        !self.members.is_empty()
+    }
+
+    pub fn is_blank(&self) -> bool {
+        !self.has_members() && self.tenures.is_empty()
+    }
+
+    /// Roughly what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        self.members.bytes() + self.tenures.bytes()
+    }
+
+    pub fn restore(
+        &mut self,
+        written_in: LeaderEpoch,
+        key: Key,
+        value: Option<&[u8]>,
+    ) -> Result<(), Undecodable> {
+        match key {
+            Key::Member(id) => self.members.restore(id, value.map(decode).transpose()?),
+            Key::Progress(id) => self.tenures.restore(written_in, id, value.map(decode).transpose()?),
+        }
+        Ok(())
+    }
+
+    /// Once all is restored. Every member gets a whole session in which to find its new coordinator.
+    pub fn resume(&mut self, host: &mut Host) {
+        self.tenures.drop_forgotten(host);
+        self.members.resume(host);
+    }
+
+    /// `None` for a member that has left.
+    pub fn beat(&mut self, host: &mut Host, beat: Beat) -> Result<Option<Membership>, Refusal> {
+        self.members.beat(host, beat)
+    }
+
+    pub fn tick(&mut self, host: &mut Host) {
+        self.members.remove_silent(host);
+    }
+
+    pub fn deadline(&self) -> Option<Moment> {
+        self.members.deadline()
+    }
+
+    /// Forgets the progress in deleted topics.
+    pub fn sweep(&mut self, host: &mut Host) {
+        let image = host.image;
+        self.tenures.delete_if(host, |id| image.topic(id.topic).is_none());
+    }
+
+    /// A leader that is not answered asks again.
+    pub fn handle_leader(
+        &mut self,
+        host: &mut Host,
+        id: PartitionId,
+        question: ToCoordinator,
+    ) -> Option<ToLeader> {
+        match question {
+            ToCoordinator::Open { serial, epoch, start } => {
+                // Or a member that lingers would bring back what an operator has deleted.
+                let is_wanted = self.members.subscribe_to(&host.image.topic(id.topic)?.name);
+                is_wanted.then(|| self.tenures.open(host, id, serial, epoch, start))?
+            }
+            ToCoordinator::Save { tenure, version, progress } => {
+                Some(self.tenures.save(host, id, tenure, version, progress))
+            }
+        }
+    }
+
+    /// With the group's epoch.
+    pub fn describe(&self) -> (i32, Vec<Described>) {
+        self.members.describe()
+    }
+
+    pub fn progress(&self) -> impl Iterator<Item = (PartitionId, &Progress)> {
+        self.tenures.progress()
+    }
+
+    /// Makes every record from these offsets on new, and all earlier ones settled.
+    pub fn reset(&mut self, host: &mut Host, starts: BTreeMap<PartitionId, Offset>) -> Result<(), Refusal> {
+        self.check_empty()?;
+        self.tenures.reset(host, starts)
+    }
+
+    /// The progress in these topics, or in all. Returns those in which it had any.
+    pub fn forget(
+        &mut self,
+        host: &mut Host,
+        topics: Option<&BTreeSet<TopicId>>,
+    ) -> Result<BTreeSet<TopicId>, Refusal> {
+        self.check_empty()?;
+        Ok(self.tenures.delete_if(host, |id| topics.is_none_or(|topics| topics.contains(&id.topic))))
+    }
+
+    fn check_empty(&self) -> Result<(), Refusal> {
+        if self.has_members() { Err(Refusal::NotEmpty) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,176 @@
+//! A group's progress in each partition, and the one leader that may change it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{LeaderEpoch, Offset, PartitionId, TopicId, mark};
+
+use super::{Host, Key, Refusal};
+use crate::{Progress, ToLeader};
+
+const ENTRY_BYTES: usize = 128;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Saved {
+    progress: Progress,
+    /// `None` from an operator's change until a leader opens one.
+    tenure: Option<Tenure>,
+    /// The highest in which one was opened.
+    epoch: LeaderEpoch,
+    /// How many the topic had when the group began to read it.
+    first_partitions: u32,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Tenure {
+    /// Drawn here, so that a late repetition of an opening cannot bring an earlier tenure back.
+    id: u64,
+    opened_by: u64,
+    /// Of the progress. The log's may be lower, if the later ones have changed nothing.
+    version: u64,
+}
+
+#[derive(Default)]
+pub struct Tenures {
+    saved: BTreeMap<PartitionId, Saved>,
+    bytes: usize,
+    /// Until it is resumed: the coordinator's epoch at each partition's last record.
+    written_in: BTreeMap<PartitionId, LeaderEpoch>,
+}
+
+impl Tenures {
+    pub fn is_empty(&self) -> bool {
+        self.saved.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn progress(&self) -> impl Iterator<Item = (PartitionId, &Progress)> {
+        self.saved.iter().map(|(&id, saved)| (id, &saved.progress))
+    }
+
+    pub fn restore(&mut self, written_in: LeaderEpoch, id: PartitionId, saved: Option<Saved>) {
+        self.written_in.insert(id, written_in);
+        self.set(id, saved);
+    }
+
+    /// Metadata that has gone back may have forgotten a partition, and would give its id to a new one.
+    pub fn drop_forgotten(&mut self, host: &mut Host) {
+        let (image, written_in) = (host.image, std::mem::take(&mut self.written_in));
+        self.delete_if(host, |id| {
+            image.partition(id).is_none() || written_in[&id] < image.first_epochs.of_commits(id)
+        });
+    }
+
+    pub fn open(
+        &mut self,
+        host: &mut Host,
+        id: PartitionId,
+        serial: u64,
+        epoch: LeaderEpoch,
+        start: Option<Offset>,
+    ) -> Option<ToLeader> {
+        let known = self.saved.get(&id);
+        if epoch < host.image.partition(id)?.epoch || known.is_some_and(|it| epoch < it.epoch) {
+            return None;
+        }
+        let first_partitions = self.first_partitions(host, id.topic);
+        let progress = match (known, start) {
+            (Some(Saved { tenure: Some(tenure), progress, .. }), _) if tenure.opened_by == serial => {
+                return Some(ToLeader::Opened { serial, tenure: tenure.id, progress: progress.clone() });
+            }
+            (Some(known), _) => known.progress.clone(),
+            (None, None) => return Some(ToLeader::New { serial, is_added: id.index >= first_partitions }),
+            (None, Some(_)) if host.room < ENTRY_BYTES => return None,
+            (None, Some(start)) => Progress { epoch: Some(epoch), ..Progress::at(start) },
+        };
+        mark!("shares: a tenure ends another", if known.is_some());
+        let tenure = Tenure { id: host.random, opened_by: serial, version: 0 };
+        self.write(
+            host,
+            id,
+            Saved { progress: progress.clone(), tenure: Some(tenure), epoch, first_partitions },
+        );
+        Some(ToLeader::Opened { serial, tenure: tenure.id, progress })
+    }
+
+    /// It is never refused for want of room, since a leader bounds what is unsettled.
+    pub fn save(
+        &mut self,
+        host: &mut Host,
+        id: PartitionId,
+        tenure: u64,
+        version: u64,
+        progress: Progress,
+    ) -> ToLeader {
+        let Some(Saved { tenure: Some(current), progress: before, epoch, first_partitions }) =
+            self.saved.get_mut(&id).filter(|it| it.tenure.is_some_and(|it| it.id == tenure))
+        else {
+            return ToLeader::Fenced { tenure };
+        };
+        if current.version < version {
+            current.version = version;
+            if (progress.end, &progress.unsettled) != (before.end, &before.unsettled) {
+                let saved = Saved {
+                    progress,
+                    tenure: Some(*current),
+                    epoch: *epoch,
+                    first_partitions: *first_partitions,
+                };
+                self.write(host, id, saved);
+            }
+        }
+        ToLeader::Saved { tenure, version }
+    }
+
+    pub fn reset(&mut self, host: &mut Host, starts: BTreeMap<PartitionId, Offset>) -> Result<(), Refusal> {
+        if starts.keys().filter(|id| !self.saved.contains_key(id)).count() * ENTRY_BYTES > host.room {
+            return Err(Refusal::Full);
+        }
+        for (id, start) in starts {
+            let epoch = self.saved.get(&id).map(|it| it.epoch).unwrap_or_default();
+            let progress =
+                Progress { epoch: host.image.partition(id).map(|it| it.epoch), ..Progress::at(start) };
+            let first_partitions = self.first_partitions(host, id.topic);
+            self.write(host, id, Saved { progress, tenure: None, epoch, first_partitions });
+        }
+        Ok(())
+    }
+
+    pub fn delete_if(
+        &mut self,
+        host: &mut Host,
+        is_doomed: impl Fn(PartitionId) -> bool,
+    ) -> BTreeSet<TopicId> {
+        let doomed = Vec::from_iter(self.saved.keys().copied().filter(|&id| is_doomed(id)));
+        for &id in &doomed {
+            (host.write)(Key::Progress(id), None);
+            self.set(id, None);
+        }
+        doomed.into_iter().map(|id| id.topic).collect()
+    }
+
+    fn first_partitions(&self, host: &Host, topic: TopicId) -> u32 {
+        let first =
+            self.saved.range(PartitionId { topic, index: 0 }..).next().filter(|(id, _)| id.topic == topic);
+        let present = || host.image.topic(topic).map_or(0, |it| it.partitions.len() as u32);
+        first.map_or_else(present, |(_, saved)| saved.first_partitions)
+    }
+
+    fn write(&mut self, host: &mut Host, id: PartitionId, saved: Saved) {
+        host.save(Key::Progress(id), &saved);
+        self.set(id, Some(saved));
+    }
+
+    fn set(&mut self, id: PartitionId, saved: Option<Saved>) {
+        let weight = |it: &Saved| ENTRY_BYTES + it.progress.bytes();
+        self.bytes += saved.as_ref().map_or(0, weight);
+        let before = match saved {
+            Some(saved) => self.saved.insert(id, saved),
+            None => self.saved.remove(&id),
+        };
+        self.bytes -= before.as_ref().map_or(0, weight);
+    }
+}

@@ -1,0 +1,127 @@
+//! Share sessions: the partitions that a member reads here. A session holds its member's locks, and ends with its connection.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use shoal_base::{Account, PartitionId};
+use shoal_kafka_codec::ErrorCode;
+use shoal_partitions::ConnectionId;
+
+use super::window::SessionId;
+use super::{Named, Request, RequestId, Room, SessionStep};
+
+const SESSION_BYTES: usize = 4096;
+/// With its part in a fetch that waits.
+const PARTITION_BYTES: usize = 128;
+
+pub struct Session {
+    pub group: Arc<str>,
+    member: String,
+    connection: ConnectionId,
+    account: Account,
+    next_epoch: i32,
+    pub partitions: BTreeSet<Named>,
+    /// The last that gave it records. The next fetch begins behind that.
+    pub last_served: Option<Named>,
+    /// Wherever it has had locks.
+    pub locked_in: BTreeSet<PartitionId>,
+    pub unanswered: BTreeSet<RequestId>,
+}
+
+#[derive(Default)]
+pub struct Sessions {
+    all: BTreeMap<SessionId, Session>,
+    by_name: BTreeMap<Arc<str>, BTreeMap<String, SessionId>>,
+    by_connection: BTreeSet<(ConnectionId, SessionId)>,
+    last: SessionId,
+}
+
+impl Sessions {
+    pub fn get(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.all.get_mut(&id)
+    }
+
+    pub fn of_connection(&self, id: ConnectionId) -> Vec<SessionId> {
+        self.by_connection.range((id, 0)..=(id, SessionId::MAX)).map(|it| it.1).collect()
+    }
+
+    /// The one that a request must end before it is admitted.
+    pub fn displaced_by(&self, request: &Request) -> Option<SessionId> {
+        // One from an earlier connection is a late one.
+        self.find(request)
+            .filter(|id| request.step == SessionStep::Open && self.all[id].connection <= request.connection)
+    }
+
+    pub fn admit(&mut self, request: &Request, room: &mut Room) -> Result<SessionId, ErrorCode> {
+        let found = self.find(request);
+        let id = match (request.step, found) {
+            (SessionStep::Open, None) => {
+                if room.room(request.account) < SESSION_BYTES + PARTITION_BYTES * request.added.len() {
+                    return Err(ErrorCode::ShareSessionLimitReached);
+                }
+                self.open(request, room)
+            }
+            (_, None) => return Err(ErrorCode::ShareSessionNotFound),
+            (SessionStep::Close, Some(id)) => return Ok(id),
+            (SessionStep::Continue(epoch), Some(id)) if epoch == self.all[&id].next_epoch => id,
+            _ => return Err(ErrorCode::InvalidShareSessionEpoch),
+        };
+        let session = self.all.get_mut(&id).expect("it was just found");
+        let before = session.bytes();
+        let added = request.added.iter().filter(|it| !session.partitions.contains(it)).count();
+        if found.is_some() && room.room(session.account) < PARTITION_BYTES * added {
+            return Err(ErrorCode::ShareSessionLimitReached);
+        }
+        session.next_epoch = session.next_epoch.checked_add(1).unwrap_or(1);
+        session.partitions.extend(&request.added);
+        request.forgotten.iter().for_each(|it| _ = session.partitions.remove(it));
+        room.change(session.account, before, session.bytes());
+        Ok(id)
+    }
+
+    /// Whether the request's session already has this partition.
+    pub fn has(&self, request: &Request, named: &Named) -> bool {
+        self.find(request).is_some_and(|id| self.all[&id].partitions.contains(named))
+    }
+
+    pub fn remove(&mut self, id: SessionId, room: &mut Room) -> Option<Session> {
+        let session = self.all.remove(&id)?;
+        let members = self.by_name.get_mut(&session.group).expect("each is named");
+        if members.remove(&session.member).is_some() && members.is_empty() {
+            self.by_name.remove(&session.group);
+        }
+        self.by_connection.remove(&(session.connection, id));
+        room.change(session.account, session.bytes(), 0);
+        Some(session)
+    }
+
+    fn find(&self, request: &Request) -> Option<SessionId> {
+        self.by_name.get(request.group.as_str())?.get(&request.member).copied()
+    }
+
+    fn open(&mut self, request: &Request, room: &mut Room) -> SessionId {
+        let session = Session {
+            group: request.group.as_str().into(),
+            member: request.member.clone(),
+            connection: request.connection,
+            account: request.account,
+            next_epoch: 0,
+            partitions: BTreeSet::new(),
+            last_served: None,
+            locked_in: BTreeSet::new(),
+            unanswered: BTreeSet::new(),
+        };
+        self.last += 1;
+        room.change(session.account, 0, session.bytes());
+        self.by_name.entry(session.group.clone()).or_default().insert(session.member.clone(), self.last);
+        self.by_connection.insert((request.connection, self.last));
+        self.all.insert(self.last, session);
+        self.last
+    }
+}
+
+impl Session {
+    fn bytes(&self) -> usize {
+        SESSION_BYTES + PARTITION_BYTES * self.partitions.len()
+    }
+}

@@ -1,0 +1,104 @@
+//! What brokers tell each other about share groups. Any message may be lost, late or repeated.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use shoal_base::{BrokerId, LeaderEpoch, Now, Offset, PartitionId, TransactionMessage, encode};
+use shoal_partitions::ReplicaHandle;
+
+use crate::Progress;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    ToCoordinator {
+        group: String,
+        partition: PartitionId,
+        question: ToCoordinator,
+    },
+    ToLeader {
+        group: String,
+        partition: PartitionId,
+        answer: ToLeader,
+    },
+    /// To the leader of `target`, which appends the batch.
+    DeadLetters {
+        group: String,
+        partition: PartitionId,
+        serial: u64,
+        target: PartitionId,
+        batch: Vec<u8>,
+    },
+    /// From a coordinator that is asked for a lag.
+    AskExtents {
+        serial: u64,
+        partitions: Vec<(PartitionId, bool)>,
+    },
+    /// For those that the sender leads, each with whether only committed records count.
+    Extents {
+        serial: u64,
+        extents: Vec<((PartitionId, bool), Range<Offset>)>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    Open {
+        /// The same in each repetition, and in no other question.
+        serial: u64,
+        epoch: LeaderEpoch,
+        /// Where to begin if the group has never read the partition.
+        start: Option<Offset>,
+    },
+    /// Each is whole, and replaces those of lower versions.
+    Save { tenure: u64, version: u64, progress: Progress },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToLeader {
+    Opened {
+        serial: u64,
+        tenure: u64,
+        progress: Progress,
+    },
+    /// The group has never read the partition, so the leader must name a start.
+    New {
+        serial: u64,
+        /// It was added to a topic that the group was reading, so all of its records are the group's.
+        is_added: bool,
+    },
+    Saved {
+        tenure: u64,
+        version: u64,
+    },
+    /// The tenure has ended.
+    Fenced {
+        tenure: u64,
+    },
+    /// From the leader of the dead letters' partition.
+    LettersWritten {
+        serial: u64,
+    },
+}
+
+/// The way to another broker.
+#[derive(Clone, Copy, Debug)]
+pub struct Post {
+    pub from: BrokerId,
+    pub to: BrokerId,
+    /// The broker that gets the message first, and passes it on unless it is meant.
+    pub via: BrokerId,
+}
+
+impl Post {
+    pub fn direct(from: BrokerId, to: BrokerId) -> Self {
+        Self { from, to, via: to }
+    }
+
+    pub fn send(self, now: Now, replicas: &mut ReplicaHandle, message: &Message) {
+        replicas.send_transaction(now, self.via, self.wrap(message));
+    }
+
+    pub(crate) fn wrap(self, message: &Message) -> TransactionMessage {
+        TransactionMessage::Share { from: self.from, to: self.to, body: encode(message) }
+    }
+}

@@ -1,0 +1,94 @@
+//! What an operator asks about share groups.
+
+use std::collections::BTreeMap;
+
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::{
+    AlterShareGroupOffsetsRequest, DescribeShareGroupOffsetsRequest, FetchRequest, GroupId,
+    IncrementalAlterConfigsRequest,
+};
+use shoal_base::{Batch, Offset};
+
+use super::samples::{add, of};
+use super::transactions::{Coordinator, GROUP};
+use super::{Route, text};
+use crate::{Sim, TopicPartition, secs};
+
+const GROUP_RESOURCE: i8 = 32;
+
+impl Sim {
+    pub async fn configure_group(&self, group: &str, configs: &[(&str, String)]) {
+        let request = of(|it: &mut IncrementalAlterConfigsRequest| {
+            let resource = add(&mut it.resources);
+            (resource.resource_type, resource.resource_name) = (GROUP_RESOURCE, text(group));
+            for (name, value) in configs {
+                let config = add(&mut resource.configs);
+                (config.name, config.value) = (text(name), Some(text(value)));
+            }
+        });
+        self.insist(&request, 1, |answer| answer.responses[0].error_code == 0).await;
+    }
+
+    /// The start offset and the lag wherever the group has read.
+    pub async fn share_offsets(&self, group: &str) -> BTreeMap<TopicPartition, (Offset, i64)> {
+        let request = of(|it: &mut DescribeShareGroupOffsetsRequest| {
+            let asked = add(&mut it.groups);
+            (asked.group_id, asked.topics) = (GroupId(text(group)), None);
+        });
+        let answer =
+            Coordinator::new(self, GROUP, group).call(&request, 1, |it| it.groups[0].error_code).await;
+        let mut told = BTreeMap::new();
+        for topic in answer.expect("anybody may ask").groups.remove(0).topics {
+            for it in topic.partitions {
+                let partition =
+                    TopicPartition { topic: topic.topic_name.as_str().into(), index: it.partition_index };
+                told.insert(partition, (it.start_offset, it.lag));
+            }
+        }
+        told
+    }
+
+    pub async fn reset_share_group(
+        &self,
+        group: &str,
+        partition: &TopicPartition,
+        start: Offset,
+    ) -> Result<(), ResponseError> {
+        let request = of(|it: &mut AlterShareGroupOffsetsRequest| {
+            (it.group_id, add(&mut it.topics).topic_name) = (GroupId(text(group)), partition.topic_name());
+            let asked = add(&mut it.topics[0].partitions);
+            (asked.partition_index, asked.start_offset) = (partition.index, start);
+        });
+        Coordinator::new(self, GROUP, group).call(&request, 0, |it| it.error_code).await.map(drop)
+    }
+
+    /// All that a plain consumer finds with `read_committed`, as far as the partition is stable.
+    pub async fn scan(&self, partition: &TopicPartition) -> Vec<Batch> {
+        let (mut route, mut batches, mut from) = (Route::new(self, partition), Vec::<Batch>::new(), 0);
+        loop {
+            let request = of(|it: &mut FetchRequest| {
+                (it.isolation_level, add(&mut it.topics).topic) = (1, partition.topic_name());
+                (it.max_wait_ms, it.min_bytes) = (200, 1);
+                let asked = add(&mut it.topics[0].partitions);
+                (asked.partition, asked.fetch_offset, asked.partition_max_bytes) =
+                    (partition.index, from, 1 << 20);
+            });
+            let answer = route.connection().await.call(&request, 12, secs(2)).await.ok();
+            let Some(part) = answer
+                .and_then(|it| it.responses.into_iter().next()?.partitions.pop())
+                .filter(|it| it.error_code == 0)
+            else {
+                let start = self.committed_reader(partition).start().await;
+                from = from.max(start);
+                route.failed(None);
+                continue;
+            };
+            let mut bytes = part.records.unwrap_or_default();
+            batches.extend(std::iter::from_fn(|| Batch::split_from(&mut bytes).ok()));
+            from = from.max(batches.last().map_or(0, |last| last.header().end_offset()));
+            if (0..=from).contains(&part.last_stable_offset) {
+                return batches;
+            }
+        }
+    }
+}
