@@ -78,5 +78,4 @@ The 5.2 s were not traced. They match franz-go's least time between two requests
   So our worst run is 1.7 and 1.95 times Kafka's best. Joining takes 0.6 s here and 5.6 s there, and with it those are 2.6 and 3.2 times. Our reads of 100 members lasted under 4 s.
 - A rack without power whose addresses do not float was not timed. No nudge reaches a share consumer, so it probably waits out its request's time-out.
 - The seeds' groups stop with the storm, and so meet no disaster. No test tries a share fetch's quota, or the limit on a broker's memory for sessions and locks.
-- A late heartbeat can undo a member's later subscription, until that member joins again.
-- A running mirror and a restore do not name share groups.
+- Mirrors and backups only [name](bugs/restore-names-no-share-group.md) share groups.

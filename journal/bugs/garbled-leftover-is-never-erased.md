@@ -11,4 +11,4 @@
 **The cause.** An erasure drops a corrupt object only if another holds the rest of its records, and it looked for a single one. We first suspected the new deciders, which that seed drew.
 
 **The fix.** Several objects may hold them together (`other_holders` in `tier/src/erasure.rs`). A second reader saw that this went by their names alone, as the old code had, though one may be garbled too. So each is now read first.
-A unit test has the seed's objects. No script tells the story, and no test has a garbled holder.
+Two unit tests have the seed's objects. `a_garbled_leftover_is_erased_only_if_every_object_that_stands_in_for_it_is_sound` garbles each holder in turn, and failed with the reading left out. No script tells the story.

@@ -51,6 +51,7 @@ pub fn decide(cx: &mut Context, group: &mut Group, question: ShareQuestion) -> O
     });
     decided.map_err(|refusal| match refusal {
         shoal_shares::Refusal::UnknownMember => Refusal::UnknownMember,
+        shoal_shares::Refusal::Fenced => Refusal::FencedEpoch,
         shoal_shares::Refusal::NotEmpty => Refusal::NotEmpty,
         shoal_shares::Refusal::Full => Refusal::Full,
         shoal_shares::Refusal::Invalid(why) => Refusal::Invalid(why),

@@ -22,6 +22,8 @@ pub struct Status {
     pub topics: Vec<TopicStatus>,
     /// The groups that wait for a cut which does not come.
     pub waiting_groups: Vec<String>,
+    /// A sentence for each group of the source that no mirror copies, if the source was asked.
+    pub uncopied_groups: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -50,7 +52,11 @@ pub async fn status(
     let is_late = topics.iter().any(|it| it.has_copy && !it.is_promoted && it.cut_unix_ms < Some(due));
     let waiting_groups =
         if is_late { target.waiting_groups().await.into_iter().collect() } else { Vec::new() };
-    Ok(Status { topics, waiting_groups })
+    let uncopied_groups = match source {
+        Some(source) => source.uncopied_groups_if_told().await,
+        None => Vec::new(),
+    };
+    Ok(Status { topics, waiting_groups, uncopied_groups })
 }
 
 async fn status_of_topics(

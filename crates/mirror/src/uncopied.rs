@@ -9,49 +9,47 @@ use shoal_metadata::words::count;
 
 use crate::cluster::Cluster;
 
-const SHARE: &str =
-    "neither its progress nor its configs are copied; let it finish its records at the source";
+const SHARE: &str = "neither its progress nor its configs are copied, so it would skip the records that wait for it. Before its \
+                     members start on the copy, set its configs there, and its offsets with `shoal group seek --share`";
 const STREAMS: &str = "its commits are copied, but Shoal lacks its protocol; start the application here with group.protocol=classic";
 
-fn of_share_group(name: &str) -> String {
-    format!("share group {name:?}: {SHARE}")
+/// A standby does not know which there are.
+pub(crate) fn of_share_groups_behind_a_standby() -> String {
+    format!("any share group of the standby's source: {SHARE}")
+}
+
+fn untold(what: &str, error: shoal_client::Error) -> Vec<String> {
+    vec![format!("{what}: not copied, and the source does not tell of its own ({error})")]
 }
 
 impl Cluster {
     /// A sentence for each thing, and for each kind that this source does not tell of.
     pub(crate) async fn uncopied(&self) -> Vec<String> {
-        let untold = |what, error| {
-            vec![format!("{what}: not copied, and the source does not tell of its own ({error})")]
-        };
-        let (quotas, groups) = tokio::join!(self.quotas(), self.kinds_of_groups());
+        let (quotas, groups) = tokio::join!(self.quotas(), self.uncopied_groups_if_told());
         let quotas = match quotas.map(|quotas| quotas.len()) {
             Ok(0) => Vec::new(),
             Ok(quotas) => vec![format!("{}: not copied; see `shoal quota set`", count(quotas, "quota"))],
             Err(error) => untold("quotas", error),
         };
+        [quotas, groups].concat()
+    }
+
+    /// A sentence for each group that will not go on from a copy as it would here.
+    pub(crate) async fn uncopied_groups(&self) -> shoal_client::Result<Vec<String>> {
         let in_words = |(kind, name): (String, String)| match kind.as_str() {
             "" | "classic" | "consumer" => None,
-            "share" => Some(of_share_group(&name)),
+            "share" => Some(format!("share group {name:?}: {SHARE}")),
             "streams" => Some(format!("Streams group {name:?}: {STREAMS}")),
             _ => Some(format!(
                 "group {name:?}: only its commits are copied, since Shoal has no groups of the type {kind:?}"
             )),
         };
-        let groups = match groups {
-            Ok(groups) => groups.into_iter().filter_map(in_words).collect(),
-            Err(error) => untold("share groups", error),
-        };
-        [quotas, groups].concat()
+        Ok(self.kinds_of_groups().await?.into_iter().filter_map(in_words).collect())
     }
 
-    /// For a backup, which has just listed the groups: a sentence for each share group.
-    pub(crate) async fn uncopied_share_groups(&self) -> Vec<String> {
-        match self.kinds_of_groups().await {
-            Ok(groups) => {
-                groups.iter().filter(|it| it.0 == "share").map(|it| of_share_group(&it.1)).collect()
-            }
-            Err(error) => vec![format!("share groups are not copied, and could not be listed ({error})")],
-        }
+    /// Likewise, or else one that says why there are none.
+    pub(crate) async fn uncopied_groups_if_told(&self) -> Vec<String> {
+        self.uncopied_groups().await.unwrap_or_else(|error| untold("share groups", error))
     }
 
     /// Of a target: a sentence for each group that it has released.

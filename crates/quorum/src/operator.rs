@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{ClusterId, Sender};
+use shoal_base::{ClusterId, Sender, or_default};
 
 use crate::listed;
 
@@ -33,6 +33,9 @@ pub enum Copies {
 pub struct Report {
     pub run: Sender,
     pub situation: Situation,
+    /// It has yet to serve clients. The server tells this, since the quorum does not know.
+    #[serde(deserialize_with = "or_default")]
+    pub is_starting: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,7 +72,7 @@ pub fn next_step_of_init(reports: &[Report], has_all: bool) -> Step {
         ref several => return refusal_of(several),
     }
     let (mut awaited, mut founder) = (None, None::<&Vec<Sender>>);
-    for Report { run, situation } in reports {
+    for Report { run, situation, .. } in reports {
         let waits = |what| format!("broker {} at {} is waiting for {what}", run.id, run.address);
         match situation {
             Situation::Barred(what) => return Step::Refuse(waits(what)),

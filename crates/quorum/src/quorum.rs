@@ -132,7 +132,7 @@ impl Quorum {
             Stage::Storing(_) => Situation::Unready(self.awaited().expect("it waits for its disk")),
             Stage::Failed(image) => Situation::Bystander(image.cluster),
         };
-        Report { run: self.config.me, situation }
+        Report { run: self.config.me, situation, is_starting: false }
     }
 
     fn awaited(&self) -> Option<String> {

@@ -143,11 +143,71 @@ pub fn thin(name: &mut Name, pieces: &mut Vec<Batches>) {
 
 #[cfg(test)]
 mod tests {
-    use shoal_base::ClusterTime;
+    use std::cell::RefCell;
+    use std::collections::BTreeMap;
+
+    use shoal_base::{ClusterTime, NewBatch};
+    use shoal_metadata::Ownership;
     use shoal_storage::Vintage;
 
     use super::*;
+    use crate::access::{Access, Rights};
+    use crate::job::ObjectStore;
     use crate::listing::Listed;
+    use crate::object::seal;
+
+    const FOLDER: &str = "partition";
+    const MARKER: &str = "marker";
+
+    struct Store(RefCell<BTreeMap<String, Bytes>>);
+
+    impl ObjectStore for Store {
+        fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+            self.0.borrow_mut().insert(key.to_owned(), bytes);
+            Ok(())
+        }
+
+        fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+            let object = self.0.borrow().get(key).cloned().ok_or(io::ErrorKind::NotFound)?;
+            Ok(range.map_or(object.clone(), |it| object.slice(it.start as usize..it.end as usize)))
+        }
+
+        fn list(&self, folder: &str, after: &str, most: usize) -> io::Result<Vec<(String, u64)>> {
+            let objects = self.0.borrow();
+            let found = objects.iter().filter(|(key, _)| key.starts_with(folder) && key.as_str() > after);
+            Ok(found.take(most).map(|(key, object)| (key.clone(), object.len() as u64)).collect())
+        }
+
+        fn delete(&self, keys: &[String]) -> io::Result<()> {
+            self.0.borrow_mut().retain(|key, _| !keys.contains(key));
+            Ok(())
+        }
+    }
+
+    impl Store {
+        /// An object with a batch for each offset. Gives its key.
+        fn upload(&self, offsets: Range<Offset>, epoch: i32, is_garbled: bool) -> String {
+            let batch = |offset| NewBatch::wrap(b"record", 1, 0, None).place(offset, LeaderEpoch(0)).into();
+            let pieces: Vec<Batches> = offsets.clone().map(batch).collect();
+            let bytes = pieces.iter().map(|it| it.len() as u64).sum();
+            let mut name = Name { bytes, ..listed(offsets, epoch).name };
+            let mut object = seal(&mut name, Contents { pieces, aborted: Vec::new(), past: None }).to_vec();
+            object[bytes as usize - 1] ^= u8::from(is_garbled);
+            self.put(&name.key(FOLDER), object.into()).unwrap();
+            name.key(FOLDER)
+        }
+
+        /// Runs one step, in a cluster that owns every object.
+        fn erase(&self, recorded: Range<Offset>) {
+            let mut ownership = Ownership::default();
+            ownership.meet(TimelineId::LEGACY, None).is_owned = true;
+            let rights = Rights { delete: true, upload: true };
+            let access =
+                Access { marker: MARKER.into(), ownership: ownership.into(), rights, ..Access::default() };
+            let place = Place { store: self, access: &access, folder: FOLDER, sightings: RefCell::default() };
+            assert!(place.erase(&History::of([], recorded.end), recorded, (LeaderEpoch(3), 0)).is_ok());
+        }
+    }
 
     fn listed(Range { start, end }: Range<Offset>, epoch: i32) -> Listed {
         let name = Name {
@@ -174,6 +234,20 @@ mod tests {
             let objects = vec![listed(109..110, 2), listed(97..125, 1), listed(second_begins..128, 2)];
             let (due, page) = ([objects[1].name], Listing { objects, ..Listing::default() });
             assert_eq!(other_holders(&page, 109..125, &due).map(|it| it.len()), is_held.then_some(2));
+        }
+    }
+
+    /// The leftover may have the only sound copy of what a garbled one holds.
+    #[test]
+    fn a_garbled_leftover_is_erased_only_if_every_object_that_stands_in_for_it_is_sound() {
+        for garbled in [None, Some(109), Some(110)] {
+            let store = Store(BTreeMap::from([(MARKER.to_owned(), Bytes::new())]).into());
+            let leftover = store.upload(97..125, 1, true);
+            let stand_ins =
+                [109..110, 110..128].map(|it| store.upload(it.clone(), 2, garbled == Some(it.start)));
+            store.erase(109..128);
+            assert_eq!(store.get(&leftover, None).is_ok(), garbled.is_some(), "garbled: {garbled:?}");
+            assert!(stand_ins.iter().all(|key| store.get(key, None).is_ok()));
         }
     }
 }

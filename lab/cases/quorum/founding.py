@@ -38,6 +38,17 @@ def pinned_id_dead_end(cluster):
 
 
 @case(ci=True)
+def init_returns_before_brokers_serve(cluster):
+    """Right after `shoal init`, a topic is made through the last broker. With the fault, each of its syncs takes 0.2 s."""
+    cluster.size, cluster.sync_ms[3] = 3, 200 * FAULT
+    for broker in (1, 2, 3):
+        cluster.harm(broker), cluster.start(broker)
+    assert cluster.found().returncode == 0
+    made = cli_at(cluster, 3, "topic create t --copies 3")
+    return made.returncode != 0 and f"the next command fails: {made.stderr.strip()}"
+
+
+@case(ci=True)
 def seeds_wait_for_init(cluster):
     """Every seed starts before its disk is mounted. Later the disks are there, and `shoal init` is run once more."""
     hundred_records(cluster)

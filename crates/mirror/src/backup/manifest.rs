@@ -37,6 +37,9 @@ pub struct Manifest {
     pub settings: BTreeMap<String, String>,
     pub quotas: Vec<Quota>,
     pub groups: Groups,
+    /// A sentence for each group that it lacks, which a restore repeats.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uncopied: Vec<String>,
     /// It does not end at a [cut](super::cut), so a transaction may be there in part. Or it has `flaws`.
     #[serde(default)]
     pub may_be_torn: bool,

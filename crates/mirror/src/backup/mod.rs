@@ -165,8 +165,13 @@ impl Store {
             group.commits.retain(|topic, _| manifest.catalog.topics.contains_key(topic));
             !group.commits.is_empty()
         });
-        manifest.warning().into_iter().map(News::Warning).for_each(&mut report);
-        source.uncopied_share_groups().await.into_iter().map(News::Warning).for_each(&mut report);
+        manifest.uncopied = source.uncopied_groups_if_told().await;
+        manifest
+            .warning()
+            .into_iter()
+            .chain(manifest.uncopied.clone())
+            .map(News::Warning)
+            .for_each(&mut report);
         let all = Selection::default();
         source.check_topics(&earlier_topics, &manifest).await.context("no backup was made")?;
         manifest.lineage = source.check_gone_topics(&last, &manifest).await.context("no backup was made")?;

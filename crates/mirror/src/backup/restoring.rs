@@ -23,6 +23,7 @@ use crate::ends::Key;
 use crate::flow::{Deletions, Flow};
 use crate::mirror::News;
 use crate::plan::{Options, Plan, Planner};
+use crate::uncopied::of_share_groups_behind_a_standby;
 
 /// With it, a producer could make a topic before the restore does.
 const MAKES_TOPICS: &str = "auto.create.topics.enable";
@@ -76,7 +77,9 @@ impl Store {
             planner.owes_rights = is_new;
             planner
         };
-        let plan = planner_at(&target).plan(catalog).await?;
+        let mut plan = planner_at(&target).plan(catalog).await?;
+        let behind_a_standby = manifest.cut_unix_ms.map(|_| of_share_groups_behind_a_standby());
+        plan.preview.differences.extend(manifest.uncopied.iter().cloned().chain(behind_a_standby));
         report(News::Preview(plan.preview.clone()));
         plan.preview.refuse_obstacles()?;
         if is_whole {

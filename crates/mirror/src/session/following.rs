@@ -60,6 +60,16 @@ impl Session {
                 failure = self.plan_if_due().await.err().map(|error| format!("{error:#}"));
             }
         };
+        let naming_groups = async {
+            let (mut warnings, mut pace) = (Warnings(told.clone()), Pace::new(BETWEEN_PLANS));
+            loop {
+                pace.rest().await;
+                // The cuts tell of a source that lists no groups.
+                if let Ok(groups) = self.source.uncopied_groups().await {
+                    warnings.replace(groups, report);
+                }
+            }
+        };
         // After a cut the copies have passed their gaps, and have the tombstones that were made up for those.
         let auditing = async {
             let (mut warnings, mut pace) = (Warnings::default(), Pace::new(BETWEEN_PLANS));
@@ -86,6 +96,7 @@ impl Session {
         tokio::select! {
             never = cutting => never,
             never = planning => never,
+            never = naming_groups => never,
             never = auditing => never,
             never = reporting => never,
         }

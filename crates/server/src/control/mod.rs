@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use shoal_base::{Moment, earliest};
 use shoal_disk::Disk;
+use shoal_node::quorum::Report;
 use shoal_node::{ControlInput, ControlOutput, ControlPlane, DataInput, Policy};
 use signal_hook_mio::v1_0::Signals;
 
@@ -142,7 +143,8 @@ impl ControlLoop {
                     ControlOutput::Exit(result) => _ = exit.get_or_insert(result),
                 }
             }
-            self.peers.operators.answer(|| self.plane.report());
+            let is_starting = self.peers.reception.is_starting;
+            self.peers.operators.answer(|| Report { is_starting, ..self.plane.report() });
             self.peers.flush(now.at);
             let took = clock::moment() - began;
             if took >= LONG_TURN {

@@ -26,6 +26,8 @@ pub struct Reception {
     pub openness: Openness,
     /// It is open by default, and has met a broker that is locked.
     pub would_unlock_the_cluster: bool,
+    /// It has yet to serve clients.
+    pub is_starting: bool,
     /// The join addresses that are not our own. Emptied once we know that we belong.
     contacts: BTreeSet<SocketAddr>,
     rejected_by: BTreeSet<SocketAddr>,
@@ -38,6 +40,7 @@ impl Reception {
         Self {
             openness: Openness::Open,
             would_unlock_the_cluster: false,
+            is_starting: true,
             contacts,
             rejected_by: BTreeSet::new(),
             grace_until: now + GRACE,
@@ -55,6 +58,7 @@ impl Reception {
     }
 
     pub fn handle_serving(&mut self) {
+        self.is_starting = false;
         if self.openness == Openness::OpenByDefault {
             self.openness = Openness::Open;
         }

@@ -61,6 +61,8 @@ pub struct Described {
 pub(crate) struct Member {
     /// The group's, when the member last changed.
     epoch: i32,
+    /// The group's, when the member's topics last changed.
+    subscribed_in: i32,
     profile: Profile,
     /// Its partitions of each topic that it subscribes to.
     topics: BTreeMap<String, Vec<PartitionId>>,
@@ -92,6 +94,12 @@ impl Member {
         let Profile { client, rack, .. } = &self.profile;
         let topics = self.topics.iter().map(|(name, own)| LONGEST_ID + 2 * name.len() + size_of_val(&**own));
         3 * LONGEST_ID + client.len() + rack.as_ref().map_or(0, String::len) + topics.sum::<usize>()
+    }
+
+    /// Otherwise the client never saw the answer to the request that gave the member its topics. That request was a late
+    /// one, which the client had given up, and may have undone a newer one.
+    fn knows_its_topics(&self, told_epoch: i32) -> bool {
+        (self.subscribed_in..=self.epoch).contains(&told_epoch)
     }
 
     fn assigned(&self) -> BTreeSet<PartitionId> {
@@ -139,6 +147,9 @@ impl Members {
             }
             (Step::Join, None) => return Err(Refusal::Invalid("A member that joins must name its topics.")),
             (Step::Stay(_) | Step::Leave, _) if known.is_none() => return Err(Refusal::UnknownMember),
+            (Step::Stay(epoch), None) if known.is_some_and(|it| !it.knows_its_topics(epoch)) => {
+                return Err(Refusal::Fenced);
+            }
             (Step::Leave, _) => {
                 self.dismiss(host, vec![id]);
                 return Ok(None);
@@ -148,7 +159,7 @@ impl Members {
                 let kept =
                     |name: &String| known.and_then(|it| it.topics.get(name)).cloned().unwrap_or_default();
                 let topics = topics.iter().map(|name| (name.clone(), kept(name))).collect();
-                let member = Member { epoch: 0, profile, topics };
+                let member = Member { epoch: 0, subscribed_in: i32::MAX, profile, topics };
                 self.check_room(host, known, &member)?;
                 stale.extend(member.topics.keys().cloned().chain(self.remove(&id)));
                 self.insert(&id, member);
@@ -245,6 +256,8 @@ impl Members {
         for id in changed {
             let member = self.members.get_mut(&id).expect("only members change");
             member.epoch = self.epoch;
+            // For new topics, and for epochs that have wrapped.
+            member.subscribed_in = member.subscribed_in.min(self.epoch);
             host.save(Key::Member(&id), member);
         }
     }

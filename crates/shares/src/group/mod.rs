@@ -49,6 +49,8 @@ impl Host<'_> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
     UnknownMember,
+    /// The member is to join again, and name its topics.
+    Fenced,
     NotEmpty,
     Full,
     Invalid(&'static str),

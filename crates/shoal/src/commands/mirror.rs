@@ -172,8 +172,9 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
             }
             Some(Action::Status) => {
                 let source = if from.from.is_empty() { None } else { Some(from.open().await?) };
-                let Status { topics, waiting_groups } = status(source.as_deref(), &target, &options.selection).await?;
+                let Status { topics, waiting_groups, uncopied_groups } = status(source.as_deref(), &target, &options.selection).await?;
                 format.show(&topics, |topics| table(topics))?;
+                uncopied_groups.iter().for_each(|words| eprintln!("warning: {words}"));
                 for group in &waiting_groups {
                     eprintln!("TROUBLE: group {group:?} waits: run the mirror, promote, or release it with `shoal mirror release-group`");
                 }
@@ -206,11 +207,12 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                 let Promoted { topics, unix_ms, are_apart, loss } = promote_by_force(&target, force, |it| restarted.confirm(it)).await?;
                 match unix_ms.map(time_of) {
                     Some(time) => eprintln!(
-                        "All that the source had confirmed before {time} is here. Groups stand as at that time: repeat any later seek. Share groups are not copied: set their configs and offsets before their members start."
+                        "All that the source had confirmed before {time} is here. Groups stand as at that time: repeat any later seek."
                     ),
                     None if loss.is_some() => eprintln!("Every group starts again at the start of these topics."),
                     None => {}
                 }
+                eprintln!("Share groups are not copied: before their members start, set their configs, and their offsets with `shoal group seek --share`.");
                 if are_apart {
                     eprintln!("warning: mirrors with different --topics or --exclude have copied these topics. Work that spans them may be here in part.");
                 }

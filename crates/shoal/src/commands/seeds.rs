@@ -11,7 +11,7 @@ use shoal_server::{Console, Instruction, NoReport, Report, Step, TlsFiles};
 
 use super::broker::{endpoint, secret};
 
-const ASK_EVERY: Duration = Duration::from_millis(50);
+pub const ASK_EVERY: Duration = Duration::from_millis(50);
 /// Brokers that were started a moment ago are no news.
 const SILENT_FOR: Duration = Duration::from_secs(2);
 
@@ -38,24 +38,32 @@ pub struct Outcome {
 }
 
 impl Seeds {
-    /// Asks every broker how it stands, and takes the step that follows, until there is a cluster.
-    pub fn lead(&self, next_step: impl Fn(&[Report], bool) -> Step) -> Result<Outcome> {
+    pub fn console(&self) -> Result<Console> {
         let tls = self.tls_cert.clone().map(|certificate| TlsFiles {
             key: self.tls_key.clone().unwrap_or_else(|| certificate.clone()),
             certificate,
             client_authorities: None,
             peer_authorities: None,
         });
-        let console = &Console::new(secret(), tls)?;
+        Ok(Console::new(secret(), tls)?)
+    }
+
+    /// The answers are in the order of --join.
+    pub fn ask_all(&self, console: &Console) -> Vec<Result<Report, NoReport>> {
+        thread::scope(|scope| {
+            let ask = |broker| scope.spawn(move || console.tell(broker, &Instruction::Report));
+            let asking = Vec::from_iter(self.join.iter().map(ask));
+            Vec::from_iter(asking.into_iter().map(|it| it.join().expect("asking does not panic")))
+        })
+    }
+
+    /// Asks every broker how it stands, and takes the step that follows, until there is a cluster.
+    pub fn lead(&self, next_step: impl Fn(&[Report], bool) -> Step) -> Result<Outcome> {
+        let console = &self.console()?;
         let (began, mut has_instructed, mut said) = (Instant::now(), false, String::new());
         loop {
-            let answers = thread::scope(|scope| {
-                let ask = |broker| scope.spawn(move || console.tell(broker, &Instruction::Report));
-                let asking = Vec::from_iter(self.join.iter().map(ask));
-                Vec::from_iter(asking.into_iter().map(|it| it.join().expect("asking does not panic")))
-            });
             let (mut reports, mut reporters, mut absent) = (Vec::new(), Vec::new(), Vec::new());
-            for (broker, answer) in self.join.iter().zip(answers) {
+            for (broker, answer) in self.join.iter().zip(self.ask_all(console)) {
                 let Endpoint { host, port } = broker;
                 match answer {
                     Ok(report) => {

@@ -22,6 +22,9 @@ pub struct Args {
     /// Only show the old and the new offsets
     #[arg(long)]
     dry_run: bool,
+    /// It is a share group. Without this, a group that does not exist is made as a consumer group
+    #[arg(long)]
+    share: bool,
 }
 
 #[derive(Serialize)]
@@ -32,7 +35,7 @@ struct Step {
 }
 
 pub async fn run(client: &Client, format: Format, args: Args) -> Result<()> {
-    let Args { group, topic: name, to, partition, dry_run } = args;
+    let Args { group, topic: name, to, partition, dry_run, share } = args;
     let found = find_whole_topic(client, &name, client.config().patience).await?;
     let mut topics = [found.context("no controller confirms the topic's partitions; see `shoal status`")?];
     let last = topics[0].partitions.len() - 1;
@@ -44,6 +47,12 @@ pub async fn run(client: &Client, format: Format, args: Args) -> Result<()> {
         "each partition has its own offsets; name one with -p"
     );
     let known = super::find(client, &group).await?;
+    let is_share = known.as_ref().map_or(share, |it| it.is_share());
+    ensure!(
+        is_share || !share,
+        "{} is a consumer group; `shoal group delete` frees its name for a share group",
+        print::visible(&group)
+    );
     // A dry run is for planning, so the consumers may still run.
     known.iter().filter(|_| !dry_run).try_for_each(super::is_stopped)?;
 
@@ -94,14 +103,15 @@ pub async fn run(client: &Client, format: Format, args: Args) -> Result<()> {
         return format.done(format!("{note}Nothing was changed."));
     }
     let offsets = [(name.clone(), offsets)].into();
-    match known.as_ref().is_some_and(|it| it.is_share()) {
+    match is_share {
         true => client.reset_share_group(&group, &offsets).await?,
         false => client.commit_offsets(&group, &offsets).await?,
     }
     if known.is_none() {
         let group = print::visible(&group);
+        let kind = if is_share { "a share group" } else { "a consumer group (--share makes a share group)" };
         eprintln!(
-            "There was no group {group}, so it has been made. If that is a slip, `shoal group delete` removes it."
+            "There was no group {group}, so it has been made, as {kind}. If that is a slip, `shoal group delete` removes it."
         );
     }
     let place = match to {
