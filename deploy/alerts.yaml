@@ -1,4 +1,4 @@
-# Prometheus alert rules. Give each cluster a scrape job of its own. docs/monitoring.md says what to do about each.
+# Prometheus alert rules. Give each cluster a scrape job of its own. docs/guides/monitoring.md says what to do about each.
 #
 # Figures about the whole cluster count only from brokers that have a controller: what the others know is old.
 groups:

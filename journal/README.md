@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, what was tried, the numbers, and the guesses that were wrong. An entry says
-what was measured and what is only reasoning. Read [the design](../docs/design.md) first, and then these from the top.
+what was measured and what is only reasoning. Read [the design](../docs/internals/design.md) first, and then these from the top.
 
 The [bugs](bugs/README.md) have an index of their own, which says what is fixed and what is not.
 

@@ -1,7 +1,7 @@
 # Every row of old data beside Kafka, and what bounds those that miss
 
-**The problem.** The rows of reading, moving and compacting had run at one size, on several days and builds, and often without Kafka. [Reading](../docs/reading.md#speed), [catching up](../docs/catching-up.md#measured) and
-[compaction](../docs/erasure.md#compaction) now have the large size. This has the small one, and how each ran, on [the mended rig](backlog-rig.md).
+**The problem.** The rows of reading, moving and compacting had run at one size, on several days and builds, and often without Kafka. [Reading](../docs/guides/reading.md#speed), [catching up](../docs/guides/catching-up.md#measured) and
+[compaction](../docs/guides/erasure.md#compaction) now have the large size. This has the small one, and how each ran, on [the mended rig](backlog-rig.md).
 
 ## What ran
 

@@ -26,7 +26,7 @@ The fault in `slow-link` ends just as the first trial of that broker begins, whi
 
 ## What is done
 
-[broker-states.md](../docs/broker-states.md) has the rules. These are the reasons.
+[broker-states.md](../docs/internals/broker-states.md) has the rules. These are the reasons.
 
 - **Harm is time beyond the operator's wait, in a leaky bucket.** One bucket is quick for great harm and patient for small harm, where there were three bars
   and an allowance for chance. It lives at the broker that waits, so an election loses no evidence.

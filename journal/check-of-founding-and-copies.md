@@ -30,7 +30,7 @@ and a group's consumer, with every acknowledged record looked for at its offset.
 | One disk, and later two of three, are mounted 10 s late, under load, with single copies too. | Those brokers exited, and their next start made the cluster Healthy. |
 | `cases/upgrade` from `cfeff3c`: `clean-stop`, `killed`, `killed-twice+logins`, `rolling`, `one-by-one`, `way-back`. | All hold, with 13,418 to 29,173 records. |
 | Upgrades with `confirmed.date.ms` set, after folders were moved under the old version, and before a topic is made again under running clients. | They went on. |
-| The move to TLS and logins of `docs/listeners.md`, under load. The old port is then blocked, and a blackout leaves one broker away. | No write failed. Seven commands, `gone` among them, worked through the new listener alone. |
+| The move to TLS and logins of `docs/guides/listeners.md`, under load. The old port is then blocked, and a blackout leaves one broker away. | No write failed. Seven commands, `gone` among them, worked through the new listener alone. |
 | Nine commands at an open listener of a locked cluster, and `gone` there after a blackout. | Each was denied, or shown nothing. |
 
 Not tried: `cases/upgrade next-version`, which needs a binary of a version that does not exist yet, and clones of real devices.

@@ -14,7 +14,7 @@ No record was lost, and no idempotent producer's was doubled. These three faults
    [The design](bugs/librdkafka-hangs-after-a-blackout.md) admits the five hang-ups, but not for how long they can come.
 3. **After a crash, a broker without a controller can accept a password whose change it had confirmed.** The change was the last before SIGKILL, in one run at once and in another 15 s before it.
    The two changes before that one held, and after SIGTERM so did this. We suppose that the broker does not know its last entry to be committed.
-   The old password got only `shoal status`, which is within what [security.md](../docs/security.md) says, so there is no case.
+   The old password got only `shoal status`, which is within what [security.md](../docs/guides/security.md) says, so there is no case.
 
 For the first, four stock producers ran beside four that hid the library's name. Each had a quota of 100 KB a second.
 

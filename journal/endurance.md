@@ -1,6 +1,6 @@
 # Hours, months, and counters at their limits
 
-What is run and what it showed is in [docs/endurance.md](../docs/endurance.md).
+What is run and what it showed is in [docs/performance/endurance.md](../docs/performance/endurance.md).
 
 ## The long run
 

@@ -3,8 +3,8 @@
 These were the manual's figures until release 0.2.0: every run of each series, beside the first whole version and Kafka.
 
 Shoal beside its own baseline and Apache Kafka 4.4.0, under one load, one set of faults and one history check:
-[the yardstick](../lab/yardstick/README.md). Other measurements are in [capacity.md](../docs/capacity.md) (wait against rate, and
-neighbours), [scale.md](../docs/scale.md), [retention.md](../docs/retention.md), [endurance.md](../docs/endurance.md) and [clients.md](../docs/clients.md).
+[the yardstick](../lab/yardstick/README.md). Other measurements are in [capacity.md](../docs/performance/capacity.md) (wait against rate, and
+neighbours), [scale.md](../docs/performance/scale.md), [retention.md](../docs/performance/retention.md), [endurance.md](../docs/performance/endurance.md) and [clients.md](../docs/guides/clients.md).
 
 Most of this page is of `c366795`. The losses of a rack and of a machine, with stock clients too, were [measured again later](#losses-of-power-on-a-later-build).
 
@@ -36,7 +36,7 @@ the kernel's, so real machines add their round trips.
 
 **The load** is 45,000 messages a second from 120 idempotent Java producers with `acks=all`, into 1,200 partitions of three
 copies, with a consumer at the tail of each. A wait runs from when a write was due to its acknowledgement. All systems'
-clients have [the quick settings](../docs/clients.md), except in `rolling`. The firehose and the crowds have [loads of their own](../lab/yardstick/workloads).
+clients have [the quick settings](../docs/guides/clients.md), except in `rolling`. The firehose and the crowds have [loads of their own](../lab/yardstick/workloads).
 
 **The brokers.** Shoal has its default settings, and syncs every write before it acknowledges. The baseline is its first whole version,
 commit 6c9468c. Kafka acknowledges from memory. `kafka` is stock, and `kafka-quick` has a 3 s session, which is as quick as 2 s stalls allow.

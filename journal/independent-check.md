@@ -152,7 +152,7 @@ of 215 on 32 cores. It had 47 faults and 44.2 million acknowledged records. The 
 NOT_ENOUGH_REPLICAS_AFTER_APPEND, while its Metadata still listed the killed one as in sync. That broker had been fenced as the write arrived, so the leader was alone, and its answer was true, prompt and retriable.
 We took the check to be wrong. It now leaves out a replica that the run harmed and that the leader no longer lists among the brokers. This record has no lists of brokers, so in it every harmed replica
 is left out. The five cases that remain hold, and the planted lie is still caught. The run was not repeated. The change makes the check weaker for fenced replicas, and [was then checked](replaced-tests.md) by somebody else.
-[compatibility.md](../docs/compatibility.md) does not say that a fenced replica is no longer counted.
+[compatibility.md](../docs/reference/compatibility.md) does not say that a fenced replica is no longer counted.
 
 **The full disks did not stay full.** Each is filled once, to within 0 to 30 MB, and presumably the heavy load's retention then makes room. In the four spells that were checked, three of them after restarts,
 3,597 probes were acknowledged and only 48 were refused for want of room or replicas. So the run shows that brokers restart and serve on disks that are nearly full, and says little about disks that refuse every write for long.

@@ -10,7 +10,7 @@ means, on a machine that was busy with other work. Read them as proportions.
 
 ## One table
 
-ApiVersions, dispatch and `docs/compatibility.md` follow from one table, and a test throws arbitrary bodies
+ApiVersions, dispatch and `docs/reference/compatibility.md` follow from one table, and a test throws arbitrary bodies
 at every version in it. Two rows are there only for librdkafka before 2.11.1, which looks for exact old
 versions before it turns a feature on: Produce 0, which we advertise and refuse as Kafka 4 does, and
 FindCoordinator 0. We knew of the second from its source and left it out anyway, having no groups yet. A

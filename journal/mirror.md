@@ -88,7 +88,7 @@ delete the mirror's own rights.
 
 ## Speed
 
-The goal was twice MirrorMaker 2. [The guide](../docs/coming-from-kafka.md#speed) has the table. Against its stock settings the mirror is 7 times as fast, and 2.7 times with one-record batches. With 40 ms, a development build on a busy machine gave 167 MB a second against 9. Against a tuned one, timed without its start, the goal is met
+The goal was twice MirrorMaker 2. [The guide](../docs/guides/coming-from-kafka.md#speed) has the table. Against its stock settings the mirror is 7 times as fast, and 2.7 times with one-record batches. With 40 ms, a development build on a busy machine gave 167 MB a second against 9. Against a tuned one, timed without its start, the goal is met
 only over a long link: 2.7 times with 40 ms, 1.26 times without delay, and 0.7 times with batches of one record.
 
 - Without delay both copiers write three synced copies to the one disk that Kafka is read from, 1.3 GB a second for the mirror. That is probably the limit. It was not profiled.

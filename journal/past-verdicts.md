@@ -352,7 +352,7 @@ Of these 698, 158 were aimed at a partition's leader, 141 at the controller, 73 
 | Committed offsets stay | Held | 104,655 reads |
 | No broker dies by itself | Held | 665 starts |
 
-One librdkafka consumer stopped, with the sign of [its known deadlock](../docs/clients.md#a-deadlock-in-librdkafka), and was replaced.
+One librdkafka consumer stopped, with the sign of [its known deadlock](../docs/guides/clients.md#a-deadlock-in-librdkafka), and was replaced.
 
 **Not covered:** more than nine brokers, the 15 s while two racks are harmed, writes without a controller and
 `writes.need.controller`, retention by time, tombstones, draining and rebuilding, the overrides, and security.
@@ -424,14 +424,14 @@ Each row is a limit, a warning or a known fault that amounts to (A) lost data, (
 | `sometimes-in-time` | E | A broker that now and then does a job in time is never called useless, and is left to rules that are "an aim and not a promise". One whose metadata is always late goes in and out of demotion. | P31 | G 4 |
 | `unreachable-to-clients` | E | A broker that is slow to its clients alone goes unnoticed. | P31, P75 | G 4, Only slow |
 | `short-freeze-moves-leaders` | E | A machine that is frozen for 600 ms, or a rack that is dark for 300 ms, loses its leaders. **Late:** the test's lower limit was "given up on purpose". | P26 | Design 5; journal/replaced-tests.md |
-| `stock-clients-wait-a-minute` | E | Without floating addresses or a proxy, stock producers wait about a minute for a silent broker. Kafka's do too. | P24 | README; docs/clients.md |
+| `stock-clients-wait-a-minute` | E | Without floating addresses or a proxy, stock producers wait about a minute for a silent broker. Kafka's do too. | P24 | README; docs/guides/clients.md |
 | `broken-hook-stops-brokers` | E | A hook that is broken everywhere keeps out every broker that restarts or is fenced, and without a controller no address moves. | P23, P81 | Stock, When something goes wrong |
 | `full-cluster-stays-full` | C | The reserve may not help on btrfs or ZFS, without inodes, or after a burst; `retention.bytes` frees nothing of a partition with one segment. | P47 | journal/full-disks.md, Limits |
 | `no-start-without-room` | C | A broker with no data folder and no free byte exits. **Late:** the audit was weakened after two runs had failed on it. | P36 | journal/replaced-tests.md |
 | `read-error-stops-the-start` | C | A read error from the journal or a checkpoint stops the start, and no test has one. | P36, P40 | journal/storage-recovery.md; journal/heavy-modes.md |
-| `librdkafka-deadlock` | C | A librdkafka consumer can deadlock when a fenced broker leaves Metadata; 33 of 60 did. **Late:** the audit now replaces such a consumer, after a run had failed on it. | P59 | docs/clients.md; journal/independent-check.md |
-| `no-controller-unexplained` | C | In one run of 1,000 brokers most had no word of a controller for 25 s. "We did not find the cause." | P23 | docs/scale.md |
-| `flood-refuses-writes` | E | Under a flood, producers were refused 2,500 times for too few replicas, "and we have not found why". At the target's load 1.2% of the writes failed. | P15, P62 | journal/fairness.md; docs/scale.md |
+| `librdkafka-deadlock` | C | A librdkafka consumer can deadlock when a fenced broker leaves Metadata; 33 of 60 did. **Late:** the audit now replaces such a consumer, after a run had failed on it. | P59 | docs/guides/clients.md; journal/independent-check.md |
+| `no-controller-unexplained` | C | In one run of 1,000 brokers most had no word of a controller for 25 s. "We did not find the cause." | P23 | docs/performance/scale.md |
+| `flood-refuses-writes` | E | Under a flood, producers were refused 2,500 times for too few replicas, "and we have not found why". At the target's load 1.2% of the writes failed. | P15, P62 | journal/fairness.md; docs/performance/scale.md |
 | `many-users-stop-writes` | D | Several users together can fill every turn, so that writes fail. **Late:** bc34ca2, after a run without a write for 30 s. | P89 | Sec, Where this ends; journal/parse-pool.md |
 | `shared-limits-used-up` | D | One user can use up the fetch sessions, the groups' room, or the admin queue, or stall a broker again and again by making topics. | P89 | Sec, Where this ends |
 | `bounds-can-be-passed` | D | The bounds on memory add up to over 1 GB and leave out slack; a new coordinator loads groups past its limit; work left for the poll is charged to nobody. | P90 | Sec; journal/request-costs.md |

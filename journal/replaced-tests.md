@@ -106,7 +106,7 @@ These two are older than `a6a1108`. An independent check found them missing from
 | Test | Change, and why | Verdict |
 |---|---|---|
 | `what_was_produced_before_a_hang_up_still_goes_in` (`e360cd6`) | It demanded that two writes which want answers go in after their client has hung up. A broker now drops those, since under a flood they are sent again anyway. `writes_whose_answers_nobody_will_hear_are_dropped` demands that, and the old steps and assertions are kept for `acks=0`. | **A behaviour was given up,** and the test was turned round to match. No promise covered it, since such a write was never acknowledged, and [the guarantees](../docs/guarantees.md) state it. For `acks=0` it is as strict. |
-| `a_client_that_reached_the_wrong_broker_is_told_to_start_over` (`3a67152`) | It demanded REBOOTSTRAP_REQUIRED for a client that meant another broker, which [made Java consumers throw](telling-clients.md). It now demands that such a client is served for 990 ms and hung up on by 1,000, and that one of another cluster gets the error. | As strict about a different behaviour, in which we depart from Kafka, as [compatibility](../docs/compatibility.md) says. It did not show that a client of the right broker is left alone. **Restored:** that one stays connected. |
+| `a_client_that_reached_the_wrong_broker_is_told_to_start_over` (`3a67152`) | It demanded REBOOTSTRAP_REQUIRED for a client that meant another broker, which [made Java consumers throw](telling-clients.md). It now demands that such a client is served for 990 ms and hung up on by 1,000, and that one of another cluster gets the error. | As strict about a different behaviour, in which we depart from Kafka, as [compatibility](../docs/reference/compatibility.md) says. It did not show that a client of the right broker is left alone. **Restored:** that one stays connected. |
 
 ## A calm cluster
 
@@ -184,7 +184,7 @@ A reaction within tens of milliseconds is no longer asked for, since it [cost mo
 | Test | Change, and why | Verdict |
 |---|---|---|
 | `a_user_gets_one_slice_of_a_turn_however_many_connections_it_has`, `a_connection_that_takes_a_whole_slice_rests_and_then_goes_on`, `a_user_does_not_escape_its_rests_by_connecting_again` | Slices and rests are gone. The scheduler's tests of time ask the same on a clock that they move: equal shares, a turn that ends with one long visit, a quarter of the thread for long visits, and a debt that outlasts a connection. | Stricter, but no longer over real sockets, lent or not. The tests in `hostile` attack real processes. |
-| `a_newcomer_gets_past_a_costly_crowd_from_its_own_address` | It demanded that a new connection pass half of 20 costly ones of its own address. It may now wait for one visit to each. | **Weaker, and not restored.** It waits for all 20. The old rule served the newest first in every other turn, which a queue in order of arrival cannot do. Only another tenant, or a connection that is known to be light, passes them, as [security](../docs/security.md) says. |
+| `a_newcomer_gets_past_a_costly_crowd_from_its_own_address` | It demanded that a new connection pass half of 20 costly ones of its own address. It may now wait for one visit to each. | **Weaker, and not restored.** It waits for all 20. The old rule served the newest first in every other turn, which a queue in order of arrival cannot do. Only another tenant, or a connection that is known to be light, passes them, as [security](../docs/guides/security.md) says. |
 | `a_client_keeps_its_place_however_much_it_sends`, and the two tests of the parse pool's line | They moved to the fair queue and the scheduler. | As strict |
 | The model of shedding | It drives the whole scheduler, with the setting on. `shedding_ends_with_the_flood` no longer counts those who gave up, since its sockets cannot hang up; `writes_whose_answers_nobody_will_hear_are_dropped` does. | The limits are unchanged. |
 | `a_replica_built_after_a_deletion_recognises_the_retry_of_a_deleted_batch`, `the_retry_of_an_evicted_producer_is_refused_and_that_of_a_steady_one_recognised` | Their producers hung up before the broker had read the write, which a real broker drops. They now hang up while a follower syncs. | As strict |

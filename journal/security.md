@@ -51,14 +51,14 @@ alternating. "Locked" is TLS for clients and between brokers, SCRAM, and a user 
 | Locked | 1.44, 1.79, 1.79 | 220, 133, 106 |
 
 The medians of the CPU differ by 8%, and like runs by up to 24%, so this does not tell the cost. Later runs on a
-quieter machine could not tell it from the noise either: see [benchmarks.md](../docs/benchmarks.md).
+quieter machine could not tell it from the noise either: see [benchmarks.md](../docs/performance/benchmarks.md).
 
 ## What the comparison with Kafka found
 
 Its first run compared 535 answers and showed 50 differences. Some were the test's own. Those that a user would
 have met: an illegal topic name was "unknown", so a producer would wait where Kafka's fails at once; a batch
 of the wrong length was "corrupt", which clients retry; and a member without an id was let into its group.
-The 24 that remain are in [compatibility.md](../docs/compatibility.md).
+The 24 that remain are in [compatibility.md](../docs/reference/compatibility.md).
 
 A wrong guess: that users could be managed without quotas. Kafka's configs tool asks for a user's quotas before
 it lists passwords, and stops if it cannot. So DescribeClientQuotas is answered, with none.

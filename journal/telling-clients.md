@@ -6,7 +6,7 @@ Shoal has new leaders a quarter of a second after a rack loses power. A client w
 minute later, when its request to the dead times out. Kafka's protocol has no way to push metadata, and nobody will retune 4,000 producers.
 
 The figures here come from `yardstick/clients` unless they say otherwise: 168 clients of four libraries in seven roles, on a machine that was
-busy with other work. They are the longest wait of any client of a kind. [docs/clients.md](../docs/clients.md) has the tables and the method.
+busy with other work. They are the longest wait of any client of a kind. [docs/guides/clients.md](../docs/guides/clients.md) has the tables and the method.
 
 ## What we ship
 

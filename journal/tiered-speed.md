@@ -48,7 +48,7 @@ The host took 131 s of processor time away during the writers' run. Replacing a 
 
 ## With those, at `11325419`
 
-[The guide](../docs/tiered-storage.md#speed) has the figures. The machine was less quiet: its host took 238 s away from the writers' run and 119 s from the readers', and the build took 283 s for 126.
+[The guide](../docs/guides/tiered-storage.md#speed) has the figures. The machine was less quiet: its host took 238 s away from the writers' run and 119 s from the readers', and the build took 283 s for 126.
 The old build did not take turns with the new, and the four changes were only timed together. So we cannot say how much is the brokers' gain, and how much is the store's own cores.
 
 - **A replay no longer shows in writers' p99:** 16 to 22 ms, for 24 to 67.

@@ -3,7 +3,7 @@
 **The problem.** Kafka Streams with `exactly_once_v2` billed 0 of 1,000 trips, since Shoal had no transactions. Kafka's protocol could not simply be copied. It puts five replicated writes between two commits of one
 producer: the added partitions, the records, the decision, the markers and the completion. Kafka's are acknowledged from memory. Each of ours is two rounds of syncs, about 1 ms on loopback and 6 ms between zones.
 
-**The decision.** Only the records and the decision are on the path, and in the explicit flow the beginning too. [The guide](../docs/transactions.md) says what is promised.
+**The decision.** Only the records and the decision are on the path, and in the explicit flow the beginning too. [The guide](../docs/guides/transactions.md) says what is promised.
 
 ## What became of each write
 
@@ -71,7 +71,7 @@ A rack's loss held a committed reader up for 0.30, 0.27 and 0.43 s. Kafka's 27 t
 
 ### With a warm JVM
 
-Those short runs flattered us. With 15 s after 15 s, Kafka's Java is 1.3 to 1.7 times as quick. To save time the rows ran side by side, on 8 cores each and one disk, where our syncs meet each other's. [The guide](../docs/transactions.md#speed) has the rows in bold.
+Those short runs flattered us. With 15 s after 15 s, Kafka's Java is 1.3 to 1.7 times as quick. To save time the rows ran side by side, on 8 cores each and one disk, where our syncs meet each other's. [The guide](../docs/guides/transactions.md#speed) has the rows in bold.
 
 | Commits a second | Rows at once | Shoal | Kafka | Worst over best |
 |---|--:|--:|--:|--:|
@@ -103,6 +103,6 @@ So it seems to keep the group's coordinator in a cache while it bootstraps again
 
 ## The bounds, on real processes
 
-The case `transactions-past-their-bounds` holds four of [the limits](../docs/transactions.md#limits) on one broker: an id of 512 and 513 bytes, a time-out of 15 minutes and a millisecond more, 20,000 and 20,001 partitions,
+The case `transactions-past-their-bounds` holds four of [the limits](../docs/guides/transactions.md#limits) on one broker: an id of 512 and 513 bytes, a time-out of 15 minutes and a millisecond more, 20,000 and 20,001 partitions,
 and 250,000 ids of 512 bytes. Over 200,000 of those were taken and the rest got POLICY_VIOLATION, after which an earlier producer still committed. It took over two minutes on a busy machine, so CI leaves it out.
 The bounds on unconfirmed ends and on aborted transactions have not been reached on real processes.

@@ -33,7 +33,7 @@ env: {}
 
 # A Secret with SHOAL_CLUSTER_SECRET, SHOAL_ADMIN_PASSWORD and any other variables. Otherwise the chart makes one.
 existingSecret: ""
-# A Secret with tls.crt, tls.key and ca.crt, for the names in docs/kubernetes.md. Otherwise the chart makes one.
+# A Secret with tls.crt, tls.key and ca.crt, for the names in docs/guides/kubernetes.md. Otherwise the chart makes one.
 existingTlsSecret: ""
 
 # Gains port 9096, with TLS and a login, for clients inside. It is off because 9092 is the same. Turn it on while

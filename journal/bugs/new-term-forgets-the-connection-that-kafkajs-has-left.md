@@ -8,7 +8,7 @@
 
 **The cause.** A coordinator refuses a connection that its producer has left, but knew of that only for one term. Any new leader epoch ends a term, as when a replica is moved. All that is left then is a probe, which a proxy answers.
 
-**The fix.** A broker keeps each producer's newest connection from one of its terms to the next. A producer that went on only at another broker is still [the documented limit](../../docs/transactions.md#late-requests) of a proxy that keeps a socket open.
+**The fix.** A broker keeps each producer's newest connection from one of its terms to the next. A producer that went on only at another broker is still [the documented limit](../../docs/guides/transactions.md#late-requests) of a proxy that keeps a socket open.
 
 **The tests.** `a_connection_that_kafkajs_has_left_stays_left_in_its_coordinators_next_term_though_a_proxy_keeps_it_open` in `crates/api/tests/api/transaction_coordinator/late.rs`.
 

@@ -10,4 +10,4 @@ A new user now gets SCRAM-SHA-256 alone, unless `--logs-in-by` asks for more. Fo
 The transcript `access.txt` shows it, and [was changed for that](../replaced-tests.md#logins). The case failed, and holds.
 
 A client of a new user must use SCRAM-SHA-256 or PLAIN, or the user must be made with the flag. Users that were made before keep both credentials, since nothing tells which one is in use. `shoal user list` shows them,
-and [the guide](../../docs/security.md#a-locked-cluster) says to change both.
+and [the guide](../../docs/guides/security.md#a-locked-cluster) says to change both.

@@ -8,7 +8,7 @@
 
 **Test:** `idle-kafkajs-holds-up-its-group`.
 
-**Found by:** runs of other clients through a rack's loss, which [clients.md](../../docs/clients.md) has.
+**Found by:** runs of other clients through a rack's loss, which [clients.md](../../docs/guides/clients.md) has.
 
 **The cause.** In KafkaJS 2.2.4 a consumer looks for its coordinator only when it joins, and joins again only on a broker's error. A refused connection merely used up its five retries. It then reported a crash, and waited for its old session.
 

@@ -2,7 +2,7 @@
 
 **Status:** open, no time. **Kind:** E.
 
-**What is left:** Without floating addresses or the proxy, untuned producers wait about a minute for a broker whose machine is silent. Nothing is lost. Follow docs/stock-clients.md, or shorten the clients' time-outs. The case `stock-clients-wait-a-minute` shows it, and is expected to fail.
+**What is left:** Without floating addresses or the proxy, untuned producers wait about a minute for a broker whose machine is silent. Nothing is lost. Follow docs/guides/stock-clients.md, or shorten the clients' time-outs. The case `stock-clients-wait-a-minute` shows it, and is expected to fail.
 
 **Met:** in one fault.
 
@@ -15,4 +15,4 @@ Only something that can speak from the dead address ends the wait, which is what
 
 In the case, librdkafka's producer writes to a leader that has lost power, and has no answer after 10 s. Its time-out is 60 s, and a slow machine only lengthens the wait, so the case cannot hold by luck. Without the fault it holds.
 
-Kafka 4.4.0 was measured beside Shoal, with the same clients, and [their waits](../../docs/clients.md) were as long or longer.
+Kafka 4.4.0 was measured beside Shoal, with the same clients, and [their waits](../../docs/guides/clients.md) were as long or longer.

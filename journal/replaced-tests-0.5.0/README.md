@@ -43,7 +43,7 @@ Only the restored demands and the twins below were run, each once unless it says
 | The cases that wait for a first cut before their fault, `backup-amid-a-backlog-passes-for-whole`, `old-standby-backed-up-in-silence` | A promotion, a chain or a backup of a standby without a cut. Other cases demand the refusal. | Changelog |
 | `output_lags` and its cases, those of moved groups and monitors, the two deleted `monitored-commit-…`, seven tests of `mirrored.rs`, `each_library_goes_on_in_a_mirror_of_its_topic` | That a group moves, fails over or commits without a cut | Changelog |
 | `backups-of-the-last-release-are-restored`, `mirror-of-the-last-release-goes-on`, `standby-of-version-10-tears-a-transaction-in-silence`, `early-promotion-has-no-noted-end` | That new commands write to a cluster below version 12 | Changelog |
-| The copy storm's check of lacking records, which was loosened after two failures | Records that the source deleted before any mirror read them. Only one deletion, that of the trap, falls under it. | docs/coming-from-kafka.md |
+| The copy storm's check of lacking records, which was loosened after two failures | Records that the source deleted before any mirror read them. Only one deletion, that of the trap, falls under it. | docs/guides/coming-from-kafka.md |
 | Restores and forced promotions with `--consumers-restarted`, retentions with a unit | The old command lines | Changelog |
 
 ## As strict

@@ -68,7 +68,7 @@ public class Flood {
         }
     }
 
-    /** The quick settings of docs/clients.md, which make for many retries. */
+    /** The quick settings of docs/guides/clients.md, which make for many retries. */
     static Map<String, Object> settings(Map<String, Object> own) {
         var all = new HashMap<String, Object>(Map.of("bootstrap.servers", bootstrap, "request.timeout.ms", 1000, "retry.backoff.ms", 50,
                 "retry.backoff.max.ms", 200, "socket.connection.setup.timeout.ms", 300, "socket.connection.setup.timeout.max.ms", 1000));

@@ -118,7 +118,7 @@ class ZonedBrokerMachine(BrokerMachine):
 
     @contextmanager
     def upgrade(self, victims: list[ZonedBroker]) -> Iterator[None]:
-        """As docs/upgrading.md says: one at a time, each once all copies are in sync."""
+        """As docs/guides/upgrading.md says: one at a time, each once all copies are in sync."""
         plan, node = self.plan, self.broker.node
         hosts, seconds = plan.args.brokers, plan.scenario["seconds"]
         begins, ends = plan.scenario["periods"]["upgrade"]

@@ -1,4 +1,4 @@
-"""Every set-up of docs/clients.md, side by side. A run is summed up in one line, and the tables are made from such lines."""
+"""Every set-up of docs/guides/clients.md, side by side. A run is summed up in one line, and the tables are made from such lines."""
 
 import csv
 import itertools
@@ -82,7 +82,7 @@ def table(rows, setups):
 
 
 if __name__ == "__main__":
-    # `python3 matrix.py < LINES` prints the tables of docs/clients.md from the lines of any number of runs.
+    # `python3 matrix.py < LINES` prints the tables of docs/guides/clients.md from the lines of any number of runs.
     rows = [row for row in csv.DictReader(sys.stdin, COLUMNS) if row["cell"] in CELLS]
     table(rows, HELPED)
     table(rows, {"routed+pairs": "Routed, and two members in each group"})

@@ -109,7 +109,7 @@ fn the_counterparts_of_kafkas_names_exist() {
     let read = |page: &str| fs::read_to_string(root().join("docs").join(page)).unwrap();
     let reference =
         ["commands", "settings", "metrics"].map(|it| read(&format!("reference/{it}.md"))).concat();
-    let page = read("kafka-names.md");
+    let page = read("reference/kafka-names.md");
     let (_, tables) = page.split_once("## Broker configs").unwrap();
     let ours = tables.lines().filter_map(|row| row.strip_prefix("| ")?.split(" | ").nth(1));
     for name in ours.flat_map(|cell| cell.split('`').skip(1).step_by(2)) {

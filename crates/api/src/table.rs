@@ -26,7 +26,7 @@ const LONGEST_TEXT: usize = i16::MAX as usize;
 const LONGEST_BYTES: usize = LONGEST_REQUEST;
 
 /// Librdkafka before 2.11.1 turns features on only if a range includes some exact old version, so no
-/// range starts later than Kafka's own. `docs/compatibility.md` repeats the table for people.
+/// range starts later than Kafka's own. `docs/reference/compatibility.md` repeats the table for people.
 static APIS: &[Entry] = &[
     // Versions 0 to 2 are refused, as in Kafka 4. Without them here, those clients would not compress.
     Entry {

@@ -1,6 +1,6 @@
 //! The one record of each broker's health, and what a broker may be given on account of it.
 //!
-//! The detectors find, the controller writes the record, and everybody else only reads it. `docs/broker-states.md`
+//! The detectors find, the controller writes the record, and everybody else only reads it. `docs/internals/broker-states.md`
 //! describes the same states for operators.
 
 use std::time::Duration;

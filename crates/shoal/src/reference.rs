@@ -16,7 +16,7 @@ fn the_reference_lists_every_setting() {
 #[test]
 fn the_reference_lists_every_topic_config() {
     let head = "# Topic configs\n\nGenerated from the code. Change one with `shoal topic set TOPIC NAME=VALUE`.\n\
-                [Configs](../configs.md) says how they differ from Kafka's, and how to give all topics a default.";
+                [Configs](configs.md) says how they differ from Kafka's, and how to give all topics a default.";
     expect_file!["../../../docs/reference/topic-configs.md"].assert_eq(&keys(head, TopicConfig::KEYS));
 }
 

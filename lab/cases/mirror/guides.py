@@ -1,4 +1,4 @@
-"""docs/coming-from-kafka.md, followed by a user: a move from a real Kafka, and a standby."""
+"""docs/guides/coming-from-kafka.md, followed by a user: a move from a real Kafka, and a standby."""
 
 import shutil
 import subprocess

@@ -54,7 +54,7 @@ def up_keeps_its_data(cluster):
 
 @case
 def secret_is_changed_under_a_writer(cluster):
-    """P120. The three rounds of docs/security.md. A broker with the old secret must then stay out."""
+    """P120. The three rounds of docs/guides/security.md. A broker with the old secret must then stay out."""
     cluster.grow(3), cluster.create("t")
     old, new = cluster.environment["SHOAL_CLUSTER_SECRET"], "another secret, and long enough for it"
     with writing(cluster) as sent:

@@ -1,4 +1,4 @@
-"""The procedures that docs/runbook.md gives in prose, followed to the letter."""
+"""The procedures that docs/guides/runbook.md gives in prose, followed to the letter."""
 
 import re
 import shutil

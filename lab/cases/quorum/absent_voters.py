@@ -234,7 +234,7 @@ def crashed_processes_need_no_operator(cluster):
 
 @case(ci=True)
 def locked_status_after_blackout(cluster):
-    """docs/security.md: "To do without [admin], name another user in --super-users and unset the variable". Then a blackout,
+    """docs/guides/security.md: "To do without [admin], name another user in --super-users and unset the variable". Then a blackout,
     after which one voter of three returns. The control keeps `admin`, and asks as that user."""
     cluster.flags = dict.fromkeys((1, 2, 3), "--sasl --super-users User:admin;User:ops")
     cluster.environment["SHOAL_ADMIN_PASSWORD"] = PASSWORD

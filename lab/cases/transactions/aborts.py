@@ -30,7 +30,7 @@ def librdkafka_apart_from_its_leader(cluster):
         "socket.timeout.ms": 1000,
         "socket.connection.setup.timeout.ms": 1000,
         "log_level": 0,
-    }  # see docs/clients.md
+    }  # see docs/guides/clients.md
     biller = Producer({"bootstrap.servers": server_list(cluster), "transactional.id": "biller", **quick})
     (
         biller.init_transactions(20),

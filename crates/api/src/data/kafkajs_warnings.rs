@@ -18,7 +18,7 @@ impl KafkajsWarnings {
             tracing::warn!(
                 "client id {:?} writes as KafkaJS does, whose retries can lose or repeat confirmed records, also on Kafka. \
                  Use @confluentinc/kafka-javascript with idempotence, or set retry: {{ retries: 0 }} without idempotence \
-                 and repeat failed calls; see docs/clients.md",
+                 and repeat failed calls; see docs/guides/clients.md",
                 String::from_utf8_lossy(client_id)
             );
         }

@@ -1,4 +1,4 @@
-//! Who is calling, and whether they may. `docs/security.md` tells it from the outside.
+//! Who is calling, and whether they may. `docs/guides/security.md` tells it from the outside.
 //!
 //! A connection begins as a stranger, unless the broker has no authentication or it showed a certificate.
 //! Once it has its [`Rights`], every request passes its guard in `guards.rs` before its handler sees it.

@@ -25,7 +25,7 @@ fn bare_frame(key: i16, version: i16, body: &[u8]) -> Bytes {
 
 #[test]
 fn the_documentation_lists_exactly_the_table() {
-    let documented = include_str!("../../../../docs/compatibility.md").lines().filter_map(|line| {
+    let documented = include_str!("../../../../docs/reference/compatibility.md").lines().filter_map(|line| {
         let cells = Vec::from_iter(line.split('|').map(str::trim));
         let key: i16 = cells.get(1)?.parse().ok()?;
         Some(format!("{key} {} {}", cells[2], cells[3]))

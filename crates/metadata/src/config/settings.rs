@@ -156,7 +156,7 @@ impl Settings {
     const OWN_KEYS: &[ConfigKey<Self>] = &[
         // Gains topics that nobody has to create first; no gain was measured. It is off, so that a mistyped
         // name makes no topic. Turn it on for applications that count on creation on first use. No journal
-        // entry treats of it or records the choice; docs/compatibility.md describes it.
+        // entry treats of it or records the choice; docs/reference/compatibility.md describes it.
         ConfigKey {
             name: "auto.create.topics.enable",
             kind: Boolean,

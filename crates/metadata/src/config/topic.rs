@@ -271,7 +271,7 @@ impl TopicConfig {
             doc: "The local size of a partition beyond which uploaded records leave the disks, or -2 for retention.bytes.",
             set: |config, value| local_limit(value).map(|bytes| config.tiering.local_bytes = bytes),
         },
-        // These take only their defaults, since their features were not built. See docs/configs.md.
+        // These take only their defaults, since their features were not built. See docs/reference/configs.md.
         ConfigKey {
             name: "remote.copy.lag.ms",
             kind: Long,
@@ -321,7 +321,7 @@ impl TopicConfig {
             set: |config, value| in_range(value, -131_072, 22).map(|level| config.zstd_level = level),
         },
         // A deadline gains the erasure of replaced values by a known time. It is off, as in Kafka, since each pass that it
-        // forces reads the whole log. Set it where a law or a contract names such a time. See docs/erasure.md.
+        // forces reads the whole log. Set it where a law or a contract names such a time. See docs/guides/erasure.md.
         ConfigKey {
             name: "max.compaction.lag.ms",
             kind: Long,

@@ -19,7 +19,7 @@ use crate::ends::{Bounds, Digest, Key, Open, Outcome};
 /// The latest. A manifest names the earliest format that has all that it needs, so that older binaries read what they can.
 const FORMAT: u32 = 3;
 const TORN: &str = "this backup may hold a transaction in part, since it found no moment at which all were whole; see \
-                    docs/backup.md";
+                    docs/guides/backup.md";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Manifest {

@@ -107,7 +107,7 @@ impl Cluster {
     fn in_words(&self, error: &Error) -> String {
         let advice = match error.code() {
             Some(ResponseError::TopicAuthorizationFailed | ResponseError::ClusterAuthorizationFailed) => {
-                "; see the rights that docs/coming-from-kafka.md lists"
+                "; see the rights that docs/guides/coming-from-kafka.md lists"
             }
             _ => "",
         };

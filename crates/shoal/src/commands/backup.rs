@@ -95,7 +95,7 @@ pub fn back_up(BackupArgs { action, to, full, keep, scope, format, connect }: Ba
         meter.end(&summary, |it| format!("Backup {} holds {}.", it.name, contents(it)))?;
         ensure!(
             !summary.may_be_torn,
-            "backup {} is not whole, so no older one was deleted; see docs/backup.md",
+            "backup {} is not whole, so no older one was deleted; see docs/guides/backup.md",
             summary.name
         );
         match keep {

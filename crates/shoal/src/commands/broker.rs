@@ -27,7 +27,7 @@ const SECRET: &str = "SHOAL_CLUSTER_SECRET";
 const ACCEPTED_SECRET: &str = "SHOAL_ACCEPTED_SECRET";
 // The password gains a first user, who can make the others; no gain was measured. It is unset because a
 // default would be known to all. Set it with --sasl, unless --super-users names another user. No journal
-// entry is about it; docs/security.md describes it.
+// entry is about it; docs/guides/security.md describes it.
 const ADMIN_PASSWORD: &str = "SHOAL_ADMIN_PASSWORD";
 /// Each with TLS has a thread and a share of the open files.
 const MOST_LISTENERS: usize = 4;
@@ -139,7 +139,7 @@ pub struct Args {
 
     // Gains encryption, and clients can tell the broker from an impostor; no gain was measured, and its cost
     // in CPU was less than the difference between runs (159 to 176 µs a message, against 146 to 173, in
-    // docs/benchmarks.md). It is off because it needs a certificate, and shuts out clients without TLS. Turn
+    // docs/performance/benchmarks.md). It is off because it needs a certificate, and shuts out clients without TLS. Turn
     // it on wherever others can reach or read the network. See journal/security.md.
     /// Take clients over TLS, and encrypt between brokers. A PEM chain, read again when it changes.
     #[arg(long, help_heading = "Security", env = "SHOAL_TLS_CERT", value_name = "FILE")]

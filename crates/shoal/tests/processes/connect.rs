@@ -1,4 +1,4 @@
-//! Kafka Connect on a locked cluster, with the rights and the properties that `docs/connect.md` gives it.
+//! Kafka Connect on a locked cluster, with the rights and the properties that `docs/guides/connect.md` gives it.
 
 use std::fs;
 use std::io::Write;
@@ -12,7 +12,7 @@ use crate::foreign::java;
 use crate::harness::{Cluster, Folder, eventually};
 use crate::logins::{ADMIN_PASSWORD, with_passwords};
 
-const GUIDE: &str = include_str!("../../../../docs/connect.md");
+const GUIDE: &str = include_str!("../../../../docs/guides/connect.md");
 
 #[test]
 fn a_file_goes_through_a_topic_exactly_once_while_a_broker_is_killed() {
@@ -21,7 +21,7 @@ fn a_file_goes_through_a_topic_exactly_once_while_a_broker_is_killed() {
     let mut cluster = Cluster::locked(3, folder, with_passwords(authority.locks()));
     let trusted = authority.file.display();
     let admin = format!("export SHOAL_TLS_CA={trusted} SHOAL_USER=admin SHOAL_PASSWORD={ADMIN_PASSWORD}");
-    cluster.shell(&format!("set -e; {admin}\n{}", commands_in("docs/connect.md")));
+    cluster.shell(&format!("set -e; {admin}\n{}", commands_in("docs/guides/connect.md")));
 
     let given = GUIDE.split_once("```properties\n").unwrap().1.split_once("```").unwrap().0;
     let given = format!("{given}ssl.truststore.location={trusted}\n");

@@ -47,16 +47,16 @@ fn network(which: u32) -> String {
 fn the_runbook_works_from_a_first_cluster_to_a_lost_majority() {
     let folder = Folder::new();
     let commands = ["operations", "monitoring", "runbook"]
-        .map(|page| commands_in(&format!("docs/{page}.md")))
+        .map(|page| commands_in(&format!("docs/guides/{page}.md")))
         .concat()
         .replace("10.0.0.", &network(0));
     let script = format!("{}\n{commands}", include_str!("stand_ins/machines.sh"));
     folder.start("runbook", bash(&folder).arg(script).env("ROOT", folder.join(""))).succeeds();
 }
 
-/// A script that sets up the first cluster of docs/operations.md, and then runs `commands`.
+/// A script that sets up the first cluster of docs/guides/operations.md, and then runs `commands`.
 fn on_the_first_cluster(commands: &str, network: &str) -> String {
-    let operations = commands_in("docs/operations.md");
+    let operations = commands_in("docs/guides/operations.md");
     let (first_cluster, _) = operations.split_once("shoal consume orders\n").unwrap();
     format!("{}\n{first_cluster}{commands}", include_str!("stand_ins/machines.sh"))
         .replace("10.0.0.", network)
@@ -64,7 +64,7 @@ fn on_the_first_cluster(commands: &str, network: &str) -> String {
 
 #[test]
 fn the_first_cluster_is_locked_as_the_guide_says() {
-    let (folder, commands) = (Folder::new(), commands_in("docs/security.md"));
+    let (folder, commands) = (Folder::new(), commands_in("docs/guides/security.md"));
     let (without_kafkas_tools, _) = commands.split_once("cat > admin.properties").unwrap();
     let script = on_the_first_cluster(without_kafkas_tools, &network(4));
     folder.start("locking", bash(&folder).arg(script).env("ROOT", folder.join(""))).succeeds();
@@ -73,7 +73,7 @@ fn the_first_cluster_is_locked_as_the_guide_says() {
 #[test]
 fn a_cluster_of_the_last_release_is_upgraded_as_the_guide_says() {
     let folder = Folder::new();
-    let script = on_the_first_cluster(&commands_in("docs/upgrading.md"), &network(3));
+    let script = on_the_first_cluster(&commands_in("docs/guides/upgrading.md"), &network(3));
     let mut bash = bash(&folder);
     bash.arg(script).env("ROOT", folder.join("")).env("INSTALLED", foreign::last_release());
     folder.start("upgrade", &mut bash).succeeds();
@@ -82,14 +82,14 @@ fn a_cluster_of_the_last_release_is_upgraded_as_the_guide_says() {
 #[test]
 fn the_start_leads_to_a_secured_cluster_of_three() {
     let folder = Folder::new();
-    let commands = commands_in("docs/start.md").replace("127.0.0.", &network(2));
+    let commands = commands_in("docs/guides/start.md").replace("127.0.0.", &network(2));
     let script = format!("{}\n{commands}", include_str!("stand_ins/installed.sh"));
     folder.start("start", bash(&folder).arg(script)).succeeds();
 }
 
 #[test]
 fn the_guide_to_tiered_storage_works() {
-    let (folder, commands) = (Folder::new(), commands_in("docs/tiered-storage.md"));
+    let (folder, commands) = (Folder::new(), commands_in("docs/guides/tiered-storage.md"));
     let script = format!("{}\n{commands}", include_str!("stand_ins/clone.sh"));
     folder
         .start("guide", bash(&folder).arg(script).env("SHOAL_BOOTSTRAP", private_address(3).to_string()))

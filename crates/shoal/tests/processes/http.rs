@@ -78,7 +78,7 @@ fn the_reference_lists_every_metric() {
         Vec::from_iter(rows.map(|((name, help), (_, kind))| format!("| `{name}` | {kind} | {help} |\n")));
     rows.sort();
     let head = "# Metrics\n\nGenerated from what a broker serves. Those of topics and groups are at `/metrics/named`, and the others at `/metrics`.\n\
-                [Monitoring](../monitoring.md) has the alerts.\n\
+                [Monitoring](../guides/monitoring.md) has the alerts.\n\
                 Every broker reports the `shoal_cluster_` figures as it sees them, so take their `max`.\n\n\
                 | Metric | Type | Meaning |\n|---|---|---|\n";
     expect_test::expect_file!["../../../../docs/reference/metrics.md"]
@@ -113,7 +113,10 @@ fn promtool_accepts_the_metrics_and_all_that_uses_them() {
     }
     assert_labels_are_served(&alerts, &page);
     for alert in alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
-        assert!(read("docs/monitoring.md").contains(&format!("| `{alert}` |")), "{alert} is not explained");
+        assert!(
+            read("docs/guides/monitoring.md").contains(&format!("| `{alert}` |")),
+            "{alert} is not explained"
+        );
     }
 
     let grafana: Value = serde_json::from_str(&grafana.replace("$__rate_interval", "1m")).unwrap();

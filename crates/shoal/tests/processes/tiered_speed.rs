@@ -1,4 +1,4 @@
-//! The figures of docs/tiered-storage.md. They need a release build and a quiet machine, and so run only on request.
+//! The figures of docs/guides/tiered-storage.md. They need a release build and a quiet machine, and so run only on request.
 //!
 //! The S3 server keeps its objects in memory, so that it does not share the brokers' disk.
 

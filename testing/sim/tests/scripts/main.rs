@@ -1,6 +1,6 @@
 //! Failures told as stories, over the real code. Each first shows that its danger really arose.
 //!
-//! The numbered executions are those of `docs/design.md`, section 8. Every check of the seeded runs applies
+//! The numbered executions are those of `docs/internals/design.md`, section 8. Every check of the seeded runs applies
 //! throughout, and at the end the cluster is healed and everything is read again.
 
 mod absentees;

@@ -1,5 +1,5 @@
 //! The same requests, wrong ones included, go to one Shoal broker and to one of Apache Kafka. The answers must
-//! differ in exactly the ways that `docs/compatibility.md` lists.
+//! differ in exactly the ways that `docs/reference/compatibility.md` lists.
 
 mod access;
 mod admin;
@@ -22,7 +22,7 @@ use self::kafka::Kafka;
 use self::probe::{PASSWORD, Probe};
 use crate::harness::{Cluster, Folder};
 
-const DOCUMENT: &str = include_str!("../../../../../docs/compatibility.md");
+const DOCUMENT: &str = include_str!("../../../../../docs/reference/compatibility.md");
 
 fn interview(address: String) -> Vec<(String, Answer)> {
     let mut probe = Probe::new(address);

@@ -1,4 +1,4 @@
-//! A cluster is backed up under load, destroyed and restored, as docs/backup.md says.
+//! A cluster is backed up under load, destroyed and restored, as docs/guides/backup.md says.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -30,7 +30,7 @@ fn every_record_and_commit_is_back_up_to_the_point_that_is_stated() {
         );
         (cluster, Terminal::new(exports))
     };
-    let mut guide = Guide::read("docs/backup.md", &[("s3://backups/production", S3::URL)]);
+    let mut guide = Guide::read("docs/guides/backup.md", &[("s3://backups/production", S3::URL)]);
     let (mut cluster, terminal) = site();
     folder
         .start("seed", &mut Application::command(&cluster.bootstrap(), ("admin", PASSWORD), "seed"))

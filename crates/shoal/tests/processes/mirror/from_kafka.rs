@@ -1,4 +1,4 @@
-//! A team moves from a running Apache Kafka, as docs/coming-from-kafka.md says.
+//! A team moves from a running Apache Kafka, as docs/guides/coming-from-kafka.md says.
 
 use std::collections::BTreeSet;
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -44,7 +44,7 @@ fn consumers_change_only_their_address_and_miss_and_repeat_nothing() {
     let mut kafka = Kafka::start_with(&folder, SETTINGS);
     let replacements =
         [("shoal-0:9092", &*shoal), ("kafka-0:9092", &kafka.address), ("kafka-password", Kafka::PASSWORD)];
-    let mut guide = Guide::read("docs/coming-from-kafka.md", &replacements);
+    let mut guide = Guide::read("docs/guides/coming-from-kafka.md", &replacements);
     let terminal = Terminal::new(guide.next("export"));
     let at_kafka = "SHOAL_BOOTSTRAP=$SHOAL_FROM SHOAL_PASSWORD=$SHOAL_FROM_PASSWORD shoal";
 
