@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** B.
 
+**Feature:** consuming.
+
 **What is left:** A commit of offsets that its client has given up can undo a later one, if a proxy holds it and does not pass the close on. A consumer that starts just then reads records again, or skips what it was to read again.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** C.
 
+**Feature:** transactions.
+
 **What is left:** If a transaction's first request dies with its coordinator and the last transaction was committed, an abort of librdkafka fails with a fatal INVALID_TXN_STATE. Make a new producer. If a commit had failed just before, it may have taken effect.
 
 **Met:** in one fault.

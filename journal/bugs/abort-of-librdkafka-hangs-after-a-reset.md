@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** C.
 
+**Feature:** transactions.
+
 **What is left:** An abort of librdkafka hangs if a write is under way and its connection is then reset. Committed readers wait with it, at most until the transaction times out.
 
 **Met:** in one fault.

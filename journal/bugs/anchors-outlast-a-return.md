@@ -2,6 +2,8 @@
 
 **Status:** no fix possible. **Kind:** E.
 
+**Feature:** failover. **Title:** A second voter that fails just as the first returns leaves no controller.
+
 **What is left:** If a voter has exited, and an anchor fails before that voter has been back for two commits, there is no controller until the anchor returns, or an operator runs `shoal gone`. Nothing is lost. Restart one broker at a time, and wait until `shoal status` says that it is up. `anchors::a_voter_that_returns_stands_in_for_an_anchor_at_once` is expected to fail.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** E.
 
+**Feature:** admin. **Title:** Deleting a topic's namesake can be refused once.
+
 **What is left:** A deletion by name gets POLICY_VIOLATION once, if an idle client with the same client id deleted an earlier topic of that name within two minutes. Ask again.
 
 **Met:** in one fault.

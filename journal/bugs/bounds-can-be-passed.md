@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** D.
 
+**Feature:** security. **Title:** Hostile clients can take a broker past 1 GB of memory.
+
 **What is left:** The bounds on a broker's memory add up to over 1 GB, and a new coordinator loads groups past its limit, by up to 128 MiB and the reserves for each partition of `__consumer_offsets` that it takes over. Give a broker 2 GB if its clients may be hostile, and give rights on groups by name. `limits::a_coordinator_takes_over_no_more_groups_than_it_has_room_for` is expected to fail.
 
 **Met:** under attack.

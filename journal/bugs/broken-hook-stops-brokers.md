@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** E.
 
+**Feature:** failover. **Title:** A broken hook for floating addresses keeps brokers out.
+
 **What is left:** A floating address's hook that is broken everywhere keeps out every broker that restarts or is fenced. Mend the hook, or start without `--floating-ip`. `open_bugs::broken_hook_stops_brokers` is expected to fail.
 
 **Met:** in rare faults.

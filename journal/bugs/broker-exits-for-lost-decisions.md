@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** C.
 
+**Feature:** disks. **Title:** A broker exits if the voters have lost metadata that it has applied.
+
 **What is left:** A running broker without a vote exits by itself if the voters have lost decisions that it has applied, so run brokers under a supervisor. It says why, and rejoins with all its records when it is started again.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** open, not reproduced. **Kind:** E.
 
+**Feature:** failover. **Title:** At full size, replicas fall behind without any fault.
+
 **What is left:** At full size and with no fault, copies fall behind and slow brokers lose their leaders.
 
 **Met:** in overload.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** C.
 
+**Feature:** failover. **Title:** A client can stay for over a minute with brokers that are cut off together.
+
 **What is left:** If several brokers are cut off together, a client that also uses a partition which lies wholly among them, or a librdkafka whose only seed is among them, can stay with an old leader for over a minute.
 
 **Met:** in one fault.

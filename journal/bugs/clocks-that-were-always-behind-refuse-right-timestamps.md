@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** E.
 
+**Feature:** producing. **Title:** Brokers whose clocks are all far behind refuse right timestamps.
+
 **What is left:** If most clocks are over an hour behind when all brokers start, or have been for a week when one does, right timestamps are refused. Set the clocks, or raise `message.timestamp.after.max.ms`.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** tiering.
+
 **What is left:** A clone of a majority of the voters' running machines, with their memory, deletes its original's objects. Give such a clone a copy of the object store.
 
 **Met:** in rare faults.

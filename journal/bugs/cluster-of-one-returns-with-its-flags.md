@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** disks.
+
 **What is left:** A broker that was once alone serves as a cluster of one again, if both its device and its flags are put back to that time, it has rebooted, and no member reaches it. Delete such snapshots when the cluster grows.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** open, tried. **Kind:** E.
 
+**Feature:** security. **Title:** After a flood of producers, new ones can be refused for two days.
+
 **What is left:** After a flood so wide that a partition's list of evicted producer ids is shortened, the first write of each new producer can fail there for up to two days. An application that makes a producer for each message may then get nothing in. Nothing is lost or stored twice. Raise `producer.state.max.bytes` as soon as evictions begin, and give each application a user of its own. `producer_budget::a_new_producer_can_begin_although_ids_were_coarsened` is expected to fail.
 
 **Met:** under attack.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** admin. **Title:** Concurrent changes of one config can get NOT_CONTROLLER.
+
 **What is left:** If several clients at once set sets of configs that overlap only in part, or edit one list, or make changes that destroy or grant, some get NOT_CONTROLLER. Ask again.
 
 **Met:** in overload.

@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** B.
 
+**Feature:** producing.
+
 **What is left:** An idempotent KafkaJS with concurrent sends can store a record twice if an answer is lost.
 
 **Met:** in one fault.

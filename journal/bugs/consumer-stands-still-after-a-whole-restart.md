@@ -2,6 +2,8 @@
 
 **Status:** open, tried. **Kind:** C.
 
+**Feature:** consuming. **Title:** A librdkafka consumer can deadlock when all brokers stop together.
+
 **What is left:** When all brokers are stopped together, a consumer of librdkafka can deadlock, and reads nothing once they are back. Restart a consumer that sends no statistics.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** C.
 
+**Feature:** failover. **Title:** After a blackout, a cut-off replica can be elected again and again.
+
 **What is left:** After a blackout, a broker that has the longest log of a partition and reaches neither follower is elected again and again. The partition takes no write until the cut ends.
 
 **Met:** in rare faults.

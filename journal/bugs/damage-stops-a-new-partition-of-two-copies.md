@@ -2,6 +2,8 @@
 
 **Status:** open, tried. **Kind:** E.
 
+**Feature:** disks. **Title:** Damage to a new partition's first writes can need an operator.
+
 **What is left:** A new partition waits for an operator, with a false alarm, if its leader's first writes are damaged before its only in-sync follower has stored anything, and both restart. The override that the status names then gives up nothing that was acknowledged.
 
 **Met:** in rare faults.

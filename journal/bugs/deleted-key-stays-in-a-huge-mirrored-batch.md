@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** mirroring. **Title:** A huge mirrored batch is never compacted.
+
 **What is left:** A mirrored batch that inflates beyond 1 GiB, or has one key or bare Snappy block of over 64 MiB, is never compacted, and the tombstones behind it stay.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** E.
 
+**Feature:** failover. **Title:** A useless leader can get its partitions back.
+
 **What is left:** A useless leader that has made way for two restarted followers gets its partitions back if one of those is fenced before they elect, even with `auto.gone.after.ms`. Stop it, and the other leads.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** C.
 
+**Feature:** transactions.
+
 **What is left:** In the explicit flow, if answers are lost from the very first batch of a transaction that follows an abort, a client that retries one batch at a time gets UNKNOWN_PRODUCER_ID, as franz-go 1.18 can. Abort, and do the work again.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** producing. **Title:** Very slow disks refuse a burst, and do not hold it back.
+
 **What is left:** A burst is refused with a retriable error if the disks need over half a second for a write of 8 MB, or if only the followers' disks are slow. Nothing that was acknowledged is lost. Set quotas. `floods::nor_is_one_that_the_disks_need_seconds_for` is expected to fail.
 
 **Met:** in overload.

@@ -2,6 +2,8 @@
 
 **Status:** open, not reproduced. **Kind:** D.
 
+**Feature:** security. **Title:** A flood can get a busy broker demoted.
+
 **What is left:** On busy cores, a flood can get a broker demoted, and make others' writes wait for many seconds.
 
 **Met:** under attack.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** D.
 
+**Feature:** security. **Title:** Clients of one user can fence each other's producers.
+
 **What is left:** Without logins, or among the clients of one user, a writer can still fence others' producers, or forge a flood after which new ones are refused. So can one pair of users in 4,095. Nothing that was acknowledged is lost. Give each application a user of its own. `producer_budget::without_logins_a_forged_flood_gets_no_new_producer_refused` is expected to fail.
 
 **Met:** under attack.

@@ -2,6 +2,8 @@
 
 **Status:** open, not reproduced. **Kind:** E.
 
+**Feature:** failover. **Title:** Demotions, rebuilds and logins can be late without an idle core.
+
 **What is left:** On a machine with no idle core, a stuttering controller may keep its partitions, a rebuild or a group may be late, and a flood may hold up a login.
 
 **Met:** in overload.

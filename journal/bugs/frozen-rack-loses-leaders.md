@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** E.
 
+**Feature:** failover. **Title:** A rack that freezes for a quarter of a second loses its leaders.
+
 **What is left:** A whole rack whose kernels freeze for a quarter of a second loses its leaders. No record is lost.
 
 **Met:** in one fault.

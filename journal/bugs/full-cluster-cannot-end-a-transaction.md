@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** C.
 
+**Feature:** transactions. **Title:** An open transaction can keep a full cluster from freeing room.
+
 **What is left:** If every disk fills behind one open transaction, and it commits or half of the disks' margin is gone too, nothing behind it expires without an operator. Shortening retention or deleting records ends that, and the transaction may then commit without its first records.
 
 **Met:** in overload.

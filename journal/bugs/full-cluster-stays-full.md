@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** C.
 
+**Feature:** disks. **Title:** A full cluster on btrfs or ZFS may be unable to free room.
+
 **What is left:** On btrfs or ZFS, or after a burst, a cluster whose disks are all full may not be able to free room. Use ext4, and heed the alert for disks that fill. `full_disks_that_keep_no_reserve_can_be_freed` is expected to fail.
 
 **Met:** in overload.

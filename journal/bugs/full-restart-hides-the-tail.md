@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** C.
 
+**Feature:** disks. **Title:** Two replicas that restart beside a full disk refuse their latest offset.
+
 **What is left:** If both replicas restart just as one of them has no room for the last write, they refuse their latest offset until there is room. A shorter retention makes it. `the_end_is_known_although_both_restart_with_a_write_that_b_has_no_room_for` is expected to fail.
 
 **Met:** in rare faults.

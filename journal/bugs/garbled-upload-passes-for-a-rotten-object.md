@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** B.
 
+**Feature:** tiering.
+
 **What is left:** Readers stop at a corrupt object, with an alarm, although its records had expired. That takes a newly tiered topic whose leader has missed a deletion, a garbled first upload, and a blackout before it is made again. DeleteRecords ends it.
 
 **Met:** in rare faults.

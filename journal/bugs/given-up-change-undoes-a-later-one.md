@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** admin.
+
 **What is left:** A change that has timed out can still take effect and undo a later one, while its socket stays open, as at a proxy. One that destroys or grants can do so only if its client sends it without any handshake, and a proxy opens that connection late. Close an admin client after a time-out.
 
 **Met:** in rare faults.

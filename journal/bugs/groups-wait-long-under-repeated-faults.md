@@ -2,6 +2,8 @@
 
 **Status:** open, not reproduced. **Kind:** C.
 
+**Feature:** consuming. **Title:** Groups have stood still for 93 s under repeated faults.
+
 **What is left:** Under repeated faults, groups of Java and librdkafka have stood still for up to 93 s, and a producer of kafka-python once for good.
 
 **Met:** in rare faults.

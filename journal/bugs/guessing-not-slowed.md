@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** D.
 
+**Feature:** security. **Title:** Weak secrets and passwords can be guessed quickly.
+
 **What is left:** Whoever sees the brokers' traffic can test guesses of the cluster's secret, with or without TLS. Make it random, with `openssl rand -hex 16`. A guesser with thousands of connections, or at an address from which its victim has logged in, still gets thousands of SCRAM guesses a second. Use long random passwords. `a_recorded_letter_confirms_no_guess_of_the_secret` is expected to fail. `login::a_scram_guesser_gains_nothing_by_more_connections` is expected to fail.
 
 **Met:** under attack.

@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** B.
 
+**Feature:** producing.
+
 **What is left:** If an answer is lost, an idempotent KafkaJS can store records twice when one `send()` has records both with and without keys.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** B.
 
+**Feature:** tiering.
+
 **What is left:** If a tiered partition lost every disk before cluster version 12, and the store then loses all objects of its last leader from that time, the older objects are called missing until one is put back. Among objects of 0.3.0, a given-up upload with a lost object's very end, total size and greatest timestamp is served for it.
 
 **Met:** in rare faults.

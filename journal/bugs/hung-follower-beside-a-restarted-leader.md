@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** C.
 
+**Feature:** failover. **Title:** A follower whose reads hang can block its restarted leader.
+
 **What is left:** If the leader of two copies restarts amid a write while its follower's reads hang, the partition may take no writes until that disk reads again.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** E.
 
+**Feature:** transactions. **Title:** Other connections from a transactional producer's address are closed after a fault.
+
 **What is left:** After a fault, up to five innocent connections from a transactional producer's address are closed.
 
 **Met:** in one fault.

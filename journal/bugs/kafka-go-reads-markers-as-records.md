@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** B.
 
+**Feature:** transactions.
+
 **What is left:** kafka-go gives its application each transaction's marker as a message.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** A.
 
+**Feature:** producing.
+
 **What is left:** In a rolling restart, KafkaJS can confirm a `send()` of which a part was refused, if it is in a transaction, or some broker only ever gets one partition of a call.
 
 **Met:** in one fault.

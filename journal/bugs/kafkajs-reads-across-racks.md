@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** E.
 
+**Feature:** consuming. **Title:** KafkaJS never reads from a follower.
+
 **What is left:** KafkaJS reads from leaders, whatever rack it names.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** A.
 
+**Feature:** producing.
+
 **What is left:** When a leader crashes, KafkaJS 2.2.4 can confirm a `send()` to several partitions that was stored only in part, if it is in a transaction, its request times out or some broker only ever gets one partition of a call.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** C.
 
+**Feature:** producing. **Title:** An idempotent KafkaJS that repeats a failed send's records keeps failing.
+
 **What is left:** After a `send()` to several partitions has failed with a part stored, an idempotent KafkaJS fails every later one that has another number of records there and repeats a key and value of that part. Make the producer anew.
 
 **Met:** in one fault.

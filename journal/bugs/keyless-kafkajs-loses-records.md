@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** A.
 
+**Feature:** producing.
+
 **What is left:** If a connection breaks before one broker has its part of a `send()` with records without keys, even an idempotent KafkaJS confirms it, with some records lost and others stored twice.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** B.
 
+**Feature:** transactions.
+
 **What is left:** Behind a proxy that keeps its socket open, a late EndTxn of a client with KafkaJS's versions can end the next transaction at a coordinator that has moved away and back. KafkaJS itself cannot meet this, and Sarama under its default client id only if that coordinator had had no other request of the producer.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** C.
 
+**Feature:** failover. **Title:** A leader that dies just after a blackout can be waited for.
+
 **What is left:** If the new leader dies just after a blackout, copies that lack its last unacknowledged records, or its last high watermark, wait for it or for `shoal gone`.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** C.
 
+**Feature:** consuming. **Title:** A leader that owes a compaction refuses old reads.
+
 **What is left:** A leader that owes a compaction refuses old reads for as long as it has no controller or no room.
 
 **Met:** in rare faults.

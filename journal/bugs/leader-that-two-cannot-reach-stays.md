@@ -2,6 +2,8 @@
 
 **Status:** open, not reproduced. **Kind:** E.
 
+**Feature:** failover. **Title:** A leader of four replicas can stay although two cannot reach it.
+
 **What is left:** With four copies and `min.insync.replicas=3`, a leader that hears no TCP from two followers can keep its partition for over 15 s, although the fourth copy reaches all.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** C.
 
+**Feature:** consuming.
+
 **What is left:** A librdkafka consumer can deadlock when a fenced broker leaves Metadata while the consumer is asking it where an epoch ended.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** B.
 
+**Feature:** consuming.
+
 **What is left:** Two races inside librdkafka (2.16.2) can give a consumer records again after a rebalance: its last record, or a partition from its start if the group had no committed offset when that member first got it. Nothing is lost.
 
 **Met:** in one fault.

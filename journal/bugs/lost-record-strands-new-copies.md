@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** C.
 
+**Feature:** disks. **Title:** No new replica is built past a record that nobody can read.
+
 **What is left:** No new copy is built past a record that no copy can read, until an operator gives it up. So if one of two disks is wiped and the other is damaged, writes stop, with an alarm. Set `unclean.record.skip.enable` on the topic, as `shoal status` advises. That does not help while the disk refuses to read those bytes: first replace the file by a copy with zeros there. `damage::writes_go_on_by_themselves_when_one_disk_is_wiped_and_the_other_is_damaged` is expected to fail.
 
 **Met:** in rare faults.

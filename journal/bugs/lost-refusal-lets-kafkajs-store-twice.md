@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** B.
 
+**Feature:** producing.
+
 **What is left:** If the answer to one of two concurrent sends is lost, an idempotent KafkaJS can store a record twice, even though no leader moves.
 
 **Met:** in one fault.

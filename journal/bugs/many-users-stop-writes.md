@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** D.
 
+**Feature:** security. **Title:** Dozens of hostile users can delay writes by seconds.
+
 **What is left:** Dozens of hostile users who begin together, with requests that are short and yet take long, each get one such request in before another user's write. That can take seconds. Replication goes on between them. `nor_do_they_with_short_requests_that_take_long` is expected to fail.
 
 **Met:** under attack.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** B.
 
+**Feature:** producing.
+
 **What is left:** A client that takes a new epoch, as after a delivery time-out, can store unacknowledged records twice. Make the delivery time-out longer than any outage, or set librdkafka's `message.timeout.ms=0`.
 
 **Met:** in rare faults.

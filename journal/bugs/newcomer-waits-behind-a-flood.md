@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** E.
 
+**Feature:** security. **Title:** A new connection waits for seconds behind a flood.
+
 **What is left:** If a broker is short of processor time while a stranger floods it over thousands of connections, a new connection waits 3 s or more for its first answer. Standing connections go on, and nothing is lost. Give brokers cores of their own, and keep strangers from their ports.
 The case of this name is expected to fail.
 

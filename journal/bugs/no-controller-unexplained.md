@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** C.
 
+**Feature:** failover. **Title:** Voters that are starved of CPU can leave the cluster without a controller.
+
 **What is left:** Voters that get the processor only once a second or less can leave brokers without a controller for over 25 s, as in one run of 1,000 brokers on one machine. Give the voters CPU of their own. `starvation::voters_whose_turns_take_seconds_give_word_of_a_controller` is expected to fail.
 
 **Met:** in overload.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** D.
 
+**Feature:** security. **Title:** Strangers at very many addresses can keep slow logins out.
+
 **What is left:** Strangers at more addresses than there are places (an eighth of a full broker's connections) still push out a login or TLS handshake that is slower than they are, if the broker has seen no login from its address since it started. Nothing is lost, and standing connections go on; a firewall avoids it. `nor_does_a_flood_from_more_addresses_than_there_are_places` is expected to fail.
 
 **Met:** under attack.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** D.
 
+**Feature:** security. **Title:** Without a controller, an old password still gets the status.
+
 **What is left:** A broker without a controller gives the status, the events and the coordinators' addresses for the last password that it knows, which may have been replaced since. That takes a user who could describe the cluster, and gets no record and no change.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** open, tried. **Kind:** C.
 
+**Feature:** failover. **Title:** After all brokers have stopped, some clients need the one that stopped last.
+
 **What is left:** After all brokers have stopped one by one, kafka-python needs the one that stopped last, and so does librdkafka with `metadata.recovery.strategy=none`. Start that broker, or restart the client.
 
 **Met:** in rare faults.

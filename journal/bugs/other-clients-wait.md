@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** consuming. **Title:** KafkaJS, kafka-go and Sarama can wait long after a failover.
+
 **What is left:** If its coordinator dies, a KafkaJS consumer that has no partition holds its group up for its `sessionTimeout` of 30 s. Run no more members than partitions. Through a rack's loss, kafka-go's producers wait up to 12 s by a timer of their own, and its consumers report failed commits. On saturated cores, Sarama's consumers have waited up to 27 s, which no test shows. The case `idle-kafkajs-holds-up-its-group` is expected to fail.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** D.
 
+**Feature:** security. **Title:** A flood at the peer port can have the controller replaced.
+
 **What is left:** A flood at the peer port still takes processor time, and a controller that it starves for a second is replaced. While it keeps the kernel's queue full, no new connection between brokers gets through, and a stalled broker seems dead to a voter that has no connection each way with it. Keep that port behind a firewall. `nor_is_one_with_which_there_is_no_standing_connection` is expected to fail.
 
 **Met:** under attack.

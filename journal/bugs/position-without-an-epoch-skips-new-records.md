@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** mirroring.
+
 **What is left:** After a restore or a forced promotion, a program that keeps its old position without its leader epoch, although the operator has confirmed that all were reset, misses the new records before that position.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** C.
 
+**Feature:** consuming. **Title:** A reset connection can end a KafkaJS application.
+
 **What is left:** If a connection of KafkaJS is reset just after a broker has sent an answer's first byte by itself, the application can end with an uncaught RangeError.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** C.
 
+**Feature:** security. **Title:** One user's producer ids run out after two billion.
+
 **What is left:** After two billion producer ids for one user, a broker gives that user none until it is restarted. Without logins all clients are one user.
 
 **Met:** under attack.

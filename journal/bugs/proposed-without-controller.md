@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** failover. **Title:** A follower that dies as it joins the ISR stops writes without a controller.
+
 **What is left:** If a follower is proposed in the seconds before its leader notices that the controller is gone, and then dies, writes are refused until either is back. Nothing is lost. `lost_leaders::a_follower_that_is_proposed_as_the_controller_is_lost_stops_no_write` is expected to fail.
 
 **Met:** in rare faults.

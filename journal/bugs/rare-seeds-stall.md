@@ -2,6 +2,8 @@
 
 **Status:** open, not reproduced. **Kind:** E.
 
+**Feature:** failover. **Title:** About one fresh seed of the simulator in 10,000 has stalled.
+
 **What is left:** Fresh seeds of the simulator have failed about once in 10,000, each for a new reason, so more such stalls are likely. In one that cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. The refusal names the term with which to try again.
 
 **Met:** in rare faults.

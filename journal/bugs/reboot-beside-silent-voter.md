@@ -2,6 +2,8 @@
 
 **Status:** no fix possible. **Kind:** E.
 
+**Feature:** failover. **Title:** A voter's power cut beside a silent voter leaves no controller.
+
 **What is left:** If no voter can be spared, those that are away are silent, and another loses power or its machine crashes, there is no controller until the silent return, or an operator runs `shoal gone`. Nothing is lost. Once a silent voter is known to be dead, set `silent.voter.wait.ms=0`. `going_on::a_voter_survives_a_power_cut_while_another_is_silent` is expected to fail.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** no fix possible. **Kind:** E.
 
+**Feature:** failover. **Title:** A voter behind a rejecting firewall does not count towards a majority.
+
 **What is left:** A live voter behind a firewall that refuses connections does not count towards a majority until it is taken back. Nothing is lost. Drop such packets, and do not reject them. `anchors::a_voter_behind_a_firewall_that_refuses_stands_in_for_the_leader` is expected to fail.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** consuming. **Title:** A dead member can keep its partitions for a further session.
+
 **What is left:** If a coordinator loads its groups twice in one outage, a dead member keeps its partitions for a whole session after it. Nothing is lost.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** E.
 
+**Feature:** mirroring.
+
 **What is left:** A mirror of Kafka takes no cut while a producer without an epoch for each transaction commits in every one of its rounds, and then names that producer.
 
 **Met:** in overload.

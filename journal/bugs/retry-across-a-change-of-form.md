@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** producing. **Title:** A retry can fail after a change of the topic's codec.
+
 **What is left:** An idempotent producer's retry fails with UNKNOWN_SERVER_ERROR if its original was recompressed and has been deleted or compacted, and the topic's codec or its level has changed since. Nothing is lost or stored twice. `retries::and_if_it_has_left_a_codec` is expected to fail.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** disks.
+
 **What is left:** A machine that is reverted to a snapshot with its memory goes on as trusted, if no broker that remembers more is in reach. What it has forgotten is then lost, until a holder returns, sets it aside, and raises an alarm. Take snapshots without memory.
 
 **Met:** in rare faults.

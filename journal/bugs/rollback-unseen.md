@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** disks.
+
 **What is left:** If the devices of every copy are rolled back, or their files overwritten in place, and the snapshots are from the last 3 s of writes or every broker's metadata goes back too, what was written since is gone with no alarm. Whoever rolls them back must tell the topics' owners.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** mirroring. **Title:** A search by time is imprecise within a huge mirrored batch.
+
 **What is left:** A search by time answers with too early an offset if its record lies beyond the first 64 MiB of a mirrored batch, once inflated. The offset is in the right batch, and comes with the batch's greatest time.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** B.
 
+**Feature:** transactions.
+
 **What is left:** If KafkaJS gives up two requests with the same offsets, and the second arrives over 200 ms after the first, they count in its next transaction. Make a new producer after a time-out.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** D.
 
+**Feature:** security. **Title:** Clients of one user can use up each other's limits.
+
 **What is left:** The clients of one user, and all clients of a broker without logins, can use up the room for groups, fetch sessions and admin requests for each other. Five hostile users leave each other user only its equal part, which is small among thousands. A user who may create topics can stall a broker by making very many. Give each application a user of its own, and rights sparingly. `limits::many_groups_leave_room_for_a_small_one` is expected to fail.
 
 **Met:** under attack.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** producing. **Title:** Hundreds of slow producers can delay a quick one by 10 s.
+
 **What is left:** On a machine with no idle core, hundreds of producers that send large writes slowly can make another wait for up to 10 s.
 
 **Met:** in overload.

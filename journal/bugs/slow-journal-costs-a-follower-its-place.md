@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** E.
 
+**Feature:** failover. **Title:** A follower with a slow disk can leave the ISR too early.
+
 **What is left:** A follower whose every write to a file takes 300 ms can be dropped from the in-sync set at the first record, although `follower.lag.max.ms` is 2.3 s. No write fails, and the partition is short of a copy meanwhile.
 
 **Met:** in one fault.

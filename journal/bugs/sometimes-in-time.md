@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** failover. **Title:** A broker that stalls for 2 s again and again can stay a leader.
+
 **What is left:** A broker that stalls again and again for up to 2 s, with breaks of more than 150 ms, is judged only against its peers, since a stall of 2 s must move no leader. Drain it.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** C.
 
+**Feature:** disks. **Title:** A broker with a damaged write-ahead log does not start on a full disk.
+
 **What is left:** A broker whose write-ahead log is damaged does not start while its disk is full, or while a block that may hold records cannot be read.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** C.
 
+**Feature:** disks. **Title:** A start on a full disk can take minutes.
+
 **What is left:** A broker with thousands of partitions that crashes under load can take minutes to start on a full disk. With room it takes seconds.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** failover. **Title:** Failover is late where control threads wait for a core.
+
 **What is left:** Where control threads wait half a second for a core again and again, a broker that cannot hear, or whose disk hangs, leads for 4 to 5 s in the mean, and now and then for more than the 6 s that are promised. Nothing is lost. Give brokers cores of their own. `open_bugs::starved_failover_is_late` is expected to fail.
 
 **Met:** in overload.

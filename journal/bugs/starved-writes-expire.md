@@ -2,6 +2,8 @@
 
 **Status:** open, not reproduced. **Kind:** C.
 
+**Feature:** failover. **Title:** Writes can expire if brokers that are starved of CPU also fail.
+
 **What is left:** With faults on starved brokers, a refusal can take over 5 s and a read over 15 s, and idempotent writes have expired after 120 s.
 
 **Met:** in overload.

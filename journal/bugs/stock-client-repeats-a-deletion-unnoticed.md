@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** admin.
+
 **What is left:** A stock admin client that loses an answer repeats its request, so one call can also delete a new topic of the same name. Delete topics by their ids, and records by their offsets.
 
 **Met:** in rare faults.

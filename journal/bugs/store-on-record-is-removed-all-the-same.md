@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** tiering.
+
 **What is left:** If the old object store is removed before `shoal store claim` has accepted the new one, the records that only the old one had are lost. The claim and the status name their offsets.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** C.
 
+**Feature:** failover. **Title:** A broker whose data thread is stuck sends no error.
+
 **What is left:** A broker whose data thread is stuck sends no Kafka error. Its clients' connections are closed once it has been fenced, after about 4 s, and without a controller they wait for their own time-outs. Nothing is lost. `open_bugs::stuck_thread_cannot_refuse` is expected to fail.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** B.
 
+**Feature:** admin.
+
 **What is left:** A change of offsets that has timed out in librdkafka's admin client, whose socket stays open, can undo a later commit if it was the first admin request on its connection, or passed a proxy. Close that client after a time-out.
 
 **Met:** in one fault.

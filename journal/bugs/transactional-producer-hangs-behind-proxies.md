@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** C.
 
+**Feature:** transactions. **Title:** A transactional librdkafka can hang behind proxies after a blackout.
+
 **What is left:** After a blackout, a transactional librdkafka can hang behind several proxies, or under a wrapper that hides its name.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** no fix possible. **Kind:** E.
 
+**Feature:** failover. **Title:** After a staggered power cut, two replicas can wait for the third.
+
 **What is left:** If three replicas lose power a moment apart, the first may be dropped from the in-sync set. If only it and one other return, the partition waits for the third or for `shoal force-leader`, though both have every record. Nothing is lost. `open_bugs::two_of_three_return_in_vain` is expected to fail.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** C.
 
+**Feature:** consuming. **Title:** KafkaJS with three unusual settings stays with a dead follower.
+
 **What is left:** KafkaJS with `rackId`, `readUncommitted` and its own `maxBytes` stands still for up to five minutes when its follower goes down or comes back.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** E.
 
+**Feature:** failover. **Title:** A client that has only just connected is not freed by floating addresses.
+
 **What is left:** With floating addresses, a client that connects to a broker which is stalled for over 40 ms, and which then loses power, gets no tickle and waits for its own time-out. So can one at the very end of its TLS handshake. Nothing is lost. The case `unlisted-client-waits` shows it, and is expected to fail.
 
 **Met:** in rare faults.

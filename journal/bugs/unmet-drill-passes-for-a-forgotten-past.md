@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** B.
 
+**Feature:** tiering.
+
 **What is left:** If a cluster has a blackout before it has met a drill's objects in its store, it raises a loss alarm about them. The alarm names both causes, and no record is lost. Where one of its own objects is missing, it reads the drill's, with the drill's outcomes of transactions. If a clone that was never adopted has tiered a topic first, tiering it brings back the records that the clone has uploaded.
 
 **Met:** in rare faults.

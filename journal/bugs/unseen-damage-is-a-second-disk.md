@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** disks.
+
 **What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it.
 
 **Met:** in rare faults.

@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** mirroring.
+
 **What is left:** After a forced promotion, groups stand as they did at the time that it prints, so a later seek or deletion of a group must be repeated.
 
 **Met:** in rare faults.

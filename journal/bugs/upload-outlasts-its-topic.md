@@ -2,6 +2,8 @@
 
 **Status:** open, no time. **Kind:** E.
 
+**Feature:** tiering. **Title:** An upload can outlast its deleted topic by ten minutes.
+
 **What is left:** An object that is being uploaded as its topic is deleted can stay in the store for ten minutes, even if `erasure.deadline.ms` is shorter.
 
 **Met:** in one fault.

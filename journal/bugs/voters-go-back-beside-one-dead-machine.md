@@ -2,6 +2,8 @@
 
 **Status:** limit. **Kind:** A.
 
+**Feature:** disks.
+
 **What is left:** If every broker that is up has gone back to a snapshot, and the others are one machine or one rack, or joined later, a partition that had moved to those gives offsets out again. Its records are set aside, with an alarm, when their holder returns. Users, ACLs and configs that only a broker without a vote knew of stay lost.
 
 **Met:** in rare faults.

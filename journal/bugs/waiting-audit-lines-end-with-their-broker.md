@@ -2,6 +2,8 @@
 
 **Status:** partly fixed. **Kind:** D.
 
+**Feature:** security. **Title:** Audit lines that cannot be written end with their broker.
+
 **What is left:** A broker that ends while its log cannot be written loses the audit lines that waited. If the log only stalls, those are of denials, of outcomes, and of requests that were not carried out.
 
 **Met:** in rare faults.

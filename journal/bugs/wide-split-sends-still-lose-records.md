@@ -2,6 +2,8 @@
 
 **Status:** client's fault. **Kind:** A.
 
+**Feature:** producing.
+
 **What is left:** KafkaJS can confirm a `send()` to several partitions that was stored only in part, if a leader moves and the producer also uses a broker that gets no such sends.
 
 **Met:** in one fault.

@@ -2,6 +2,8 @@
 
 **Status:** no fix possible. **Kind:** E.
 
+**Feature:** disks. **Title:** A wiped disk, a dead broker and a restart together stop a partition.
+
 **What is left:** One wiped disk and one dead broker stop a partition whose third replica has restarted, until the dead one returns or an operator forces a leader. Nothing is lost. `open_bugs::wiped_plus_dead_stops` is expected to fail.
 
 **Met:** in rare faults.

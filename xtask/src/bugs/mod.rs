@@ -34,12 +34,19 @@ const STATUSES: [(&str, &str); 9] = [
     ("limit", "Limits that no broker can lift"),
     ("not a bug", "Not bugs"),
 ];
-/// When a user meets a bug that is not wholly fixed, likeliest first: the words after `**Met:**`, and their heading.
-const OCCASIONS: [(&str, &str); 4] = [
-    ("in one fault", "In plain use, or with one ordinary fault"),
-    ("in overload", "On machines or links that are overloaded"),
-    ("in rare faults", "With rare faults, or several at once"),
-    ("under attack", "With hostile clients"),
+/// When a user meets a bug that is not wholly fixed, likeliest first: the words after `**Met:**`.
+const OCCASIONS: [&str; 4] = ["in one fault", "in overload", "in rare faults", "under attack"];
+/// The word after `**Feature:**`, and its heading in the known issues.
+const FEATURES: [(&str, &str); 9] = [
+    ("producing", "Producing"),
+    ("consuming", "Consuming and groups"),
+    ("transactions", "Transactions"),
+    ("admin", "Admin requests"),
+    ("failover", "Failover and elections"),
+    ("disks", "Full, damaged and old disks"),
+    ("tiering", "Tiered storage"),
+    ("mirroring", "Mirrors and backups"),
+    ("security", "Security and hostile clients"),
 ];
 /// A sentence with one of these names a test, which a user has no use for.
 const OF_TESTS: [&str; 5] =
@@ -66,6 +73,9 @@ enum Owner {
 /// What a user must know of a bug that is not wholly fixed.
 struct Left {
     owner: Owner,
+    feature: &'static str,
+    /// What the README calls a bug of Shoal's own. Other entries have none.
+    title: String,
     what: String,
     /// The remedy of a client's fault, or the two histories of a limit.
     grounds: String,
@@ -82,9 +92,15 @@ impl Left {
         let (what, met) =
             (without_tests(paragraph(entry, "**What is left:** ")?), paragraph(entry, "**Met:** ")?);
         ensure!(!what.is_empty(), "what is left needs a sentence that names no test");
-        let known = OCCASIONS.map(|it| it.0);
-        let occasion = known.into_iter().find(|it| met.starts_with(it));
-        let occasion = occasion.with_context(|| format!("it is met in one of {known:?}"))?;
+        let occasion = OCCASIONS.into_iter().find(|it| met.starts_with(it));
+        let occasion = occasion.with_context(|| format!("it is met in one of {OCCASIONS:?}"))?;
+        let (known, named) = (FEATURES.map(|it| it.0), paragraph(entry, "**Feature:** ").unwrap_or_default());
+        let feature = known.into_iter().find(|it| named.starts_with(it));
+        let feature = feature.with_context(|| format!("it needs `**Feature:** ` and one of {known:?}"))?;
+        let title = match owner {
+            Owner::Shoal => paragraph(entry, "**Title:** ")?.trim_end_matches(['.', '\n']).into(),
+            Owner::Client | Owner::Nobody => String::new(),
+        };
         let quoted = |head| {
             let words = paragraph(entry, head).unwrap_or_default().split('`').skip(1).step_by(2);
             words.map(String::from).collect()
@@ -97,7 +113,7 @@ impl Left {
             Owner::Nobody => told("**Two histories:** ").unwrap_or_default(),
         };
         let (tests, twins) = (quoted("\n**Test:** "), quoted("\n**On Kafka:** "));
-        Ok(Self { owner, what, grounds, occasion, tests, twins })
+        Ok(Self { owner, feature, title, what, grounds, occasion, tests, twins })
     }
 }
 
