@@ -36,7 +36,8 @@ name a task:
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see lab/yardstick/README.md)
   cargo xtask duel SYSTEMS     run three brokers of each under Kafka's own performance tools
   cargo xtask compare run      repeat the published series (see docs/benchmarks.md)
-  cargo xtask capacity [ARGS]  compare what three brokers carry with the last release (see docs/capacity.md)
+  cargo xtask guard [ARGS]     take turns with the last release for half an hour, and fail on a loss of a fifth
+  cargo xtask capacity SYSTEMS find the highest rates that three brokers hold (see docs/capacity.md)
   cargo xtask target ARGS      run the harder target at any fraction, or report on such runs (see docs/target.md)
   cargo xtask neighbours       measure what bad neighbours and overload do to other writers
   cargo xtask backlog SYSTEMS  time reading, catching up, moving and compacting (see lab/yardstick/README.md)
@@ -79,7 +80,8 @@ fn perform(arguments: &[String]) -> Result<ExitCode> {
         Some((task, rest)) if task == "yardstick" => measure("lab/yardstick/yardstick", rest),
         Some((task, rest)) if task == "duel" => measure("lab/yardstick/duel", rest),
         Some((task, rest)) if task == "compare" => compare(rest),
-        Some((task, rest)) if task == "capacity" => capacity(rest),
+        Some((task, rest)) if task == "guard" => guard(rest),
+        Some((task, rest)) if task == "capacity" => measure("lab/yardstick/capacity", rest),
         Some((task, rest)) if task == "target" => target(rest),
         Some((task, rest)) if task == "neighbours" => measure("lab/yardstick/neighbours", rest),
         Some((task, rest)) if task == "mirror" => measure("lab/yardstick/mirror", rest),
@@ -125,14 +127,9 @@ fn compare(arguments: &[String]) -> Result<ExitCode> {
     measure("lab/yardstick/compare", arguments)
 }
 
-/// Unless systems are named, it compares the last release with the working tree.
-fn capacity(arguments: &[String]) -> Result<ExitCode> {
-    if arguments.first().is_some_and(|first| !first.starts_with("--") || first == "--help") {
-        return measure("lab/yardstick/capacity", arguments);
-    }
-    let systems =
-        [format!("{LAST_RELEASE}={}", optimised_last_release()?), "now=target/release/shoal".into()];
-    measure("lab/yardstick/capacity", &[&systems, arguments].concat())
+fn guard(arguments: &[String]) -> Result<ExitCode> {
+    let builds = [optimised_last_release()?, root().join("target/release/shoal").display().to_string()];
+    measure("lab/yardstick/guard", &[&builds, arguments].concat())
 }
 
 /// Unless a run names other binaries, its load is made by the working tree, and its upgrade is from the last release.
