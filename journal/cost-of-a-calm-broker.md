@@ -8,7 +8,7 @@ And a broker with cores to spare missed a p99 of 50 ms while its data thread was
 ## How these steps were measured
 
 **Every figure here is one trial of 4 to 6 s on a shared machine with a load of 60 to 250,** at a high priority. Unless the disk is named, data was in memory and a sync was two sleeps of 80 µs.
-[The rates on a quiet machine](../docs/performance/capacity.md) are in the manual.
+[The rates on a quiet machine](figures-before-0.5.0/capacity.md) are in the manual.
 
 We ran up to four builds at the same moment, on cores of their own. That was not enough: two builds that do the same on one core took 24.5 and 29.5 µs, since the host treats some cores better than others.
 So the clusters then **swapped cores twice a second,** and the same pair of builds seems to repeat to within 2 or 3%. The swaps spoil the p99, and may flatter a step that helps cold caches.
@@ -100,7 +100,7 @@ Several deciders could therefore show nothing on one machine.
 
 ## What the quiet machine then showed
 
-[The manual](../docs/performance/capacity.md#the-highest-rate) has every trial. There was time for each rate once, and most clusters had to share the disk with others. **Every goal against cfeff3c is missed.**
+[The manual](figures-before-0.5.0/capacity.md#the-highest-rate) has every trial. There was time for each rate once, and most clusters had to share the disk with others. **Every goal against cfeff3c is missed.**
 
 - **A lone producer waits 1.2 times as long as at cfeff3c,** in three pairs of three. The manual had 0.72, from one disturbed trial, and in memory it is 0.25 ms against 0.29.
   By our reading the cause is the sync in the turn: a leader that has read its followers' confirmations syncs the high watermark *before* it writes its links, so the followers sync it afterwards and not meanwhile.

@@ -1,6 +1,6 @@
 # Hours, months, and counters at their limits
 
-What is run and what it showed is in [docs/performance/endurance.md](../docs/performance/endurance.md).
+What is run and what it showed is in [docs/performance/endurance.md](figures-before-0.5.0/endurance.md).
 
 ## The long run
 

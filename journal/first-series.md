@@ -3,8 +3,8 @@
 These were the manual's figures until release 0.2.0: every run of each series, beside the first whole version and Kafka.
 
 Shoal beside its own baseline and Apache Kafka 4.4.0, under one load, one set of faults and one history check:
-[the yardstick](../lab/yardstick/README.md). Other measurements are in [capacity.md](../docs/performance/capacity.md) (wait against rate, and
-neighbours), [scale.md](../docs/performance/scale.md), [retention.md](../docs/performance/retention.md), [endurance.md](../docs/performance/endurance.md) and [clients.md](../docs/guides/clients.md).
+[the yardstick](../lab/yardstick/README.md). Other measurements are in [capacity.md](figures-before-0.5.0/capacity.md) (wait against rate, and
+neighbours), [scale.md](figures-before-0.5.0/scale.md), [retention.md](figures-before-0.5.0/retention.md), [endurance.md](figures-before-0.5.0/endurance.md) and [clients.md](../docs/guides/clients.md).
 
 Most of this page is of `c366795`. The losses of a rack and of a machine, with stock clients too, were [measured again later](#losses-of-power-on-a-later-build).
 

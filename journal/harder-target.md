@@ -1,7 +1,7 @@
 # Running the harder target
 
 **The problem.** The harder target has dense brokers in three zones, and bounds for each kind of failure. No tool ran it. The yardstick had stock clients but no zones or TLS, the fleet had many machines but one
-stream and quick time-outs, and nothing had readers in their own zone, a replay or transactions under load. [docs/performance/target.md](../docs/performance/target.md) has the command and the present figures.
+stream and quick time-outs, and nothing had readers in their own zone, a replay or transactions under load. [docs/performance/target.md](figures-before-0.5.0/target.md) has the command and the present figures.
 
 ## One path for one machine and for many
 
@@ -121,7 +121,7 @@ Three milliseconds for a third more CPU would change no verdict, so nothing was 
 One machine is now clean, and leaves two things open. Six brokers make one machine's silence a sixth of all writes for 3 s, which is over 1% of a minute whatever the brokers do. And their one disk lets each recovery delay every sync.
 Do the bounds hold with 24 brokers that have their own disks? And is the tenth carried, once memory has been touched beforehand and proxies cut nobody off? The cluster is the same as before, for the same reasons.
 
-**The answer to both is no.** [The guide](../docs/performance/target.md#on-separate-machines) has all six runs, which took 115 core-hours.
+**The answer to both is no.** [The guide](figures-before-0.5.0/target.md#on-separate-machines) has all six runs, which took 115 core-hours.
 
 - The tenth's median fell from 11 s to 0.5 and 1.2 s, and it is still an overload. The build, the machines and the touched memory all differ, so no one of them has the credit. Hosts still took up to 57%, so first touches were not the whole of that.
 - **No proxy cut a healthy broker,** against 68 times before. At a fortieth all 36 marked exactly the nine fenced brokers down. In one run of the tenth a proxy heard 14 verdicts, which we take for the rig's killing of the brokers at its end.

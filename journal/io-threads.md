@@ -66,7 +66,7 @@ The middle row's binary counted its waits, which costs a little. The last step w
   waits by about a tenth, and on two cores we cannot show a gain. What they give is room: at 280,000 a broker now uses 2.9 cores, and only 0.75 of that is its data thread.
 - **That huge pages halve the wait.** Three trials on a disturbed host said so, or nearly. On a quiet one they changed nothing.
 - **That the congested beat was the cause of waits of 100 ms.** Turning it off gave 95 ms for 111 on two cores, and nothing on eight. We take it that the host was the cause.
-- **That a search could be trusted if the runs after it were quiet.** The host took 124 core-seconds from the search, so [the runs of 30 s](../docs/performance/capacity.md) were made at rates that are too low. On eight cores they were at half of what
+- **That a search could be trusted if the runs after it were quiet.** The host took 124 core-seconds from the search, so [the runs of 30 s](figures-before-0.5.0/capacity.md) were made at rates that are too low. On eight cores they were at half of what
   one later trial held. Release 0.1 on one core got 16,000, although it had come within 4 ms of the limit at 35,000.
 - **A table for producers had [lost](less-for-each-message.md#what-lost) before.** This one can be fetched ahead without reading anything, and needs no secret, since ids that collide go to a B-tree. Its gain is within the noise on one core.
 

@@ -78,7 +78,7 @@ The profile at 140,000 writes a second on one core, with [one round](one-round.m
 | Collections, the loop and fetches | 1.9 | 2.0 | |
 
 The first column was built without link-time optimisation, which flatters the gain by about 1 µs. **We had reckoned on saving two fifths, and saved a fifth.** Nearly half of the own code's samples lie at a few hundred single
-instructions that wait for memory, and taking one wait away often only showed the next. [The rates](../docs/performance/capacity.md) miss their goals, which were 4, 6 and 15 times cfeff3c's on one, two and eight cores.
+instructions that wait for memory, and taking one wait away often only showed the next. [The rates](figures-before-0.5.0/capacity.md) miss their goals, which were 4, 6 and 15 times cfeff3c's on one, two and eight cores.
 
 What is left to try, largest first: the build as one unit; several deciding threads, since one tops out near 130,000 writes a second as leader; socket threads that own their connections, which would take two visits
 and four moves of each connection off that thread; and for full batches AES-GCM in place of BLAKE3, which is 14% of their profile, and reading a link straight into its frame.

@@ -14,7 +14,7 @@ profile at a light load, socket calls were the largest part of that work.
   behind one port would have to do.
 
 **Measured** with `yardstick/capacity`: three machines, 1,000 producers of one-record batches. The rate is the highest
-held at a p99 of 50 ms, to within 19%. Each figure is one short trial; [docs/performance/capacity.md](../docs/performance/capacity.md) has all.
+held at a p99 of 50 ms, to within 19%. Each figure is one short trial; [docs/performance/capacity.md](figures-before-0.5.0/capacity.md) has all.
 
 | | Cores a machine | Rate | p99 at 100,000 | Cores used at 50,000 |
 |---|---|---|---|---|

@@ -47,7 +47,7 @@ calls the first run a miss, for that one second of 29 ms, which came seven secon
 
 ## Goals against an earlier build
 
-These were missed at `06c5daa`. The goals without such a comparison are in [the manual](../docs/performance/missed-goals.md).
+These were missed at `06c5daa`. The goals without such a comparison are in [the manual](figures-before-0.5.0/missed-goals.md).
 
 | | Goal | Measured |
 |---|--:|--:|

@@ -3,7 +3,7 @@
 ## The problem
 
 At cfeff3c a rack's new leaders took 0.78 s among 300 brokers on one machine, and 2 to 4.4 s among 1,000. The goals were 0.3 and 2 s. Neither is met. The work for each broker is now
-small, but the failovers on one machine are no quicker for it. [The manual](../docs/performance/scale.md) has the last run of each kind.
+small, but the failovers on one machine are no quicker for it. [The manual](figures-before-0.5.0/scale.md) has the last run of each kind.
 
 ## The parts, and the floor
 

@@ -68,7 +68,7 @@ In the simulator the controller's stall now holds other leaders' writes for 531 
 
 ## The target at 1/64
 
-[The manual](../docs/performance/target.md) has the rows, which are of 7f5637ca and a0c71998. The worst was a replacement with a p99 of 7 s, while the cores were three quarters idle and the disk moved 500 to 600 MB a second, reads included.
+[The manual](figures-before-0.5.0/target.md) has the rows, which are of 7f5637ca and a0c71998. The worst was a replacement with a p99 of 7 s, while the cores were three quarters idle and the disk moved 500 to 600 MB a second, reads included.
 We suspected the pace of catching up, and had a release build print its marks. But the waits did not come again: the p99 was 169 ms on a fresh disk, whose writes went from 0.2 to 3 ms meanwhile, and 48 in memory.
 So we take it for the limit of that disk. That is inferred, since the later runs also had 40% less to copy.
 

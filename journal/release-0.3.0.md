@@ -2,7 +2,7 @@
 
 **The problem.** The README's figures came from three series, on two machines, and none was of the present code in turn with Kafka.
 
-`cargo xtask compare` now has Kafka, `6c9468c`, `cfeff3c` and the present build take turns. [runs.csv](../docs/performance/benchmarks/runs.csv) has both series below.
+`cargo xtask compare` now has Kafka, `6c9468c`, `cfeff3c` and the present build take turns. [runs.csv](figures-before-0.5.0/benchmarks/runs.csv) has both series below.
 
 ## The first series, at `39f1760d`
 
@@ -45,7 +45,7 @@
 
 ## The second series, at `11325419`
 
-This build has [the changes that followed the profile](cost-of-a-calm-broker.md). It took turns with cfeff3c, and on `steady` with 0.2.0 too, three times. [The manual](../docs/performance/benchmarks.md) has the runs. No write failed, and no run had a violation.
+This build has [the changes that followed the profile](cost-of-a-calm-broker.md). It took turns with cfeff3c, and on `steady` with 0.2.0 too, three times. [The manual](figures-before-0.5.0/benchmarks.md) has the runs. No write failed, and no run had a violation.
 
 - **The extra CPU is gone, and none is saved.** Pair by pair against cfeff3c, a message takes -2, 0 and 4% more on `steady`, and -2, -6 and 5% through a rack's loss. It takes 2 to 6% less than in 0.2.0.
 - **Some extra memory stays:** 1 to 17% on `steady`, and 19 to 22% through a rack's loss.

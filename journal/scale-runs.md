@@ -1,6 +1,6 @@
 # Every run at scale, before the first release
 
-These were the manual's figures until release 0.2.0. [The manual](../docs/performance/scale.md) has later runs.
+These were the manual's figures until release 0.2.0. [The manual](figures-before-0.5.0/scale.md) has later runs.
 
 The target is 300 brokers, 40,000 partitions of three copies, 4,000 producers and 1.5 million messages a second.
 [sizing.md](../docs/guides/sizing.md) turns these runs into rules, and [the journal](scale.md) has what stood in the way.
@@ -18,7 +18,7 @@ The target is 300 brokers, 40,000 partitions of three copies, 4,000 producers an
 It fails if a write fails or is lost, or if a new leader or a write takes over 15 s. It needs cores to spare: [past verdicts](past-verdicts.md#earlier-runs) have its runs, and those on a saturated machine failed.
 
 `cargo xtask compare run crowd crowd-stalls` starts 300 brokers with 40,000 partitions. These figures are the worst of three runs of
-each at c366795, on 32 cores that ran nothing else. [benchmarks.md](../docs/performance/benchmarks.md) has them all.
+each at c366795, on 32 cores that ran nothing else. [benchmarks.md](figures-before-0.5.0/benchmarks.md) has them all.
 
 | | Goal | Measured |
 |---|--:|--:|
@@ -42,7 +42,7 @@ One run at each size, on the same 32 cores with compilers and other measurements
 | 300 | 60,000 | 1.3 | 0.9 | 0.51 | 1.11 | 459 | 1,473 | 8,025 | 822 | 1,837 | 1,995 | 11 | 1.06 |
 | 1,000 | 200,000 | 1.9 | 5.4 | 3.96 | 14.25 | 2,311 | 6,714 | 296,375 | 3,771 | 986 | 2,217 | 38 | 2.74 |
 
-![Times against the number of brokers](../docs/performance/scale/growth.svg)
+![Times against the number of brokers](figures-before-0.5.0/scale/growth.svg)
 
 What grows faster than the cluster, and what does not:
 
@@ -101,7 +101,7 @@ returns after 25 s. "Outside CPU" is the share of its cores that a machine used,
 
 ### 300 brokers, by script
 
-[`lab/scale/fleet`](../lab/scale/fleet/README.md) plays these scenarios, and made this table and plot from the summaries in [scale/runs](../docs/performance/scale/runs). 100 machines of 4 cores
+[`lab/scale/fleet`](../lab/scale/fleet/README.md) plays these scenarios, and made this table and plot from the summaries in [scale/runs](figures-before-0.5.0/scale/runs). 100 machines of 4 cores
 ran three brokers each, and 50 of 4 cores ran the load. The runs followed each other on the same machines, and each was made once. Clients have a request
 time-out of 1 s. One broker machine loses all its cores for 33 ms of every 100 throughout. Then come a 2 s stall of 30 brokers and the controller at 61 s,
 a crash at 73 s, the silent loss of a machine at 86 s, and that of the controller's rack from 120 to 145 s. Unsynced writes are not dropped in these runs.
@@ -133,7 +133,7 @@ begin, have changed since. The first three have a linger of 100 ms and 10 partit
 | Read p99 of the median load machine | 173 ms | 465 ms | 15.2 s | 561 ms |
 | Writes that waited over 3 s | 0 | 7,094 | 11,766,779 | 1,583,192 |
 
-![p99 for each second at 300 brokers](../docs/performance/scale/fleet.svg)
+![p99 for each second at 300 brokers](figures-before-0.5.0/scale/fleet.svg)
 
 Leaders that were moved include their return. Kafka ran with a 3 s session and acknowledged from memory. Its violations were all records that were
 duplicated or out of order. The files of 55 of its broker machines were not collected, which costs only their own gauges.
@@ -240,7 +240,7 @@ had the default of 20 peers. At 1.5 million the readers paused 250 ms between fe
 
 The times of leaders' moves are to the controller's commit, by clocks that agree within tens of milliseconds.
 
-![p99 for each second at 300 brokers](../docs/performance/scale/full.svg)
+![p99 for each second at 300 brokers](figures-before-0.5.0/scale/full.svg)
 
 **What stopped it** was the machines' network. Every machine pinged its peers throughout, which needs no broker.
 
@@ -295,7 +295,7 @@ lab/yardstick/yardstick load lab/scale/tenth.toml --seeds $SEEDS --share $I/10 -
 Percentiles are the median of the ten shares, with their range. CPU and memory are from before the fault. No write failed, and the check found nothing in any run. Kafka's machines
 had no CPU to spare, and during its outage the load's were 85% busy with retries. Both may have lengthened it: its best on nine brokers is 5.4 s.
 
-![p99 for each second at 30 brokers](../docs/performance/scale/tenth.svg)
+![p99 for each second at 30 brokers](figures-before-0.5.0/scale/tenth.svg)
 
 ### Every other run
 
@@ -313,4 +313,4 @@ had no CPU to spare, and during its outage the load's were 85% busy with retries
 | 63, 63, 63, 150 | None | Two loads did not finish their set-up in time, and we cancelled two runs that had been started wrongly |
 | 300 | None | Five machines' tunnels were not up, so the load could not finish its set-up |
 
-`lab/scale/plot` draws the plots from the files in [lab/scale/](../docs/performance/scale).
+`lab/scale/plot` draws the plots from the files in [lab/scale/](figures-before-0.5.0/scale).

@@ -51,7 +51,7 @@ alternating. "Locked" is TLS for clients and between brokers, SCRAM, and a user 
 | Locked | 1.44, 1.79, 1.79 | 220, 133, 106 |
 
 The medians of the CPU differ by 8%, and like runs by up to 24%, so this does not tell the cost. Later runs on a
-quieter machine could not tell it from the noise either: see [benchmarks.md](../docs/performance/benchmarks.md).
+quieter machine could not tell it from the noise either: see [benchmarks.md](figures-before-0.5.0/benchmarks.md).
 
 ## What the comparison with Kafka found
 

@@ -37,7 +37,7 @@ share no state: a poll's output includes at most one bundle of messages for each
 ## Figures
 
 They come from `yardstick/planes`: three brokers on a quiet machine of 32 cores with one disk, in three sittings. Each trial lasted
-**only 4 s**, after 2 s of warm-up. Every record was checked, and no trial broke a promise. [planes.csv](../docs/performance/benchmarks/planes.csv) has them all.
+**only 4 s**, after 2 s of warm-up. Every record was checked, and no trial broke a promise. [planes.csv](figures-before-0.5.0/benchmarks/planes.csv) has them all.
 
 The crew is 02ccf13. The socket threads are as first built, with short turns and prefetching. The shards are 76cc035 in the first
 sitting. They have the same prefetching in the second (ecf12c6), and the same short turns as well in the third (fcaab92). There is one shard for each core.

@@ -85,7 +85,7 @@ The congested beat stays, since it helped on a real network that we could not me
 
 ## With two rounds
 
-One round became a setting that is off, after all of the above had been tuned with it. Commit 4a493fe3 measured two rounds ([the figures](../docs/performance/capacity.md)). A light load then waits as long as at cfeff3c, 16.3 ms, which is about seven
+One round became a setting that is off, after all of the above had been tuned with it. Commit 4a493fe3 measured two rounds ([the figures](figures-before-0.5.0/capacity.md)). A light load then waits as long as at cfeff3c, 16.3 ms, which is about seven
 beats beyond its linger. So the longer beat gives back all that removing the pairs gained there, and **we have not shown that the congested beat no longer keeps itself up.** Neither 1 ms nor a larger share than ten was tried with two rounds.
 At about the same p99, one core carries 1.3 to 1.4 times cfeff3c's rate, and two cores twice. With 3,000 producers no gain was shown.
 

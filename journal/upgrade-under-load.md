@@ -46,4 +46,4 @@ The load's cores were 79 to 91% busy, so some of each wait is the clients'. `rac
 
 The README gave 89 µs a message when nothing fails, from an earlier build on another machine. It now gives the worst of these three runs.
 
-The row of `rack-loss-stock` that these runs replace in [the benchmarks](../docs/performance/benchmarks.md) had p99s of 29, 46 and 31 ms, longest waits of 547, 634 and 1,026 ms, and 84, 77 and 79 µs a message.
+The row of `rack-loss-stock` that these runs replace in [the benchmarks](figures-before-0.5.0/benchmarks.md) had p99s of 29, 46 and 31 ms, longest waits of 547, 634 and 1,026 ms, and 84, 77 and 79 µs a message.

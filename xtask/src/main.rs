@@ -35,16 +35,16 @@ name a task:
                                then `--share K/N` to divide them among N runs)
   cargo xtask yardstick ARGS   measure Shoal beside Apache Kafka (see lab/yardstick/README.md)
   cargo xtask duel SYSTEMS     run three brokers of each under Kafka's own performance tools
-  cargo xtask compare run      repeat the published series (see docs/performance/benchmarks.md)
+  cargo xtask compare run      run every workload beside Kafka and two early builds (four hours)
   cargo xtask guard [ARGS]     take turns with the last release for half an hour, and fail on a loss of a fifth
   cargo xtask capacity SYSTEMS find the highest rates that three brokers hold (see docs/performance/capacity.md)
-  cargo xtask target ARGS      run the harder target at any fraction, or report on such runs (see docs/performance/target.md)
+  cargo xtask target ARGS      run the harder target at any fraction, or report on such runs (see docs/performance/scale.md)
   cargo xtask neighbours       measure what bad neighbours and overload do to other writers
   cargo xtask backlog SYSTEMS  time reading, catching up, moving and compacting (see lab/yardstick/README.md)
   cargo xtask mirror [ARGS]    time the mirror beside MirrorMaker 2 (see docs/guides/coming-from-kafka.md)
-  cargo xtask retention DIR    measure a broker that keeps 30 GB (see docs/performance/retention.md)
+  cargo xtask retention DIR    measure a broker that keeps 30 GB (see docs/performance/scale.md)
   cargo xtask scale N...       measure coordination among N brokers on this machine (see docs/performance/scale.md)
-  cargo xtask endure MINUTES   see whether anything grows in a cluster that runs for long (see docs/performance/endurance.md)";
+  cargo xtask endure MINUTES   see whether anything grows in a cluster that runs for long (see docs/performance/scale.md)";
 
 /// The simulator's, in every run of the tests.
 const SEEDS: &str = "0..2000";

@@ -1,5 +1,7 @@
 # The harder target
 
+*This page stood in the manual until 0.5.0, and its "now" is an older build. [The manual](../../docs/performance/benchmarks.md) has the present figures.*
+
 Large users need more from each broker, and not more brokers. This target has dense brokers in three zones, whose round trips are 1, 2 and 3 ms.
 
 | | Whole | 1/10 | 1/40 | 1/64 |
@@ -14,7 +16,7 @@ Large users need more from each broker, and not more brokers. This target has de
 
 ## 1/64 on one machine
 
-Each line is one run on a quiet 32-core virtual machine, with floating addresses and one decider a broker, of [builds that logged more than usual](../../journal/rack-loss-tail.md#the-target-at-164). The brokers shared one disk, or had their data in memory.
+Each line is one run on a quiet 32-core virtual machine, with floating addresses and one decider a broker, of [builds that logged more than usual](../rack-loss-tail.md#the-target-at-164). The brokers shared one disk, or had their data in memory.
 The bounds are for a minute, so a fault weighs more in these shorter rows.
 
 | | Brokers × cores | Data | Seconds | Median, ms | p99, p99.9, longest, ms | Bounds |
@@ -36,7 +38,7 @@ A stock linger, the client's round trip and replication make 11 ms before any sy
 
 ## On separate machines
 
-These figures are of `b73894b9`, just before release 0.3.0. 24 virtual machines of 4 cores ran brokers, at every fraction. 36 of 5 cores ran the load, each with [the proxy](../guides/stock-clients.md#behind-a-proxy). Their least round trip was 2 ms, even within a zone.
+These figures are of `b73894b9`, just before release 0.3.0. 24 virtual machines of 4 cores ran brokers, at every fraction. 36 of 5 cores ran the load, each with [the proxy](../../docs/guides/stock-clients.md#behind-a-proxy). Their least round trip was 2 ms, even within a zone.
 In this table nothing fails, and each line is one run of 20 or 30 s. Where a system did not keep up, its waits only say how fast the backlog grew.
 
 | | Median | p99 | Failed writes | Farthest round trip: median, p99 | Median machine busy: brokers', load's | Most taken by a host | Broker CPU a record |
@@ -71,7 +73,7 @@ Shoal's one run of every row at a fortieth, in which 98 million records were che
 
 Most of the p99s near a second are the hot partition's, whose producers fell behind several times, also when nothing had failed. We did not trace that, nor Java's 4.5 s in the last row.
 Balancing by load was moving copies until the row of the stall. Nobody was demoted or fenced in that row, and its 13 leaders moved as that work ended. `report` counts them as a miss.
-[The journal](../../journal/harder-target.md) has every run, and what each showed.
+[The journal](../harder-target.md) has every run, and what each showed.
 
 ## Running it
 

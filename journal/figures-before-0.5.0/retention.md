@@ -1,5 +1,7 @@
 # Keeping a great deal
 
+*This page stood in the manual until 0.5.0, and its "now" is an older build. [The manual](../../docs/performance/benchmarks.md) has the present figures.*
+
 [The target](scale.md) keeps 60 TB, which is 200 GB in the 400 replicas of each broker. We have filled one broker to 30 GB. Anything said of
 200 GB or 60 TB is an extrapolation.
 
@@ -11,7 +13,7 @@ which can be run one by one.
 ## What is measured
 
 A lone broker has 400 logs in 16 MB segments, so 30 GB make more segments than 200 GB would at the default size. The first 9 GB are
-batches of 1 KB, and the rest batches of 32 KB, which lie in [shared files](../../journal/shared-log.md). Writers send 15,000 records a
+batches of 1 KB, and the rest batches of 32 KB, which lie in [shared files](../shared-log.md). Writers send 15,000 records a
 second to 400 other logs.
 
 For the restart, the broker is killed under that load shortly before a checkpoint, and its files are dropped from the page cache.
@@ -34,7 +36,7 @@ other programs were not.
 | The same, beside a cold replay | under twice that | 13.7 ms | 14.0 ms | 10.8 ms |
 | The replay's speed | | 211 MB/s | 217 MB/s | 159 MB/s |
 
-These runs met every goal, but [a faster replay](../guides/reading.md#speed) slows writers more. The restart does not follow the bytes, though at 10 GB it had little to spare. For 15 times the bytes, peak memory rose by
+These runs met every goal, but [a faster replay](../../docs/guides/reading.md#speed) slows writers more. The restart does not follow the bytes, though at 10 GB it had little to spare. For 15 times the bytes, peak memory rose by
 a sixth. Memory just after the restart doubled between the first two sizes and then stayed; we did not find out why.
 
 A restart does depend on the machine: at load averages of 64 to 500, it takes 1 to 5 s at any of these sizes.
@@ -50,4 +52,4 @@ to 6.4 GB in all. Shared files may hold dead room up to a quarter of what is kep
 ## At 200 GB
 
 A start reads the checkpoint and the journal since it, and asks each segment its size. Memory holds a small entry for each segment and
-shared file, and no index. Neither depends on the bytes, so we expect what was seen at 30 GB. [A rebuild](../guides/catching-up.md) does.
+shared file, and no index. Neither depends on the bytes, so we expect what was seen at 30 GB. [A rebuild](../../docs/guides/catching-up.md) does.

@@ -1,10 +1,12 @@
 # Running for a long time
 
+*This page stood in the manual until 0.5.0, and its "now" is an older build. [The manual](../../docs/performance/benchmarks.md) has the present figures.*
+
     cargo xtask endure 180 --out DIR
 
 runs six brokers on one machine for 180 minutes, and says whether anything grows. It needs root, about two cores and 3 GB of disk.
 `DIR/samples.csv` gets a line every half minute, and `lab/scale/endure 0 --out DIR` judges and plots a run that was cut short.
-[The journal](../../journal/endurance.md) has the reasons for its shape.
+[The journal](../endurance.md) has the reasons for its shape.
 
 ## What it does
 
