@@ -13,7 +13,7 @@ which can be run one by one.
 ## What is measured
 
 A lone broker has 400 logs in 16 MB segments, so 30 GB make more segments than 200 GB would at the default size. The first 9 GB are
-batches of 1 KB, and the rest batches of 32 KB, which lie in [shared files](../shared-log.md). Writers send 15,000 records a
+batches of 1 KB, and the rest batches of 32 KB, which lie in [shared files](../../journal/shared-log.md). Writers send 15,000 records a
 second to 400 other logs.
 
 For the restart, the broker is killed under that load shortly before a checkpoint, and its files are dropped from the page cache.

@@ -139,7 +139,7 @@ pub struct Args {
 
     // Gains encryption, and clients can tell the broker from an impostor; no gain was measured, and its cost
     // in CPU was less than the difference between runs (159 to 176 µs a message, against 146 to 173, in
-    // docs/performance/benchmarks.md). It is off because it needs a certificate, and shuts out clients without TLS. Turn
+    // journal/first-series.md). It is off because it needs a certificate, and shuts out clients without TLS. Turn
     // it on wherever others can reach or read the network. See journal/security.md.
     /// Take clients over TLS, and encrypt between brokers. A PEM chain, read again when it changes.
     #[arg(long, help_heading = "Security", env = "SHOAL_TLS_CERT", value_name = "FILE")]
