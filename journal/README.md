@@ -201,6 +201,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
 - [upgrade-under-load](upgrade-under-load.md): an upgrade from 0.2.0 keeps waits short, and a calm message takes a fifth more CPU than it did there.
 - [a-new-user](a-new-user.md): the map and the manual, followed by a newcomer, and the new features used by hand.
+- [short-guides](short-guides.md): what left the guides for 0.5.0, where it went, and why.
 - [older-figures](older-figures.md): neighbours, overload, stock clients and missed goals, as older builds measured them.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
 - [replaced-tests-0.5.0](replaced-tests-0.5.0/README.md): an independent verdict on each test that has changed since 0.4.0, and the demands that it put back.

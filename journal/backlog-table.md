@@ -1,7 +1,6 @@
 # Every row of old data beside Kafka, and what bounds those that miss
 
-**The problem.** The rows of reading, moving and compacting had run at one size, on several days and builds, and often without Kafka. [Reading](../docs/guides/reading.md#speed), [catching up](../docs/guides/catching-up.md#measured) and
-[compaction](../docs/guides/erasure.md#compaction) now have the large size. This has the small one, and how each ran, on [the mended rig](backlog-rig.md).
+**The problem.** The rows of reading, moving and compacting had run at one size, on several days and builds, and often without Kafka. This has both sizes, and how each ran, on [the mended rig](backlog-rig.md).
 
 ## What ran
 
@@ -73,3 +72,71 @@ One drain in about four takes 2 to 4 s more, at either size. We did not trace th
 ## A false alarm
 
 Two drains failed because librdkafka reported a success without an offset. Its log shows why: a later batch had succeeded, which tells it that the earlier one was stored. All nine such records of a further run were read back at their places, and the rig now checks just that.
+
+## The large size
+
+These figures are of 0.3.0.
+
+### Reading
+
+Three brokers share 8 to 16 cores of an AMD EPYC and its disk, as do Kafka 4.4's. Up to two other rows ran on its other cores, and the systems did not take turns. Each range is of three reads, and every record is checked. `cargo xtask backlog target/release/shoal kafka --rows ROW` repeats a row, and `--set tls=true` encrypts it.
+The last four had their data in memory.
+
+| Row | | Java: Shoal | Kafka | librdkafka: Shoal | Kafka | Goal |
+|---|---|--:|--:|--:|--:|---|
+| `replay-100`: 1 GB of 100 partitions, from the disk | MB a second | 671 to 708 | 646 to 700 | 1,315 to 1,454 | 1,067 to 1,167 | Kafka's: met, but for Java's worst read |
+| | CPU seconds a GB | 1.3 to 1.4 | 1.2 to 1.3 | 1.3 to 1.4 | 1.0 to 1.1 | Half: missed |
+| | Bytes read for each served | 1.0 | 1.15 | 1.0 | 1.15 | 1.2: met |
+| | MB a second beside writers | 579 to 603 | 644 to 737 | 964 to 1,002 | 1,092 to 1,272 | Kafka's: missed |
+| | Their p99 in ms; usually 3.3, and Kafka's 7 | 4.8 to 5.4 | 5.4 to 13 | 7.3 to 15 | 12 to 26 | 1.5 times: missed |
+| `replay-1000`: 1,000 partitions | MB a second | 551 to 569 | 569 to 624 | 1,225 to 1,304 | 1,195 to 1,349 | Kafka's: missed with Java |
+| | CPU seconds a GB | 1.6 to 1.8 | 1.3 to 2.4 | 1.8 | 1.1 to 1.5 | Half: missed |
+| | Bytes read for each served | 1.0 | 1.0 | 1.0 | 1.0 | 1.2: met |
+| | MB a second beside writers | 420 to 444 | 550 to 626 | 632 to 716 | 1,043 to 1,113 | Kafka's: missed |
+| | Their p99 in ms; usually 3.1, and Kafka's 50 | 4.5 to 6.9 | 41 to 53 | 10 to 12 | 45 to 85 | 1.5 times: missed |
+| `behind`: 1 GB of one partition, zones 2 ms apart | MB a second | 245 to 258 | 669 to 746 | 292 to 297 | 881 to 1,094 | 0.7 of Kafka's: missed |
+| `behind-far`: one follower is 40 ms away | MB a second | 245 to 261 | 648 to 707 | 284 to 300 | 792 to 960 | 0.7 of the row above: met |
+| `behind-20`: 20 partitions | MB a second | 534 to 624 | 606 to 731 | 1,093 to 1,165 | 1,163 to 1,219 | Kafka's: missed |
+| `crowd`: 16 consumers of 2 GB on a slowed disk, beside writers | The longest wait, in seconds | 0.08 to 0.09 | 0.10 to 0.13 | 0.08 | 0.09 to 0.20 | 0.2: met |
+| | MB a second, in all | 164 to 165 | 304 to 316 | 166 to 167 | 340 to 342 | |
+| | Of the slowest consumer | 10 | 12 to 15 | 10 | 14 to 17 | A fair share: met |
+
+### Catching up
+
+`cargo xtask backlog target/release/shoal kafka --rows ROW` repeats a row. The brokers share one AMD EPYC and its disk, and every record is read back. A range is of three runs. Rows ran side by side, and the systems did not take turns.
+Kafka 4.4 rebuilt in memory. Its rates are low partly because it took about 4 s to be in sync, however little it lacked.
+
+| Row | What | Machine | Shoal | Kafka | Goal |
+|---|---|---|--:|--:|---|
+| `full` | A wiped broker gets 1 GB of large batches: MB a second | busy | 1,073 to 1,287 | 233 to 250 | 80% of the disk's 1,750 when quiet: not shown |
+| `full-zones` | 2 ms away | busy | 846 to 1,256, in six runs | 58 to 62, when quiet | Not shown |
+| `full-far` | 40 ms away | busy | 367 to 476 | 89 to 106 | Missed |
+| `alone` | One-record batches | busy | 536 to 1,328, in six runs | 156 to 162, when quiet | Not shown |
+| `alone-zones` | 2 ms away | busy | 1,003 to 1,096 | 155 to 163, when quiet | Not shown |
+| `alone-far` | 40 ms away | busy | 240 to 463 | not run | Missed |
+| `rebuild` | `alone` beside writers | quiet | 144 to 187 | not run | |
+| `rebuild-full` | `full-zones` beside writers | quiet | 169 to 250 | 54 to 57, when busy | |
+| `away` | A follower 40 ms away misses 20 s of 30 MB a second: seconds | quiet, in memory | 4.7 to 6.5 | 17 to 18, after 23 | Less than it was away: met, but not at a tenth of the size |
+| `away-busy` | It misses 8.3 s, and one write in four takes 40 ms | busy, in memory | 5.2 to 10.2 | not run | Missed in two runs |
+| `drain` | 2,000 small replicas move: seconds | busy | 1.1 to 1.2, and in an earlier run 4.3 | 6.9 to 10 | Half of Kafka's median: met |
+| `leaders` | A restarted broker leads its third of 20,000 partitions again: seconds | busy, in memory | 10.1 to 10.4 | could not run | 15 s: met. With a tenth as many, Kafka is quicker. |
+
+New connections take over a second to reach their speed at 40 ms. So a follower that was away for only 2.2 s needed 2.7 to 5.2 s.
+
+**A rebuild can slow live writers by more than the goal of 1.5 times.** Their p99 was 1.2 to 4.3 times its usual value in `rebuild`, and 1.1 to 2.6 times in `rebuild-full`. In each, two runs of three met the goal. In `drain` it was 1.2 to 1.4 times.
+
+### Compaction
+
+One cold partition had two records of 50 bytes for each key on average, with uneven keys in any order. Other measurements had the other cores of the AMD EPYC, and the systems did not take turns. A range is of three runs, each timed from the pass's first read.
+
+| Keys | | Seconds | Written | Old values removed | The broker's memory |
+|--:|---|--:|--:|--:|--:|
+| 1 million | Shoal | 0.8 to 0.9 | 128 MB | all | 65 to 84 MB |
+| | Kafka 4.4 | 1.8 to 2.2 | 135 MB | all | 1,200 MB |
+| 10 million | Shoal | 7.8 to 10.4 | 1,145 to 1,202 MB | all | 70 to 77 MB |
+| | Kafka 4.4 | 32 to 33 | 1,743 MB | all | 1,225 MB |
+
+Kafka's memory includes its fixed heap of 1 GB. `cargo xtask backlog target/release/shoal kafka --rows compact-mixed` repeats this.
+
+Beside writers a pass [gives way](../docs/internals/design.md#reads), and is slower than Kafka's. Three copies of 3 million keys on one busy disk took 8.8 to 13 s, against 7 (`compact-live`).
+Writers' p99 was 1.2 to 1.5 times its usual value in two runs, and 400 ms in the third.

@@ -40,7 +40,7 @@ Markers of transactions replace nothing and are not replaced. Aborted batches wi
 | Segments left alone: 10 million keys in two rounds | The copy would add 680 MB | 480 MB, which is the scratch file |
 | Looking up 256 keys in a row, with the records' decoding inlined: 3 million keys, two runs each | 3.8 and 3.5 s of processor | 2.1 and 2.4 s |
 
-[The figures](../docs/guides/erasure.md#compaction) are in the manual. Before, 10 million uneven keys took 109 s. In two rounds they took 105 s, and now 8.2 s beside 56 s for Kafka, in single runs.
+[The table of old data](backlog-table.md#compaction) has the figures. Before, 10 million uneven keys took 109 s. In two rounds they took 105 s, and now 8.2 s beside 56 s for Kafka, in single runs.
 
 **Wrong guesses.**
 

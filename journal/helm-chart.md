@@ -62,6 +62,16 @@ The first run with Services stopped at its new install: the new Services had new
 
 No single run has had every step pass. That one passed all before the new install, a second passed the upgrades and both losses of a zone, and a short one passed the new install, with all 4,541 confirmed records, and the wiped disks. So confirmed records have not been compared after a zone's loss.
 
+This is the longest wait of a stock producer in the drill, in seconds. No write failed.
+
+| The worse of two runs, on a debug build | Java | librdkafka |
+|---|--:|--:|
+| A rolling upgrade | 3.3 | 1.4 |
+| One that ends as a lost zone returns | 4.9 | 1.0 |
+| Three brokers lose a zone | 2.5 | 3.3 |
+| The same without the agent (one run) | 30 | 62 |
+| Six brokers lose a zone | 0.9 | 0.8 |
+
 Once each, by hand, on the same cluster:
 
 - A cluster of 0.4.0 from the old manifest, without the outside patch, moved to the chart under Helm 3.22. It kept its 1,000 records, its racks became zones, and it was then locked and raised to version 12.

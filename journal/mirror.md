@@ -88,7 +88,7 @@ delete the mirror's own rights.
 
 ## Speed
 
-The goal was twice MirrorMaker 2. [The guide](../docs/guides/coming-from-kafka.md#speed) has the table. Against its stock settings the mirror is 7 times as fast, and 2.7 times with one-record batches. With 40 ms, a development build on a busy machine gave 167 MB a second against 9. Against a tuned one, timed without its start, the goal is met
+The goal was twice MirrorMaker 2. [The tables](#the-figures-of-030) follow. Against its stock settings the mirror is 7 times as fast, and 2.7 times with one-record batches. With 40 ms, a development build on a busy machine gave 167 MB a second against 9. Against a tuned one, timed without its start, the goal is met
 only over a long link: 2.7 times with 40 ms, 1.26 times without delay, and 0.7 times with batches of one record.
 
 - Without delay both copiers write three synced copies to the one disk that Kafka is read from, 1.3 GB a second for the mirror. That is probably the limit. It was not profiled.
@@ -133,6 +133,31 @@ Most of that waits for memory, so we guessed next that less in flight would keep
 
 `b7c57351` skips the search, the growth and the needless fingerprints. In the brokers' whole profile the search's function fell from 4.6 to 2.6%. The three were not timed apart, and together they are within the noise:
 184, 231 and 241 MB a second against 184, 257 and 201, in turn and with the folders in memory. Twice a tuned MirrorMaker still needs runs of batches that pass through the WAL and the links as one, and so a new format.
+
+### The figures of 0.3.0
+
+MB of Kafka's log a second, as the median and range of three runs in turn, from three brokers of Kafka into three of Shoal. All are on one
+machine of 32 cores, with one disk, and the keys are uneven.
+
+| Batches | Round trip to Kafka | `shoal mirror` | MirrorMaker 2, tuned |
+|---|--:|--:|--:|
+| 16 KB, 2.3 GB in 24 partitions | none | 423 (358–430) | 336 (295–349) |
+| | 40 ms | 309 (297–310) | 116 (115–117) |
+| One record each, 190 MB in 96 partitions | none | 133 (131–137) | 193 (180–204) |
+| | 40 ms | 83 (78–85) | 82 (74–84) |
+
+The command is `cargo xtask mirror --seconds 15 --patience 9 --shapes full,one-record --copiers shoal,mm2-tuned`. The mirror is timed from its start to its exit, and MirrorMaker only from its first
+record on, for 9 s at most. Tuned, it has twelve tasks and batches of 512 KB. It gains with tiny batches, since it merges them, and the mirror keeps each as it is.
+Timed from its first record too, the mirror copied those at 205 (179–242), and at 164 (160–224) with the delay.
+
+With its stock settings MirrorMaker is much slower. These are three runs in turn without delay, on 16 cores of a shared machine, with `--copiers shoal,mm2 --patience 8`.
+
+| Batches | `shoal mirror` | MirrorMaker 2, stock |
+|---|--:|--:|
+| 16 KB, 1.2 GB | 280 (120–290) | 39 (35–40) |
+| One record each, 250 MB | 129 (125–132) | 47 (42–50) |
+
+`verify` read the 2.3 GB in under 5 s, and in 12 s with the delay.
 
 ## A false difference in a busy compacted topic
 

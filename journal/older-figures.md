@@ -95,3 +95,71 @@ One run with two members in each group, on as busy a machine, gave Sarama's cons
 
 In all 24 runs no client threw, every acknowledged record was read back, and every consumer read every record. The idempotent producers, Java's and
 franz-go's, wrote nothing twice. Those of librdkafka and Sarama wrote up to 3 records twice in a run, and up to 46 in a saturated one.
+
+## The sizing guide of 0.4.0
+
+Its rules came from runs before 0.2.0, with one deciding thread and no bundles.
+
+These rules come from the runs in [scale.md](../docs/performance/scale.md) and [earlier ones](scale-runs.md), where nearly every request held one record of 240 bytes. That is
+the dearest kind of load: with full batches a message costs far less ([capacity.md](../docs/performance/capacity.md)). Try your own shape
+with `shoal bench` before you buy. Most of those runs were made before release 0.2.0. At the 1.5 million a second
+that the example below is sized for, **only producers that batch have had clean runs.**
+
+**Racks.** Use three or more, of the same size. With three, each holds a copy of everything, and when one is lost the
+other two lead half as much again.
+
+**Brokers.** Take the largest of these three counts, and round up to a multiple of the racks.
+
+| Limit | Rule | For 1.5 million a second and 60 TB of copies |
+|---|---|--:|
+| Requests | 5,000 a second a broker took 0.4 of a core on 300 brokers, and 0.45 to 0.75 on nine with Java producers | 300 |
+| Disk | Bytes a second × retention × copies, on disks at most two-thirds full | 300, with 300 GB each |
+| Partitions | We ran 130 to 200 a broker (400 to 600 copies) at that rate, and [20,000 copies](../docs/performance/scale.md#one-machine) only under a light load | 200 to 300 |
+
+**Disks.** A lost broker's copies are rebuilt only on disks that they leave at most 85% full. So with fewer than five brokers that can stand in
+for each other, two-thirds is too full: see [room for moves](../docs/guides/operations.md#room-for-moves). With three racks, those are the brokers of one rack.
+
+**Many partitions.** Beyond 1,000 replicas a busy broker keeps 16 KB more of new batches in memory for each, up to 256 MB. Its small writes wait in bundles, which hold up to 1 MB for each replica, 4 GB in all,
+or a sixteenth of the free space. Allow three times that on the disk: a bundle is freed whole, and the broker reserves the room to empty them.
+With 12,000 replicas, plan for at most 150 MB a second: at 300, emptying them fell behind within two minutes. After a crash such a broker served in 1.4 s with 1.5 GB kept, and in 2.2 s with 40 ([one run each](sharing-a-slow-disk.md#on-a-quiet-machine)).
+
+**Disk speed.** A broker writes all its replicas' bytes. Allow 1.6 times that rate, sustained, for batches of 512 bytes or more, and three times for smaller ones and compacted topics. Under heavy load a replay may need one read for each batch.
+
+**With [tiered topics](../docs/guides/tiered-storage.md),** count `local.retention.ms` in place of the retention, add a quarter since segments go whole, and add the longest outage of the store that writes must outlast.
+The store holds one copy. By its limits, a broker takes up to 400 MB more memory while it serves replays, 400 MB more while it uploads a backlog, and sends and receives once more each byte that it leads.
+
+**Cores.** Give a broker two. It spends idle ones on shorter waits, so a light load's CPU time overstates what a heavy one needs. One thread can decide everything about the data, and another must be free to answer the failure
+detector. A busy broker gives its sockets and then its partitions to more threads, so more cores carry more. Three brokers together
+held [these rates](../docs/performance/capacity.md#the-highest-rate), with no allowance for a failover. Beyond eight cores, add brokers: more have not been measured. Avoid virtual machines that share their cores: a write waits for the slowest of three brokers, so a few
+starved machines set the whole cluster's p99. In our full-size runs some lost half a core to their hosts.
+
+**Network.** Count packets, not bytes. A one-record write is a request and a reply, a frame to each follower and its
+answer, a fetch and its answer, and TCP's acknowledgements. An overlay network in user space took more CPU than the
+brokers did, and was the limit. A longer `linger.ms` saves packets only if a producer then has several records for one
+broker, so give each producer few partitions if you can. While writes queue, a broker [sends fewer packets by itself](gathering-under-congestion.md). Where packets are always dear, set `placement.peers` to 8 before making topics, which saved 15% of them on an older build.
+A `ping` under
+load shows whether the network is the limit. Leave it room: clients that time out connect again, which adds packets.
+
+**Memory.** Under that load and through a rack's loss, the median of 300 brokers peaked at 175 MB, and the largest at 242 MB. On nine it peaked at up to
+169 MB, and on an older build at 161 MB with full batches. [Keeping 30 GB](../docs/performance/retention.md#results) adds little. That includes the
+cluster's metadata, which every broker keeps: [scale.md](../docs/performance/scale.md#one-machine) has the peaks with 200,000 partitions, and with 20,000 copies on a broker.
+On an older build and an overloaded machine with 200,000 partitions, the largest broker reached 450 MB. Give a broker 1 GB, or
+2 GB if [its clients may be hostile](../docs/limits.md#what-a-user-can-cost), and whatever page
+cache your readers of old data should have. Groups that [replay together](../docs/internals/design.md#reads) take up to 240 MB of that gigabyte.
+
+**Producers.** A broker remembers each idempotent producer of each partition that it holds, in about 270 bytes. 4,000 producers of 100
+partitions each take 1 MB a broker on 300 brokers, and 16 MB on 20. The limit is 256 MB, and a flood of producer ids that reached it took a
+broker to 725 MB in all ([too many producers](../docs/guides/operations.md#too-many-producers)).
+
+**Metadata** is limited to a million partitions and to 64 MB, with all topics' names and settings, users and ACLs.
+
+**Open files.** A producer connects to every broker that leads a partition of its topic, and so does a consumer. 4,000
+producers with 100 partitions each make 1,300 connections a broker, and half as many again with a rack down. Clients may
+have what the logs, the other brokers, agents and strangers leave, and three-quarters of the limit at most. Of 1,024 that is about 300, so set the hard
+limit to 65,536 or more.
+
+**The controller** needs no machine of its own. It needs free cores, as all voters do: [a rack's failover](../docs/performance/scale.md#one-machine) took several times as long on a machine that had none.
+
+**The largest that we have run** is 1,000 brokers and 200,000 partitions on one machine, and 300 brokers and 40,000
+partitions on 100 to 150. With a linger of 100 ms those carried 1.5 million writes a second with no failed write. With one-record batches
+the network was saturated. No write failed in the latest run, but [some did in earlier ones](../docs/performance/scale.md#only-measured-before-release-020), which had more faults. A rack's loss had a p99 under 300 ms only at 300,000 a second. So the counts above rest on the brokers' CPU, not on a clean run.

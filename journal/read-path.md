@@ -23,7 +23,7 @@ From the device the kernel adds about as much again, which both systems pay.
 | Connections take turns at the disk, and the broker's own readers get every second turn. | The longest wait fell from 90 s to 0.1 s, for all 16. |
 | Responses follow the client's limits, and share 128 MiB. One of 2 MiB or more is written by a socket thread. | With zones 2 ms apart, 20 partitions are now read two to four times as fast as one. Under the cap of 2 MiB, two times was the most. |
 
-[Reading](../docs/guides/reading.md#speed) has the figures beside Kafka. They are of `08f3fe52`, which acknowledged in two rounds. The systems took turns, with one cluster each for a row, at one size.
+[The table of old data](backlog-table.md#reading) has the figures beside Kafka. They are of `08f3fe52`, which acknowledged in two rounds. The systems took turns, with one cluster each for a row, at one size.
 
 | Also measured there | Java | librdkafka |
 |---|--:|--:|

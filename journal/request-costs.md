@@ -66,7 +66,7 @@ on a machine where the same binary's p99 varied from 22 to 130 ms.
 
 A request now says what it takes once decoded, and the driver's existing limit uses that. What outlives a request has a
 limit in bytes beside the code that keeps it. When a shared limit forces a connection out, it is one of the user who holds
-most. [security.md](../docs/guides/security.md#what-a-user-can-cost) lists them all, and where they end.
+most. [security.md](../docs/limits.md#what-a-user-can-cost) lists them all, and where they end.
 
 ## Liveness
 

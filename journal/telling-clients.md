@@ -6,7 +6,7 @@ Shoal has new leaders a quarter of a second after a rack loses power. A client w
 minute later, when its request to the dead times out. Kafka's protocol has no way to push metadata, and nobody will retune 4,000 producers.
 
 The figures here come from `yardstick/clients` unless they say otherwise: 168 clients of four libraries in seven roles, on a machine that was
-busy with other work. They are the longest wait of any client of a kind. [docs/guides/clients.md](../docs/guides/clients.md) has the tables and the method.
+busy with other work. They are the longest wait of any client of a kind. [The last section](#every-library-and-set-up) has the tables and the method.
 
 ## What we ship
 
@@ -219,3 +219,143 @@ client's rules, not from a trace, and have not seen the failure since. Replicas 
 
 Metadata v13 can tell a Java client to bootstrap again, which closes all its connections but those to its bootstrap address and its coordinator. It then asks one of its
 bootstrap addresses, and in a third of cases that is in the dead rack. In the survey 10 of 24 synchronous producers still waited over 42 s.
+
+## Every library and set-up
+
+These figures stood in the manual until 0.4.0, and none is of a later build. They are for the loss of a rack.
+
+### With stock settings
+
+The longest wait of any record, in seconds, when the controller's rack loses power and returns. Each cell has the figure without TLS, and then
+with it. Each figure is the worst of six clients in **one run** on a quiet machine, of a build before release 0.2.0.
+
+| Set-up | Client | Busy producer | Quiet | Synchronous | Busy consumer | Quiet | Synchronous | One partition |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| **Routed, with the hook** | Java | 0.4, 0.4 | 0.0, 0.2 | 0.4, 0.4 | 0.2, 0.6 | 0.3, 0.2 | 0.4, 0.7 | 0.3, 0.4 |
+|  | librdkafka | 1.0, 0.8 | 1.3, 0.3 | 0.4, 0.6 | 0.5, 1.2 | 0.6, 0.4 | 0.5, 1.3 | 1.9, 1.7 |
+|  | franz-go | 0.4, 0.7 | 0.3, 0.7 | 0.7, 0.9 | 0.5, 0.7 | 1.1, 0.2 | 1.0, 0.7 | 0.3, 0.7 |
+|  | Sarama | 0.4, 0.7 | 0.2, 1.1 | 0.5, 0.6 | 2.4, 2.5 | 2.6, 1.5 | 2.4, 2.6 | 2.0, 2.1 |
+| **One segment** | Java | 0.3, 0.4 | 0.2, 0.1 | 0.2, 0.4 | 0.3, 0.4 | 0.1, 0.3 | 0.4, 0.7 | 0.4, 0.5 |
+|  | librdkafka | 0.8, 0.5 | 0.3, 0.1 | 1.0, 0.3 | 0.5, 0.7 | 0.3, 0.5 | 1.2, 1.0 | 1.1, 2.2 |
+|  | franz-go | 0.8, 0.9 | 0.3, 1.6 | 0.4, 0.4 | 1.0, 0.5 | 0.1, 2.0 | 0.6, 0.9 | 0.4, 1.0 |
+|  | Sarama | 0.4, 0.6 | 0.1, 0.3 | 0.3, 0.5 | 2.6, 2.6 | 2.0, 2.4 | 2.6, 2.6 | 2.4, 2.5 |
+| **Behind NAT** | Java | 0.3, 0.6 | 0.1, 0.5 | 0.3, 0.5 | 0.3, 0.3 | 0.2, 0.5 | 0.4, 0.7 | 0.4, 0.7 |
+|  | librdkafka | 0.3, 0.5 | 2.0, 0.1 | 0.7, 0.5 | 0.5, 0.7 | 0.2, 1.0 | 1.1, 0.8 | 2.5, 0.9 |
+|  | franz-go | 0.9, 0.7 | 0.3, 1.8 | 0.7, 0.6 | 1.1, 0.6 | 0.7, 1.1 | 2.0, 1.2 | 0.3, 0.7 |
+|  | Sarama | 0.3, 0.7 | 0.1, 0.5 | 0.3, 0.6 | 2.5, 2.4 | 2.3, 2.6 | 2.5, 2.3 | 2.2, 2.1 |
+| **Behind HAProxy** | Java | 0.6, 0.6 | 0.1, 0.1 | 0.6, 0.6 | 0.3, 0.5 | 0.5, 0.5 | 0.5, 0.8 | 0.4, 0.7 |
+|  | librdkafka | 0.6, 0.5 | 0.1, 0.5 | 0.8, 1.1 | 0.8, 1.2 | 0.9, 1.1 | 0.9, 1.3 | 0.8, 1.9 |
+|  | franz-go | 0.4, 0.7 | 0.3, 0.4 | 1.4, 0.8 | 1.3, 2.6 | 2.2, 1.1 | 2.3, 3.2 | 0.6, 1.5 |
+|  | Sarama | 0.5, 0.7 | 1.1, 0.2 | 0.7, 0.7 | 2.5, 2.6 | 2.7, 2.4 | 2.5, 2.6 | 2.5, 2.6 |
+
+That meets the goal of 3 s, and of 5 s behind the proxy. No client threw, and every record was read back. With two members in each group Sarama's consumers
+miss it, at 4.1 s. In that series the longest wait without help was 61 s, and with Kafka 93 s. [clients-matrix.csv](../docs/performance/benchmarks/clients-matrix.csv) has every cell.
+
+On a machine that is short of cores the waits are longer, and [have reached 20 s](older-figures.md#stock-clients-through-a-loss-of-power), and once [27 s](#the-worst-of-several-runs). Producers that are not idempotent may write a few records twice.
+
+### With no help, and with Kafka
+
+Here the rack stays off for 45 s, and its return ends some of the waits. There is no TLS. Shoal's figures are of one run, and Kafka's the worse of two.
+
+| Set-up | Client | Busy producer | Quiet | Synchronous | Busy consumer | Quiet | Synchronous | One partition |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| **Shoal, with no floating addresses and no proxy** | Java | 30 | 32 | 46 | 1.1 | 1.1 | 31 | 45 |
+|  | librdkafka | 58 | 56 | 56 | 1.7 | 1.1 | 1.8 | 61 |
+|  | franz-go | 45 | 47 | 40 | 12 | 24 | 12 | 15 |
+|  | Sarama | 50 | 54 | 58 | 53 | 52 | 53 | 52 |
+| **Kafka 4.4.0** | Java | 30 | 113 | 53 | 31 | 32 | 44 | 47 |
+|  | librdkafka | 57 | 56 | 61 | 94 | 93 | 93 | 94 |
+|  | franz-go | 46 | 47 | 40 | 51 | 50 | 50 | 35 |
+|  | Sarama | 50 | 38 | 50 | 59 | 60 | 62 | 58 |
+
+With Kafka, franz-go's consumers reported errors in both runs. In one, 9 acknowledged records of Sarama, whose stock setting is `acks=1`, were lost. In the other,
+Java's 113 s is a record that was still unanswered when the run ended. Kafka was not given time to move its leaders back.
+
+### Other libraries
+
+An independent check tried four more beside librdkafka, before release 0.2.0, with one run for each cell. These are the longest waits of a producer and of a consumer, in seconds. A star means that the client threw.
+
+| | kafka-python | aiokafka | librdkafka | KafkaJS | kafka-go |
+|---|--:|--:|--:|--:|--:|
+| No help | 30, 42 | 40\*, 40 | 54, 1.6 | 56, 49 | 10, 10 |
+| One segment | 0.6, 0.9 | 0.6, 0.7 | 1.4, 1.4 | 0.9, **24**\* | 4.9, 0.8 |
+| HAProxy | 1.0, 1.1 | 1.0, 0.9 | 1.3, 0.9 | 1.3, **22**\* | **11.5**\*, 1.0 |
+| The example hook, with FRR and BFD | 3.5, 3.0 | 1.7, 2.1 | 2.2, 2.1 | 2.5, **14**\* | 4.3\*, 2.5\* |
+
+Our own rig runs the last two with `--libraries KafkaJS kafka-go --kinds quiet-producer quiet-consumer`. KafkaJS's consumers [are made to join again](bugs/other-clients-wait.md) when their coordinator dies,
+and wait 4 to 15 s on one segment, or 31 s beside a member without partitions. That delays some other groups by up to 5 s. It does not help if both `readUncommitted` and `maxBytes` are set, and a proxy's reload can still crash them. On a saturated machine kafka-go's producers waited up to 10 s. Its consumers reported failed commits, and waited up to 8 s on one segment and up to 56 s behind a proxy that had just been reloaded.
+[The journal](telling-clients.md#kafkajs-and-kafka-go) has what we know of the causes.
+
+### What each part gives
+
+One run each, but for the last row, which is the worst of 14 on a busy machine. The run without tickles was on nearly saturated cores.
+
+| Producers, consumers; in seconds | Java | librdkafka | franz-go | Sarama |
+|---|--:|--:|--:|--:|
+| Nothing | 46, 31 | 58, 61 | 45, 46 | 58, 53 |
+| The nudge and short polls | 46, 45 | 58, 61 | 47, 24 | 58, 53 |
+| Those, and floating addresses without `CAP_NET_RAW` | 30, 30 | 61, 60 | 6.8, 15 | 15, 21 |
+| Those, and tickles | 0.8, 1.2 | 1.6, 2.7 | 1.7, 2.3 | 1.3, 3.2 |
+
+The longest wait hides what the nudge does. Of the 18 consumers of each library that read many partitions, it brought 16 of Java's, all of librdkafka's and 11 of franz-go's
+from 14 s or more to about 2 s or less. [The journal](telling-clients.md) tells how each part came about.
+
+### With the quick settings
+
+Where the brokers can have neither floating addresses nor a proxy, shorten the clients' time-outs. The longest waits are then:
+
+| Producers, consumers; in seconds | Java | librdkafka | franz-go | Sarama |
+|---|--:|--:|--:|--:|
+| Quick settings, worse of two runs | 3.2, 4.6 | 3.0, 5.1 | 3.8, 6.0 | 3.1, 4.8 |
+| A third, with the cores saturated | 4.0, 4.0 | 3.0, 6.0 | 8.3, 7.5 | 4.3, 11 |
+
+### The worst of several runs
+
+| Producers, consumers; in seconds | Java | librdkafka | franz-go | Sarama |
+|---|--:|--:|--:|--:|
+| Floating addresses | 0.8, 1.2 | 1.6, 2.7 | 1.7, 2.3 | 1.3, 3.2 |
+| A proxy | 0.8, 1.3 | 1.1, 2.2 | 3.0, 2.1 | 1.1, 3.2 |
+| Either, on saturated cores | 4.2, 8.1 | 3.0, 4.3 | 4.9, 6.8 | 4.1, 20 |
+| Neither | 46, 45 | 58, 61 | 47, 24 | 58, 53 |
+| Kafka | 113, 47 | 61, 94 | 47, 51 | 50, 62 |
+
+- **Sarama's consumers pause for two seconds** whenever a partition's leader moves, even in a clean handover. With two members in a group they waited
+  4.1 s on a quiet machine and 8.4 s on a busy one. Beside our whole fault suite, at a load of over 140, one waited 27 s. Lower `Consumer.Retry.Backoff` if you can.
+- **franz-go asks for metadata at most every five seconds.** If the broker that it asks has not yet heard of the fence, it waits that long. This is
+  rare, and likelier on overloaded brokers.
+- **KafkaJS consumers wait 4 to 15 s,** since they join their group again. A member that has no partition [holds its group up](bugs/other-clients-wait.md) for its `sessionTimeout` of 30 s if their coordinator dies.
+  A reload of the proxy can make them report a crash, and one in six then waited as long. These figures are of one run for each set-up.
+- **kafka-go's producers wait 4 to 12 s,** and its consumers report failed commits. These figures are of one run for each set-up, by an independent check, and
+  [ours on a busy machine were longer](#other-libraries).
+- **Stock librdkafka and Sarama producers are not idempotent.** A write that was stored just before the power failed is sent again and stored twice, as
+  with Kafka. Nothing in this guide adds to that.
+
+An independent check ran the example hook once with FRR and BFD, which is the last row of the other libraries.
+
+### How it was measured
+
+Nine brokers in three racks, each in a network namespace of its own, with their data in memory. All packets to and from the controller's rack are dropped,
+its brokers are killed, and after 20 s they start again. A run goes on until their leaders have moved back. Each library runs six clients of each kind at once:
+
+| Kind | |
+|---|---|
+| Busy and quiet producers | 20 records a second, and one every 2 s, to 18 partitions |
+| Synchronous producer | waits for each answer, and then for 50 ms |
+| Busy and quiet consumers | read 18 partitions that get 20 and 4 records a second, and commit automatically |
+| Synchronous consumer | reads as the busy one, and waits for a commit after each poll |
+| One partition | reads a topic of one partition. Two of the six lose their only leader. |
+
+Each consumer is a group of its own, so some lose their coordinator, and none has to wait for another member. A record's wait runs from when it was due to be sent until it is
+acknowledged, or read. A consumer's wait therefore includes that of the Java producer, with quick settings, that feeds it.
+The versions are Java 4.4.0, confluent-kafka 2.16.2 for Python, franz-go 1.22.5, Sarama 1.62.0 and HAProxy 2.6. As root:
+
+```text
+cargo xtask fetch && cargo build --release
+lab/yardstick/clients routed --tls --off 20                 # one cell
+lab/yardstick/clients all | python3 lab/yardstick/matrix.py     # every cell, side by side
+```
+
+But for those of the first table and of the independent check, the runs were made four or more at a time, on twelve cores of a machine that was busy with other work, and about half of them with a debug build. Differences of
+a second mean little. [clients.csv](../docs/performance/benchmarks/clients.csv) has every client of every run, and CI repeats three of the set-ups with a limit of 10 s.
+
+Under full load, Java's figures are in [benchmarks.md](../docs/performance/benchmarks.md).

@@ -48,7 +48,7 @@ The host took 131 s of processor time away during the writers' run. Replacing a 
 
 ## With those, at `11325419`
 
-[The guide](../docs/guides/tiered-storage.md#speed) has the figures. The machine was less quiet: its host took 238 s away from the writers' run and 119 s from the readers', and the build took 283 s for 126.
+[The last section](#the-figures-of-030) has the figures. The machine was less quiet: its host took 238 s away from the writers' run and 119 s from the readers', and the build took 283 s for 126.
 The old build did not take turns with the new, and the four changes were only timed together. So we cannot say how much is the brokers' gain, and how much is the store's own cores.
 
 - **A replay no longer shows in writers' p99:** 16 to 22 ms, for 24 to 67.
@@ -59,3 +59,36 @@ The old build did not take turns with the new, and the four changes were only ti
 
 The other rows ran at `c613ae2b`, which has the same `tier`, on a machine at a load of 70 to 160. Replacing a broker with 8 GB kept took 112 s there with both fillings, so the 90 s above were probably too few.
 Of 120,000 partitions, a third pair had its data on the shared disk. The local cluster took 27 s to start, and the tiered one had not finished when its 200 s were up. One more local run had 1.8 s, 193 ms and 148 MiB.
+
+## The figures of 0.3.0
+
+Three brokers, their clients and versitygw ran on a virtual machine of 32 cores, with 30 ms added to each request. It ran nothing else, but its host took some of its time. Each row has three rounds on one cluster.
+To repeat them: `cargo test --release --test processes tiered_speed -- --ignored --nocapture --test-threads 1`.
+
+| Replays | MB/s | Of what the store alone gave | Goal |
+|---|---|---|---|
+| One partition: kcat, with a large queue | 830, 777, 616 | | 100 |
+| One partition: Java | 497, 465, 315 | | 100 |
+| 12 consumers, and a store with 8 cores of its own | 2,425, 1,966, 1,494 | 95, 89, 50% | 80%: **missed in one** |
+| 48 consumers, and the same | 1,893, 1,531, 1,326 | 74, 69, 45% | **Missed** |
+| 12 consumers, and a store that shares all cores | 1,772, 1,681, 2,734 | 36, 54, 52% | **Missed** |
+| 48 consumers, and the same | 2,345, 1,229, 2,012 | 48, 40, 38% | **Missed** |
+
+| Writers at 100,000 records a second; the store has its own cores | p99 in ms | Goal |
+|---|---|---|
+| All is well | 17, 21, 17 | |
+| The store is away for a minute | 17, 13, 18 | 1.3 times |
+| A replay at twice the write rate | 16, 17, 22 | 1.3 times |
+| That minute's backlog is uploaded: the first 6 s | 18, **51, 196** | **Missed in two** |
+| The next 30 s, by when it has gone | 21, 17, **140** | **Missed in one** |
+
+These are from a busy machine, with no delay, and the first two with all data in memory:
+
+| | Result | Goal |
+|---|---|---|
+| Replacing a broker, with 80 MB and with 8 GB kept | 263, 179 and 299 ms; and 426, 370 and 386 ms | 1.5 times; the medians give 1.47 |
+| 120,000 partitions on twelve brokers, local and then tiered, in two pairs | Start: 2.2 and 1.2 s; 2.1 and 1.4 s. Failover: 281 and 284 ms; 313 and **371 ms**. Memory: 211 and 192 MiB a broker; 217 and 195. | The same, and twice the memory |
+| Uploads at 1.5 million records a second in 40,000 partitions, in one run | 14 a second | 30 |
+
+The last two rows are synthetic. Each of the 120,000 partitions had a few records in one object, in a folder. With 650 TB the metadata would be a few bytes longer for each, and brokers hold nothing else of their objects.
+The uploads were counted with a hundredth of the partitions, the load, the object's size and the wait.

@@ -62,7 +62,7 @@ Eleven planted bugs were each seen to be caught. Three marks that few seeds reac
 
 ## Speed
 
-[The guide](../docs/guides/tiered-storage.md#speed) has the current figures. These first ones were from a busy machine.
+[The guide](tiered-speed.md#the-figures-of-030) has the current figures. These first ones were from a busy machine.
 
 - One request for a megabyte takes 30 ms, which is 33 MB a second. Reading ahead by twice what a reader has had, up to 32 MB, gave 608 MB a second even in a debug build, and 614 in a release. No other window was tried.
 - Twelve consumers reached 52% of the store's 2,322 MB a second. The machine was short of processor time, and each byte also passed through a broker and a consumer. A broker also keeps at most 64 MB under way, where the bare clients had 128. Which of those binds is not known.

@@ -71,7 +71,7 @@ A rack's loss held a committed reader up for 0.30, 0.27 and 0.43 s. Kafka's 27 t
 
 ### With a warm JVM
 
-Those short runs flattered us. With 15 s after 15 s, Kafka's Java is 1.3 to 1.7 times as quick. To save time the rows ran side by side, on 8 cores each and one disk, where our syncs meet each other's. [The guide](../docs/guides/transactions.md#speed) has the rows in bold.
+Those short runs flattered us. With 15 s after 15 s, Kafka's Java is 1.3 to 1.7 times as quick. To save time the rows ran side by side, on 8 cores each and one disk, where our syncs meet each other's. [The next section](#the-figures-of-030) has the rows in bold.
 
 | Commits a second | Rows at once | Shoal | Kafka | Worst over best |
 |---|--:|--:|--:|--:|
@@ -84,6 +84,39 @@ Those short runs flattered us. With 15 s after 15 s, Kafka's Java is 1.3 to 1.7 
 
 In the two that failed, the rig could not read a client's output as JSON. Where it stopped fits a JVM's warning about its file of counters, which processes in different namespaces share. That file is now off, and no later run failed.
 Transactions of 100 ms cost 1.0, -2.5 and 0.0% in turns of 4 s; Kafka's cost was not timed again. A rack's loss held a reader up for 0.37, 0.28 and 0.27 s, against 27.4, 28.5 and 28.5 s. Kafka's runs of that shared the machine with its last two rows.
+
+### The figures of 0.3.0
+
+A transaction of the implicit flow waits for two synced writes: its records, and the decision. One of the explicit flow waits for a third, its beginning. Committing offsets adds one, and so does a
+partition that the producer has not used lately. The next transaction does not wait for the markers, except that in the explicit flow a partition must have taken the last one, which it does during that third write.
+
+One producer's back-to-back transactions, with a record in each of three partitions, on three brokers of a quiet machine. Shoal syncs and Kafka 4.4.0 does not. Every retry comes after 1 ms,
+since with stock settings Kafka mostly sleeps. Each figure is the median of three runs in turn, with the worst in brackets. A run lasts 15 s, after as long a warm-up.
+
+| Commits a second | Shoal | Kafka | Least ratio of a pair of runs |
+|---|--:|--:|--:|
+| Java | 183 (163) | 76 (57) | 2.2 |
+| librdkafka | 114 (103) | 18 (17) | 6.0 |
+| Java, with zones 2 ms apart | 62 (60) | 25 (25) | 2.4 |
+| librdkafka, with zones 2 ms apart | 40 (39) | 16 (16) | 2.5 |
+
+- At 69 MB a second from one Java producer, transactions of 100 ms cost 0.0% (1.0%) of its throughput, over 16 s with them and 16 s without.
+- When one rack of three loses power for 20 s under twelve stock producers, a committed reader gets nothing from a partition for 0.28 s (0.37 s), with [floating addresses](../docs/guides/clients.md#when-a-machine-loses-power). Without them a client waits out its own 30 s, as with Kafka's 28 s.
+
+Run `cargo xtask backlog target/release/shoal kafka-quick --size small --repeat 3`, with `--rows 'eager*' --set size=15`, `--rows commit-cost --set size=4` or `--rows commit-rack`.
+Each row of the table had 8 cores, and shared its disk with others: the first two with three, and the last two with one.
+Shoal's worst run was 1.98 times Kafka's best. The builds lacked 0.3.0's last changes to the write path.
+
+## How it is checked
+
+| | |
+|---|---|
+| `testing/model/src/transactions.rs` | The commit protocol, in both flows, with deposed coordinators and repeated requests. Each of its twelve rules is shown to be needed. |
+| `crates/shoal/tests/processes/transactions.rs` | Java, librdkafka, franz-go and Kafka Streams bill each trip once, while each broker is killed, then all, and then the application. |
+| `crates/shoal/tests/processes/differential` | The same requests go to Kafka, and [the differences](../docs/reference/compatibility.md) are listed. |
+| The simulator and the audit | Transactions under every fault: no aborted read, no lost or torn transaction, no stuck reader, and offsets that agree with the output. |
+
+Franz-go's own `TestTxnEtl` passes too: run `KGO_SEEDS=127.0.0.1:9092 go test ./pkg/kgo -run TestTxnEtl` in its source, beside `shoal up`.
 
 ## Wrong guesses
 
@@ -103,6 +136,6 @@ So it seems to keep the group's coordinator in a cache while it bootstraps again
 
 ## The bounds, on real processes
 
-The case `transactions-past-their-bounds` holds four of [the limits](../docs/guides/transactions.md#limits) on one broker: an id of 512 and 513 bytes, a time-out of 15 minutes and a millisecond more, 20,000 and 20,001 partitions,
+The case `transactions-past-their-bounds` holds four of [the limits](../docs/limits.md#transactions) on one broker: an id of 512 and 513 bytes, a time-out of 15 minutes and a millisecond more, 20,000 and 20,001 partitions,
 and 250,000 ids of 512 bytes. Over 200,000 of those were taken and the rest got POLICY_VIOLATION, after which an earlier producer still committed. It took over two minutes on a busy machine, so CI leaves it out.
 The bounds on unconfirmed ends and on aborted transactions have not been reached on real processes.

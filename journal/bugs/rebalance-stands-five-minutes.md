@@ -22,7 +22,7 @@
 | Floating addresses | They work already. The member read after 18 s, of which 15 were the killed member's session. |
 
 Librdkafka picks its other broker by chance, and in the case both of its connections go to the coordinator. No survivor can reach that client.
-The report also named Debian's kcat, which [stays as long with a dead follower](../../docs/guides/reading.md), and brod, which can subscribe for ever in vain. Neither was tried.
+The report also named Debian's kcat, which [stays as long with a dead follower](../../docs/guides/clients.md#reading-in-your-own-rack), and brod, which can subscribe for ever in vain. Neither was tried.
 
 **The tests.** `rebalance-stands-beside-a-survivor`, and `librdkafka_is_hung_up_on_…` in `api/tests/api/nudge.rs`. The older case now makes sure of its client's connections, or it would hold by luck.
 

@@ -1,4 +1,4 @@
-"""The networks on which `clients` loses a rack. See docs/guides/stock-clients.md for what each stands for."""
+"""The networks on which `clients` loses a rack. See docs/guides/clients.md for what each stands for."""
 
 import os
 import re

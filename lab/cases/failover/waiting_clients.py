@@ -125,7 +125,7 @@ def other_clients_wait(cluster):
     return kafkajs_waits(cluster, 1, "t", TOO_LONG_S)
 
 
-# As docs/guides/stock-clients.md has it. KafkaJS twice waits 5 s for a fetcher that has nothing to fetch.
+# As docs/guides/clients.md has it. KafkaJS twice waits 5 s for a fetcher that has nothing to fetch.
 KAFKAJS_REJOINS_S = 15
 
 
