@@ -18,10 +18,10 @@ Each link has the figures.
 - [A rack's loss](benchmarks.md#losses-of-power) has a higher p99 than in release 0.1, at 33 to 52 ms against 33 to 34, and a longest wait of up to 756 ms against 493. Brokers take a fifth more memory through it.
 - [At full size](scale.md), a rack's minute has a p99 of 300 ms only at a fifth of the rate. On one machine, new leaders take 0.4 s among 300 brokers, against a goal of 0.3. When last measured they took 2.2 s among 1,000, and dense brokers missed a p99 of 60 ms.
 - [The harder target](target.md) is not held. At 1/64 on one machine every row misses its p99. Virtual machines did not carry a tenth.
-- [Reading](../../docs/guides/reading.md) one partition across zones has a third of Kafka's rate, and many consumers of a slow disk half of it. A cold replay mostly takes more CPU than Kafka's, and slows live writers.
-- [Tiered storage](../../docs/guides/tiered-storage.md#speed) serves many consumers at 36 to 95% of the store's rate, against a goal of 80%. As a backlog began to upload, writers' p99 rose up to elevenfold. It has not been tried on a real cloud.
-- [The mirror](../../docs/guides/coming-from-kafka.md#speed) is no faster than a tuned MirrorMaker 2 with one-record batches and a near source.
-- [Rebuilding](../../docs/guides/catching-up.md) is not shown at 80% of the disk's rate, and can slow live writers by more than half. A follower can need longer to catch up than it was away. [Compaction](../../docs/guides/erasure.md) beside writers is slower than Kafka's.
+- [Reading](../backlog-table.md#reading) one partition across zones has a third of Kafka's rate, and many consumers of a slow disk half of it. A cold replay mostly takes more CPU than Kafka's, and slows live writers.
+- [Tiered storage](../tiered-speed.md#the-figures-of-030) serves many consumers at 36 to 95% of the store's rate, against a goal of 80%. As a backlog began to upload, writers' p99 rose up to elevenfold. It has not been tried on a real cloud.
+- [The mirror](../mirror.md#speed) is no faster than a tuned MirrorMaker 2 with one-record batches and a near source.
+- [Rebuilding](../backlog-table.md#catching-up) is not shown at 80% of the disk's rate, and can slow live writers by more than half. A follower can need longer to catch up than it was away. [Compaction](../../docs/guides/erasure.md) beside writers is slower than Kafka's.
 
 These have not been measured again on this release:
 

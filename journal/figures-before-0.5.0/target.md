@@ -38,7 +38,7 @@ A stock linger, the client's round trip and replication make 11 ms before any sy
 
 ## On separate machines
 
-These figures are of `b73894b9`, just before release 0.3.0. 24 virtual machines of 4 cores ran brokers, at every fraction. 36 of 5 cores ran the load, each with [the proxy](../../docs/guides/stock-clients.md#behind-a-proxy). Their least round trip was 2 ms, even within a zone.
+These figures are of `b73894b9`, just before release 0.3.0. 24 virtual machines of 4 cores ran brokers, at every fraction. 36 of 5 cores ran the load, each with [the proxy](../../docs/guides/clients.md#behind-a-proxy). Their least round trip was 2 ms, even within a zone.
 In this table nothing fails, and each line is one run of 20 or 30 s. Where a system did not keep up, its waits only say how fast the backlog grew.
 
 | | Median | p99 | Failed writes | Farthest round trip: median, p99 | Median machine busy: brokers', load's | Most taken by a host | Broker CPU a record |
