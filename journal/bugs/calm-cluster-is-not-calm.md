@@ -4,7 +4,7 @@
 
 **Feature:** failover. **Title:** At full size, replicas fall behind without any fault.
 
-**What is left:** At full size and with no fault, copies fall behind and slow brokers lose their leaders.
+**What is left:** At full size and with no fault, replicas fall behind and slow brokers lose their leaders.
 
 **Met:** in overload.
 
