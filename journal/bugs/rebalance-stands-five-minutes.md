@@ -4,7 +4,7 @@
 
 **Feature:** consuming. **Title:** A classic rebalance can take five minutes if its coordinator loses power.
 
-**What is left:** If its coordinator loses power amid a rebalance, a classic group can stand for five minutes. That is so for Java, for librdkafka before 2.10, and for a later one that has not asked a surviving broker for its coordinator over a connection that is still open. Use floating addresses or `group.protocol=consumer`.
+**What is left:** If its coordinator loses power amid a rebalance, a classic group can stand for five minutes. That is so for Java, for librdkafka before 2.10, and for a later one that has not asked a surviving broker for its coordinator over a connection that is still open. Use the agent, floating addresses or `group.protocol=consumer`.
 
 **Met:** in one fault.
 

@@ -4,7 +4,7 @@
 
 **Feature:** failover. **Title:** Unaided clients wait about a minute for a machine without power.
 
-**What is left:** Without floating addresses or the proxy, untuned producers wait about a minute for a broker whose machine is silent. Nothing is lost. Follow docs/guides/clients.md, or shorten the clients' time-outs. The case `stock-clients-wait-a-minute` shows it, and is expected to fail.
+**What is left:** Without the agent, floating addresses or the proxy, untuned producers wait about a minute for a broker whose machine is silent. Nothing is lost. Follow docs/guides/clients.md, or shorten the clients' time-outs. The case `stock-clients-wait-a-minute` shows it, and is expected to fail.
 
 **Met:** in one fault.
 
