@@ -2,6 +2,8 @@
 
 **Status:** open, not reproduced. **Kind:** E.
 
+**Feature:** failover. **Title:** About one fresh seed of the simulator in 10,000 has stalled.
+
 **What is left:** Fresh seeds of the simulator have failed about once in 10,000, each for a new reason, so more such stalls are likely. In one that cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. The refusal names the term with which to try again.
 
 **Met:** in rare faults.
@@ -131,7 +133,7 @@ About 8,700 ran. All three replayed at `ba9fd7fc`.
 
 | Seed | The cause | |
 |---|---|---|
-| 910006749 | A consumer of a mirrored topic was told that it is out of range. Every voter's metadata had gone back to before the topic was tiered, and an alarm said that its uploaded records are not served, [as documented](../../docs/tiered-storage.md). We tried an excuse for those offsets. It had to outlast the turning on of tiering, since the answer stayed for at least 0.5 s more. That was a looser check, so it was taken out, and the seed still fails at that commit. | Open |
+| 910006749 | A consumer of a mirrored topic was told that it is out of range. Every voter's metadata had gone back to before the topic was tiered, and an alarm said that its uploaded records are not served, [as documented](../../docs/guides/tiered-storage.md). We tried an excuse for those offsets. It had to outlast the turning on of tiering, since the answer stayed for at least 0.5 s more. That was a looser check, so it was taken out, and the seed still fails at that commit. | Open |
 | 910008733 | [An empty policy refused DeleteRecords](empty-policy-refuses-delete-records.md). | Fixed |
 | 910008752 | A broker that was cut off just before the raise to version 10 answered a transactional InitProducerId with UNSUPPORTED_VERSION, which is final. It now says NOT_COORDINATOR (`producer_ids_never_repeat_and_transactions_are_refused`). Its FindCoordinator still refuses, until it notices that it is cut off. | Fixed for that request |
 
