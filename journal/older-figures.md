@@ -100,8 +100,8 @@ franz-go's, wrote nothing twice. Those of librdkafka and Sarama wrote up to 3 re
 
 Its rules came from runs before 0.2.0, with one deciding thread and no bundles.
 
-These rules come from the runs in [scale.md](../docs/performance/scale.md) and [earlier ones](scale-runs.md), where nearly every request held one record of 240 bytes. That is
-the dearest kind of load: with full batches a message costs far less ([capacity.md](../docs/performance/capacity.md)). Try your own shape
+These rules come from the runs in [scale.md](figures-before-0.5.0/scale.md) and [earlier ones](scale-runs.md), where nearly every request held one record of 240 bytes. That is
+the dearest kind of load: with full batches a message costs far less ([capacity.md](figures-before-0.5.0/capacity.md)). Try your own shape
 with `shoal bench` before you buy. Most of those runs were made before release 0.2.0. At the 1.5 million a second
 that the example below is sized for, **only producers that batch have had clean runs.**
 
@@ -114,7 +114,7 @@ other two lead half as much again.
 |---|---|--:|
 | Requests | 5,000 a second a broker took 0.4 of a core on 300 brokers, and 0.45 to 0.75 on nine with Java producers | 300 |
 | Disk | Bytes a second × retention × copies, on disks at most two-thirds full | 300, with 300 GB each |
-| Partitions | We ran 130 to 200 a broker (400 to 600 copies) at that rate, and [20,000 copies](../docs/performance/scale.md#one-machine) only under a light load | 200 to 300 |
+| Partitions | We ran 130 to 200 a broker (400 to 600 copies) at that rate, and [20,000 copies](figures-before-0.5.0/scale.md#one-machine) only under a light load | 200 to 300 |
 
 **Disks.** A lost broker's copies are rebuilt only on disks that they leave at most 85% full. So with fewer than five brokers that can stand in
 for each other, two-thirds is too full: see [room for moves](../docs/guides/operations.md#room-for-moves). With three racks, those are the brokers of one rack.
@@ -130,7 +130,7 @@ The store holds one copy. By its limits, a broker takes up to 400 MB more memory
 
 **Cores.** Give a broker two. It spends idle ones on shorter waits, so a light load's CPU time overstates what a heavy one needs. One thread can decide everything about the data, and another must be free to answer the failure
 detector. A busy broker gives its sockets and then its partitions to more threads, so more cores carry more. Three brokers together
-held [these rates](../docs/performance/capacity.md#the-highest-rate), with no allowance for a failover. Beyond eight cores, add brokers: more have not been measured. Avoid virtual machines that share their cores: a write waits for the slowest of three brokers, so a few
+held [these rates](figures-before-0.5.0/capacity.md#the-highest-rate), with no allowance for a failover. Beyond eight cores, add brokers: more have not been measured. Avoid virtual machines that share their cores: a write waits for the slowest of three brokers, so a few
 starved machines set the whole cluster's p99. In our full-size runs some lost half a core to their hosts.
 
 **Network.** Count packets, not bytes. A one-record write is a request and a reply, a frame to each follower and its
@@ -141,8 +141,8 @@ A `ping` under
 load shows whether the network is the limit. Leave it room: clients that time out connect again, which adds packets.
 
 **Memory.** Under that load and through a rack's loss, the median of 300 brokers peaked at 175 MB, and the largest at 242 MB. On nine it peaked at up to
-169 MB, and on an older build at 161 MB with full batches. [Keeping 30 GB](../docs/performance/retention.md#results) adds little. That includes the
-cluster's metadata, which every broker keeps: [scale.md](../docs/performance/scale.md#one-machine) has the peaks with 200,000 partitions, and with 20,000 copies on a broker.
+169 MB, and on an older build at 161 MB with full batches. [Keeping 30 GB](figures-before-0.5.0/retention.md#results) adds little. That includes the
+cluster's metadata, which every broker keeps: [scale.md](figures-before-0.5.0/scale.md#one-machine) has the peaks with 200,000 partitions, and with 20,000 copies on a broker.
 On an older build and an overloaded machine with 200,000 partitions, the largest broker reached 450 MB. Give a broker 1 GB, or
 2 GB if [its clients may be hostile](../docs/limits.md#what-a-user-can-cost), and whatever page
 cache your readers of old data should have. Groups that [replay together](../docs/internals/design.md#reads) take up to 240 MB of that gigabyte.
@@ -158,8 +158,8 @@ producers with 100 partitions each make 1,300 connections a broker, and half as 
 have what the logs, the other brokers, agents and strangers leave, and three-quarters of the limit at most. Of 1,024 that is about 300, so set the hard
 limit to 65,536 or more.
 
-**The controller** needs no machine of its own. It needs free cores, as all voters do: [a rack's failover](../docs/performance/scale.md#one-machine) took several times as long on a machine that had none.
+**The controller** needs no machine of its own. It needs free cores, as all voters do: [a rack's failover](figures-before-0.5.0/scale.md#one-machine) took several times as long on a machine that had none.
 
 **The largest that we have run** is 1,000 brokers and 200,000 partitions on one machine, and 300 brokers and 40,000
 partitions on 100 to 150. With a linger of 100 ms those carried 1.5 million writes a second with no failed write. With one-record batches
-the network was saturated. No write failed in the latest run, but [some did in earlier ones](../docs/performance/scale.md#only-measured-before-release-020), which had more faults. A rack's loss had a p99 under 300 ms only at 300,000 a second. So the counts above rest on the brokers' CPU, not on a clean run.
+the network was saturated. No write failed in the latest run, but [some did in earlier ones](figures-before-0.5.0/scale.md#only-measured-before-release-020), which had more faults. A rack's loss had a p99 under 300 ms only at 300,000 a second. So the counts above rest on the brokers' CPU, not on a clean run.

@@ -249,7 +249,7 @@ with it. Each figure is the worst of six clients in **one run** on a quiet machi
 |  | Sarama | 0.5, 0.7 | 1.1, 0.2 | 0.7, 0.7 | 2.5, 2.6 | 2.7, 2.4 | 2.5, 2.6 | 2.5, 2.6 |
 
 That meets the goal of 3 s, and of 5 s behind the proxy. No client threw, and every record was read back. With two members in each group Sarama's consumers
-miss it, at 4.1 s. In that series the longest wait without help was 61 s, and with Kafka 93 s. [clients-matrix.csv](../docs/performance/benchmarks/clients-matrix.csv) has every cell.
+miss it, at 4.1 s. In that series the longest wait without help was 61 s, and with Kafka 93 s. [clients-matrix.csv](telling-clients/clients-matrix.csv) has every cell.
 
 On a machine that is short of cores the waits are longer, and [have reached 20 s](older-figures.md#stock-clients-through-a-loss-of-power), and once [27 s](#the-worst-of-several-runs). Producers that are not idempotent may write a few records twice.
 
@@ -356,6 +356,6 @@ lab/yardstick/clients all | python3 lab/yardstick/matrix.py     # every cell, si
 ```
 
 But for those of the first table and of the independent check, the runs were made four or more at a time, on twelve cores of a machine that was busy with other work, and about half of them with a debug build. Differences of
-a second mean little. [clients.csv](../docs/performance/benchmarks/clients.csv) has every client of every run, and CI repeats three of the set-ups with a limit of 10 s.
+a second mean little. [clients.csv](telling-clients/clients.csv) has every client of every run, and CI repeats three of the set-ups with a limit of 10 s.
 
 Under full load, Java's figures are in [benchmarks.md](../docs/performance/benchmarks.md).

@@ -128,7 +128,7 @@ def faults(result, limit_s):
 
 
 if __name__ == "__main__":
-    # `python3 waits.py RESULT.json...` prints the rows of docs/performance/benchmarks/clients.csv. Each run is named after its file.
+    # `python3 waits.py RESULT.json...` prints the rows of journal/telling-clients/clients.csv. Each run is named after its file.
     counts, rows = ["records", "unfinished", "lost", "duplicated", "threw"], csv.writer(sys.stdout, lineterminator="\n")
     rows.writerow(["run", "off_s", "load_average", "library", "kind", "longest_s_of_each_client", *counts])
     for path in map(Path, sys.argv[1:]):
