@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (748)
+## Fixed (752)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -397,14 +397,16 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [held-back-unawaited-writes-are-dropped](held-back-unawaited-writes-are-dropped.md),
   [hierarchical-namespace-stops-emptying](hierarchical-namespace-stops-emptying.md), [hung-log-keeps-a-deleted-batch](hung-log-keeps-a-deleted-batch.md),
   [hung-voter-of-bare-majority](hung-voter-of-bare-majority.md), [idle-consumers-wake-each-other](idle-consumers-wake-each-other.md),
-  [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md), [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
+  [idle-leader-keeps-a-dead-member](idle-leader-keeps-a-dead-member.md), [init-returns-before-brokers-serve](init-returns-before-brokers-serve.md),
+  [invalid-certificate-is-loaded](invalid-certificate-is-loaded.md),
   [kafkajs-cannot-commit-at-a-new-coordinator](kafkajs-cannot-commit-at-a-new-coordinator.md),
   [kafkajs-is-refused-for-good-over-a-header](kafkajs-is-refused-for-good-over-a-header.md),
   [kafkajs-standby-cannot-send-offsets](kafkajs-standby-cannot-send-offsets.md),
   [killed-backup-leaves-a-part-of-an-object](killed-backup-leaves-a-part-of-an-object.md),
   [killed-upload-outlasts-its-topic](killed-upload-outlasts-its-topic.md), [large-group-cannot-be-restored](large-group-cannot-be-restored.md),
   [large-groups-stop-every-backup](large-groups-stop-every-backup.md), [large-packets-lost](large-packets-lost.md),
-  [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [late-join-fences-a-static-members-successor](late-join-fences-a-static-members-successor.md),
+  [late-add-of-fenced-heir](late-add-of-fenced-heir.md), [late-heartbeat-undoes-a-subscription](late-heartbeat-undoes-a-subscription.md),
+  [late-join-fences-a-static-members-successor](late-join-fences-a-static-members-successor.md),
   [late-message-passes-for-a-blackout](late-message-passes-for-a-blackout.md),
   [late-start-aborts-a-later-transaction](late-start-aborts-a-later-transaction.md), [late-start-fences-a-standby](late-start-fences-a-standby.md),
   [later-promotion-closes-a-topic-in-use](later-promotion-closes-a-topic-in-use.md), [later-share-group-is-not-named](later-share-group-is-not-named.md),
@@ -435,14 +437,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [repeated-promotion-leaves-the-source-open](repeated-promotion-leaves-the-source-open.md),
   [replay-of-mixed-batches-takes-twice-the-memory](replay-of-mixed-batches-takes-twice-the-memory.md),
   [restarted-lone-leader-hides-more](restarted-lone-leader-hides-more.md), [restarts-starve-scrub](restarts-starve-scrub.md),
-  [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [retired-address-admitted](retired-address-admitted.md),
-  [retry-of-an-erased-batch-is-refused](retry-of-an-erased-batch-is-refused.md),
+  [restore-lets-a-producer-make-its-topic](restore-lets-a-producer-make-its-topic.md), [restore-names-no-share-group](restore-names-no-share-group.md),
+  [retired-address-admitted](retired-address-admitted.md), [retry-of-an-erased-batch-is-refused](retry-of-an-erased-batch-is-refused.md),
   [returning-coordinator-fails-commits-of-kafkajs](returning-coordinator-fails-commits-of-kafkajs.md),
   [returning-leader-hangs-up-for-ever](returning-leader-hangs-up-for-ever.md), [revoked-fetch](revoked-fetch.md),
   [right-timestamps-are-refused](right-timestamps-are-refused.md), [rivals-both-make-way](rivals-both-make-way.md),
   [runbook-waits-for-ever](runbook-waits-for-ever.md), [searches-by-time-take-the-data-thread](searches-by-time-take-the-data-thread.md),
-  [seed-name-is-gone](seed-name-is-gone.md), [share-group-locks-compacted-offsets](share-group-locks-compacted-offsets.md),
-  [shedding-never-begins](shedding-never-begins.md), [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
+  [seed-name-is-gone](seed-name-is-gone.md), [seek-cannot-make-a-share-group](seek-cannot-make-a-share-group.md),
+  [share-group-locks-compacted-offsets](share-group-locks-compacted-offsets.md), [shedding-never-begins](shedding-never-begins.md),
+  [short-lines-too-large](short-lines-too-large.md), [slow-and-lossy-leader](slow-and-lossy-leader.md),
   [slow-broker-fails-readiness](slow-broker-fails-readiness.md), [slow-network-drops-followers](slow-network-drops-followers.md),
   [slower-disk-carousel](slower-disk-carousel.md), [slower-disk-then-blackout](slower-disk-then-blackout.md),
   [small-mismatches-with-kafka](small-mismatches-with-kafka.md),
