@@ -10,4 +10,4 @@
 
 **The fix.** The memo comes first and names both. One rename then changes the folder's name, and any run of the memo's line will do.
 
-**The tests.** The case, and `memos::a_run_that_dies_at_any_step_of_its_start_leaves_an_heir`. The metadata's memo may have [a like window](voter-killed-amid-a-rewrite-is-a-suspect.md).
+**The tests.** The case, and `sync_watermarks::a_run_that_dies_at_any_step_of_its_start_leaves_a_verified_restart`. The metadata's memo may have [a like window](voter-killed-amid-a-rewrite-is-a-suspect.md).

@@ -34,7 +34,7 @@ If only the demoted broker has the damaged records, the partition still cannot v
 
 **A voter that had taken over waited for the heir of its address** (98021578 at `d6bdc8e`). After a take-over every survivor needs a snapshot, and all ask the one voter, which limits its answers. The seed had lowered that limit
 to 2 KB a second. The heir's turn came last, so for 5 s it did not learn that it was to give the address up. A broker now always answers the pulls of a former holder of its own address. The script is
-`floating::a_voter_that_takes_over_answers_the_heir_of_its_address_before_the_other_survivors`. The other survivors still wait their turn.
+`floating::a_voter_that_takes_over_answers_the_address_holder_of_its_address_before_the_other_survivors`. The other survivors still wait their turn.
 
 **An alarm for records that could be read again** (97015435 at `d6bdc8e`). We had taken it for an alarm that closes late, but only an operator closes an alarm. The run made the reads of a single
 copy fail five times in 20 s, and made them crawl or hang in between. So the broker could not read some records for 17 s, and rightly said so. The run keeps each such fault under 4 s in order to raise no alarm, but does not

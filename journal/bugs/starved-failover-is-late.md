@@ -26,7 +26,7 @@ On a quiet machine it takes 3.3 s. In the run of 7.0 s the verdict came after 5.
 | A controller whose disks both hung gave up its office only after the long wait, since the journal's stall hid that of the metadata disk. | The metadata disk's job counts by itself, so the election and the wait go on together. |
 
 A sixth showed on real processes, where the test of a hung disk then took 6.03 s with a fifth of a session's weight. Its cause there is inferred. One late sync at a witness started its count of another broker's stall afresh.
-A stall of its own now excuses no job that has hung for three times as long. `a_hung_disk_is_found_in_six_seconds_by_witnesses_whose_own_syncs_are_late_now_and_then` took 6.9 s without that, and takes 3.2 s.
+A stall of its own now excuses no job that has hung for three times as long. `a_hung_disk_is_found_in_six_seconds_by_monitors_whose_own_syncs_are_late_now_and_then` took 6.9 s without that, and takes 3.2 s.
 
 **The runs.** They are from before the sixth fix. The simulator's figures are of 40 runs each, half of them with the controller as the victim.
 

@@ -14,7 +14,7 @@ In seeds 7006366, 7311670 and 7316128 of `a6a1108`, one voter was down, another 
 
 **Cost.** Each such step takes one more round trip.
 
-A crash in the milliseconds of a change still left no controller, since four voters can have no anchors. [Heirs](../heirs.md) need none. `heirs::a_crash_at_any_moment_of_a_change_of_voters_is_survived` fails with the planted bug `heirs-do-not-count`. If the machine restarts too, [the wait remains](reboot-beside-silent-voter.md).
+A crash in the milliseconds of a change still left no controller, since four voters can have no anchors. [Heirs](../heirs.md) need none. `verified_restarts::a_crash_at_any_moment_of_a_change_of_voters_is_survived` fails with the planted bug `heirs-do-not-count`. If the machine restarts too, [the wait remains](reboot-beside-silent-voter.md).
 
 The first of the two scripts then failed again. The voters were chosen anew only when the controller could propose, and the quorum proposes its own steps back to back. They are now chosen after every commit, as was meant.
 No change begins, either, in the 400 ms after a voter has returned and before it has registered.

@@ -12,6 +12,6 @@ floating address given to that leader.
 **The fix.** A broker does not wait for a former holder that is demoted because it receives no metadata, as it does not for one that is fenced (`node/src/control/addresses.rs`). Such a holder may add the address whenever its old metadata reaches it,
 so the 12 s did not guard against it. We kept the wait for the report, which guards records.
 
-**The test.** `floating::an_heir_that_receives_no_metadata_does_not_keep_the_owner_from_an_election` was seen to fail without the fix.
+**The test.** `floating::an_address_holder_that_receives_no_metadata_does_not_keep_the_owner_from_an_election` was seen to fail without the fix.
 
 **The cost.** If that heir also has an `add` that has been running for over 5 s, it can draw the owner's clients away until the owner's next `add`. No acknowledged write depends on that.

@@ -17,6 +17,6 @@ To keep only the reign in which each absent replica left would give histories ga
 
 **The fix.** A log [forgets no reign while any broker is away, or any copy is yet to be compared](../deletions-kept-twice.md).
 
-**The tests.** The case, and `a_log_that_has_missed_a_take_over_and_1100_deleted_reigns_raises_no_alarm`.
+**The tests.** The case, and `a_log_that_has_missed_a_take_over_and_1100_deleted_epoch_entries_raises_no_alarm`.
 
 **The cost.** About 20 bytes of each checkpoint for each election meanwhile.

@@ -12,6 +12,6 @@
 
 Honouring any log of a later term would have needed no second memo, but would vouch for the disk of another history.
 
-**The test.** `heirs::a_voter_that_dies_just_as_it_cuts_or_rewrites_its_log_is_an_heir`.
+**The test.** `verified_restarts::a_voter_that_dies_just_as_it_cuts_or_rewrites_its_log_is_a_verified_restart`.
 
 **The cost.** Each write of the metadata log reads the memo, from memory.

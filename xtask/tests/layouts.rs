@@ -90,7 +90,15 @@ fn text(tokens: &impl ToTokens) -> String {
 }
 
 /// Types and names that have replaced others since the last release. Each has a test that shows its bytes to be the same.
-const SAME_BYTES: [(&str, &str); 2] = [
+const SAME_BYTES: [(&str, &str); 10] = [
+    ("is_heir: bool", r#"is_verified_restart: bool serde(rename="is_heir")"#),
+    ("reign: Reign", r#"epoch_entry: Reign serde(rename="reign")"#),
+    ("Reign", "EpochEntry"),
+    ("metadata::Fence\n", "metadata::LastChange\n"),
+    ("<SubjectId,Fence>", "<SubjectId,LastChange>"),
+    ("forgotten: Fence", "forgotten: LastChange"),
+    ("quorum::Memo", "quorum::SyncWatermark"),
+    ("tier::Card", "tier::OwnershipRecord"),
     ("Arc<BTreeMap<i64,Producer>>", "CopyOnWrite<ProducerTable<Producer>>"),
     ("namesake_deleted_at: u64", r#"grave_index: u64 serde(rename="namesake_deleted_at")"#),
 ];

@@ -25,9 +25,9 @@ use self::delayed::Timers;
 pub(crate) use self::delayed::{Awaited, Delayed, Timer};
 pub(crate) use self::profile::{ClientProfile, FetchHabits};
 use crate::admin::{ReadIndexWait, unconfirmed};
+use crate::client_presence::{ClientPresence, Point, Probe};
 use crate::data::{FetchNotes, Gaps, GivenUp, SplitSender};
 use crate::failure::Failure;
-use crate::fence::{Fence, Point, Probe};
 use crate::lists::Listed;
 use crate::quotas::{Limits, Throttle, Throttles};
 use crate::security::{Rights, is_for_strangers};
@@ -101,7 +101,7 @@ struct Connection {
     gaps: Gaps,
     given_up: GivenUp,
     notes: Box<Notes>,
-    fence: Box<Fence>,
+    fence: Box<ClientPresence>,
     /// Of the next answer, as a probe.
     has_sent_first_byte: bool,
     asked: u64,
@@ -173,7 +173,7 @@ impl Connections {
             gaps: Gaps::default(),
             given_up: GivenUp::default(),
             notes: Box::default(),
-            fence: Box::new(Fence::new(now)),
+            fence: Box::new(ClientPresence::new(now)),
             has_sent_first_byte: false,
             asked: 0,
             answered: 0,
@@ -260,7 +260,7 @@ impl Connections {
         self.open.contains_key(&id)
     }
 
-    pub fn fence(&mut self, id: ConnectionId) -> Option<&mut Fence> {
+    pub fn fence(&mut self, id: ConnectionId) -> Option<&mut ClientPresence> {
         self.open.get_mut(&id).map(|connection| &mut *connection.fence)
     }
 

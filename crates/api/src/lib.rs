@@ -19,13 +19,13 @@
 
 mod admin;
 mod alarms;
+mod client_presence;
 mod cluster;
 mod configs;
 mod connections;
 mod copying;
 mod data;
 mod failure;
-mod fence;
 mod groups;
 mod handler;
 mod inquiries;
@@ -50,11 +50,11 @@ use shoal_partitions::{self as partitions, Message, Notice, Owner, ReplicaHandle
 use shoal_status::{Load, Meter, Modes};
 
 use crate::admin::{ForwardedRequests, ReadIndexNeed, RepeatedDeletions};
+use crate::client_presence::{Point, Probe};
 use crate::cluster::{MetadataCache, MissingTopics};
 use crate::connections::{Awaited, Connections, Delayed, Reason, Responder, Timer};
 use crate::data::{Fetches, KafkajsWarnings, Pace, ProduceQuota, Produces, Recompressing, SplitSends};
-use crate::fence::{Point, Probe};
-use crate::groups::{Arrivals, Groups, PastEnds, referrals};
+use crate::groups::{Groups, MirroredOffsetWait, StaleCommitCheck, referrals};
 use crate::handler::{Call, Handler};
 use crate::lists::{Lists, PeerLists};
 use crate::security::{Lease, Logins, Rights};
@@ -153,8 +153,8 @@ pub struct Api {
     peer_lists: PeerLists,
     groups: Groups,
     shares: Shares,
-    arrivals: Arrivals,
-    past_ends: PastEnds,
+    arrivals: MirroredOffsetWait,
+    past_ends: StaleCommitCheck,
     transactions: Transactions,
     offset_permits: OffsetPermits,
 }
@@ -188,8 +188,8 @@ impl Api {
             peer_lists: PeerLists::new(seed),
             groups: Groups::new(seed),
             shares: Shares::new(me, seed),
-            arrivals: Arrivals::new(seed),
-            past_ends: PastEnds::new(seed),
+            arrivals: MirroredOffsetWait::new(seed),
+            past_ends: StaleCommitCheck::new(seed),
             transactions: Transactions::default(),
             offset_permits: OffsetPermits::new(seed),
         }

@@ -31,7 +31,7 @@ pub const LONG_WAIT: Duration = after(STALL, 1000);
 pub const HANG_UP_AFTER: Duration = after(LONG_WAIT, 500);
 /// Before a leader that reaches no follower resigns, or a quiet link is redialled.
 pub const UNREACHABLE: Duration = after(LONG_WAIT, 1000);
-/// A starved witness has no clock to go by but the other voters' answers. This much silence by that clock is proof enough.
+/// A starved monitor has no clock to go by but the other voters' answers. This much silence by that clock is proof enough.
 pub const LONG_WAIT_IF_STARVED: Duration = after(LONG_WAIT, 2000);
 /// Even an idle leader has dropped a follower that it can spare by then, unless its requests do not reach the controller.
 pub const TIME_TO_DROP: Duration = after(UNREACHABLE, 1000);

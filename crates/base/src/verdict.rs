@@ -2,7 +2,7 @@
 
 use crate::{BrokerId, Incarnation};
 
-/// A majority of the witnesses finds these brokers dead or unreachable. It is repeated until the metadata shows that.
+/// A majority of the monitors finds these brokers dead or unreachable. It is repeated until the metadata shows that.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verdict {
     pub brokers: Vec<(BrokerId, Incarnation)>,

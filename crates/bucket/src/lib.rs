@@ -21,7 +21,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::{self, Runtime};
 
 /// How long a call may take, and how fast its bytes must move beyond that.
-const PATIENCE: Duration = Duration::from_secs(20);
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const SLOWEST_BYTES_A_SECOND: u64 = 256 << 10;
 /// What one deletion counts for.
 const ENTRY_BYTES: u64 = 1 << 10;
@@ -138,7 +138,7 @@ fn path(key: &str) -> io::Result<Path> {
 }
 
 fn wait<T>(bytes: u64, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
-    let limit = PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND);
+    let limit = CALL_TIMEOUT + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND);
     match RUNTIME.block_on(async { tokio::time::timeout(limit, call).await }) {
         Ok(outcome) => outcome.map_err(in_words),
         Err(_) => Err(io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {} s", limit.as_secs()))),

@@ -64,7 +64,7 @@ impl Change {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Restart {
     /// Its replicas keep their states. Only its epochs as a leader end.
-    Heir,
+    VerifiedRestart,
     InDoubt {
         last_disk: Option<DiskId>,
     },
@@ -95,8 +95,8 @@ pub fn change_duties(draft: &mut Draft, requests: &[(Sender, Request)]) {
             let change = if is_restored { Change::Restored } else { change };
             if matches!(change, Change::Resumed | Change::Restarted | Change::Restored | Change::ChangedDisk)
             {
-                let restart = restarted.entry(from.id).or_insert(Restart::Heir);
-                if *restart == Restart::Heir && change != Change::Resumed {
+                let restart = restarted.entry(from.id).or_insert(Restart::VerifiedRestart);
+                if *restart == Restart::VerifiedRestart && change != Change::Resumed {
                     *restart = Restart::InDoubt { last_disk };
                 }
             }
@@ -141,9 +141,9 @@ pub fn note_refusals(draft: &mut Draft, broker: BrokerId, refusals: Refusals) {
 }
 
 fn judge(image: &Image, from: Sender, request: &Request) -> Option<Change> {
-    if let Request::Register { registration, replaces, versions, is_heir, .. } = request {
+    if let Request::Register { registration, replaces, versions, is_verified_restart, .. } = request {
         let may_join = registration.id == from.id && versions.contains(image.version);
-        return may_join.then(|| register(image, registration, *replaces, *is_heir))?;
+        return may_join.then(|| register(image, registration, *replaces, *is_verified_restart))?;
     }
     let broker = image.broker(from.id).filter(|broker| broker.incarnation() == from.incarnation)?;
     match (request, broker.health.broker_state) {
@@ -160,14 +160,14 @@ fn register(
     image: &Image,
     new: &Registration,
     replaces: Option<Incarnation>,
-    is_heir: bool,
+    is_verified_restart: bool,
 ) -> Option<Change> {
     let registered = image.broker(new.id).map(Broker::incarnation);
     // Lost decisions may have taken its replicas away.
-    let is_heir = is_heir && image.possible_holders().all(|it| it != new.id);
+    let is_verified_restart = is_verified_restart && image.possible_holders().all(|it| it != new.id);
     let change = match image.broker(new.id) {
         Some(before) if before.registration.disk_id() != new.disk_id() => Change::ChangedDisk,
-        Some(before) if is_heir && !image.has_leapt_since(before) => Change::Resumed,
+        Some(before) if is_verified_restart && !image.has_leapt_since(before) => Change::Resumed,
         Some(_) => Change::Restarted,
         None => Change::Joined,
     };
@@ -197,7 +197,7 @@ pub fn sweep(
                 replica.missing_disk = missing_disk(draft.image(), replica, last_disk);
             }
         }
-        if before.leader.is_some_and(|leader| restarted.get(&leader) == Some(&Restart::Heir)) {
+        if before.leader.is_some_and(|leader| restarted.get(&leader) == Some(&Restart::VerifiedRestart)) {
             // Its followers may hold records of this epoch that it had not synced, and they have their links already.
             let has_stayed = |broker| !restarted.contains_key(&broker) && draft.is_serving(broker);
             after.leader = leadership::successor(draft, id, &after, has_stayed);

@@ -1,8 +1,8 @@
 //! Who holds each floating address.
 //!
-//! Every decision ends with [`Floating::settle`], so the entry that fences a broker also names the heir of its
+//! Every decision ends with [`Floating::settle`], so the entry that fences a broker also names the address holder of its
 //! address. After it, each address of a registered broker is held by its owner if that is live, by a run that is
-//! claiming it, or else by a live heir if there is any broker that can be one.
+//! claiming it, or else by a live address holder if there is any broker that can be one.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use crate::draft::Draft;
 
 /// A claimant repeats its claim several times a second. One that stops has died, or cannot add the address.
 const CLAIM_LASTS: Duration = Duration::from_secs(2);
-/// A broker that has handed over still answers its last requests, which an heir would cut short. Its machine
+/// A broker that has handed over still answers its last requests, which an address holder would cut short. Its machine
 /// is up, so no client waits on it in the meantime.
 const STOPPED_OWNER_KEEPS: Duration = Duration::from_secs(1);
 /// Brokers that never come back never report, so the oldest of these are forgotten.
@@ -95,7 +95,7 @@ impl Floating {
             false => Request::Register {
                 registration: claim.registration.clone(),
                 replaces: claim.replaces,
-                is_heir: claim.is_heir,
+                is_verified_restart: claim.is_verified_restart,
                 versions: claim.versions,
                 listeners: claim.listeners.clone(),
             },
@@ -113,7 +113,7 @@ impl Floating {
             return;
         }
         let image = draft.image().clone();
-        let (owners, mut heirs) = (owners(&image), Heirs::of(&image));
+        let (owners, mut address_holders) = (owners(&image), AddressHolders::of(&image));
         let mut inherited = Vec::new();
         for (ip, address) in image.floating_ips() {
             let owner = owners.get(&ip).copied();
@@ -125,14 +125,20 @@ impl Floating {
                 let has_lapsed = self.claimed_at.remove(&ip).is_some();
                 mark!("controller: a claim on a floating address lapses", if has_lapsed);
                 let holder = match owner {
-                    Some(owner) if !owner.is_live() => heirs.choose(ip, owner, address.holder),
+                    Some(owner) if !owner.is_live() => address_holders.choose(ip, owner, address.holder),
                     owner => owner.map(run_of),
                 };
                 if holder != address.holder {
                     give(draft, ip, holder);
                     // An owner whose hook fails claims its address again and again, which is no news.
-                    let heir = holder.filter(|_| !has_lapsed).map(|(heir, _)| heir);
-                    inherited.extend(owner.map(Broker::id).zip(heir).filter(|(owner, heir)| owner != heir));
+                    let address_holder =
+                        holder.filter(|_| !has_lapsed).map(|(address_holder, _)| address_holder);
+                    inherited.extend(
+                        owner
+                            .map(Broker::id)
+                            .zip(address_holder)
+                            .filter(|(owner, address_holder)| owner != address_holder),
+                    );
                 }
             }
         }
@@ -154,26 +160,26 @@ impl Floating {
 }
 
 /// The brokers that can hold the addresses of others, each with the number of addresses that it holds.
-struct Heirs<'a>(BTreeMap<BrokerId, (&'a Broker, usize)>);
+struct AddressHolders<'a>(BTreeMap<BrokerId, (&'a Broker, usize)>);
 
-impl<'a> Heirs<'a> {
+impl<'a> AddressHolders<'a> {
     fn of(image: &'a Image) -> Self {
         let able = image.brokers().filter(|it| it.is_live() && it.registration.floating_ip.is_some());
-        let mut heirs: BTreeMap<_, _> = able.map(|broker| (broker.id(), (broker, 0))).collect();
+        let mut address_holders: BTreeMap<_, _> = able.map(|broker| (broker.id(), (broker, 0))).collect();
         for (holder, _) in image.floating_ips().filter_map(|(_, address)| address.holder) {
-            heirs.entry(holder).and_modify(|(_, held)| *held += 1);
+            address_holders.entry(holder).and_modify(|(_, held)| *held += 1);
         }
-        Self(heirs)
+        Self(address_holders)
     }
 
-    /// An heir keeps an address while it is as fit as any other. A new one comes from outside the owner's rack
+    /// An address holder keeps an address while it is as fit as any other. A new one comes from outside the owner's rack
     /// if it can, since the rest of that rack may be about to be fenced.
     fn choose(&mut self, ip: IpAddr, owner: &Broker, sitting: Option<Run>) -> Option<Run> {
         let has_same_family = |broker: &Broker| {
             broker.registration.floating_ip.is_some_and(|own| own.is_ipv4() == ip.is_ipv4())
         };
         let candidates = self.0.values_mut().filter(|(broker, _)| has_same_family(broker));
-        let (heir, held) = candidates.min_by_key(|(broker, held)| {
+        let (address_holder, held) = candidates.min_by_key(|(broker, held)| {
             let is_new = Some(run_of(broker)) != sitting;
             (
                 broker.hook_fails,
@@ -183,16 +189,16 @@ impl<'a> Heirs<'a> {
                 *held,
             )
         })?;
-        if Some(run_of(heir)) != sitting {
+        if Some(run_of(address_holder)) != sitting {
             *held += 1;
             mark!("controller: a floating address gets an heir");
             mark!("controller: an heir is replaced", if sitting.is_some_and(|(id, _)| id != owner.id()));
         }
-        Some(run_of(heir))
+        Some(run_of(address_holder))
     }
 }
 
-/// A request to return that was sent before a fence can arrive after it, when an heir has the address. If that has
+/// A request to return that was sent before a fence can arrive after it, when an address holder has the address. If that has
 /// been retired meanwhile, the run is still on record as a former holder, until it has heard of the fence.
 fn skips_its_claim(image: &Image, from: BrokerId, request: &Request) -> bool {
     let has_had_an_address = |broker: &Broker| {
@@ -264,10 +270,14 @@ fn record_hook(draft: &mut Draft, from: Sender, is_failing: bool) {
 }
 
 fn describe(inherited: Vec<(BrokerId, BrokerId)>) -> String {
-    let (mut owners, mut heirs): (Vec<_>, Vec<_>) = inherited.into_iter().unzip();
+    let (mut owners, mut address_holders): (Vec<_>, Vec<_>) = inherited.into_iter().unzip();
     owners.sort_unstable();
-    heirs.sort_unstable();
-    heirs.dedup();
+    address_holders.sort_unstable();
+    address_holders.dedup();
     let (noun, verb) = if owners.len() == 1 { ("address", "goes") } else { ("addresses", "go") };
-    format!("the floating {noun} of {} {verb} to {}", words::brokers(&owners), words::brokers(&heirs))
+    format!(
+        "the floating {noun} of {} {verb} to {}",
+        words::brokers(&owners),
+        words::brokers(&address_holders)
+    )
 }

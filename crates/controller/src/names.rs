@@ -14,7 +14,7 @@ use crate::draft::Draft;
 use crate::inbox::Inbox;
 
 /// Enough for a coordinator that has just died to be replaced, and less than a request may wait for the controller.
-const PATIENCE: Duration = Duration::from_secs(4);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Beyond this a creation is refused at once.
 const MOST_WAITING: usize = 10_000;
 
@@ -155,7 +155,7 @@ impl Creations {
             if !awaits_name(image, &asked.1) || self.waiting.len() >= MOST_WAITING {
                 return Some(asked);
             }
-            self.waiting.push_back((now + PATIENCE, asked));
+            self.waiting.push_back((now + RELEASE_TIMEOUT, asked));
         }
     }
 

@@ -1,4 +1,4 @@
-//! A leader that does not reach its followers is replaced, on its own word or on theirs, whatever the witnesses say.
+//! A leader that does not reach its followers is replaced, on its own word or on theirs, whatever the monitors say.
 //!
 //! Neither side can tell which is at fault, and after a common stall all may speak at once. So a word counts only when it
 //! is repeated, and at first only a broker that is not giving way itself can succeed.

@@ -18,6 +18,6 @@ mod topic;
 
 pub use record::{Unwritten, read_key};
 pub use runtime::{Readiness, Runtime};
-pub use sender::{Doubt, Sender, Tick};
+pub use sender::{PresenceCheck, Sender, Tick};
 pub use shard::{Shard, Term, Ticket, Turn};
 pub use topic::{PARTITIONS, creation, home_of};

@@ -29,14 +29,14 @@ pub struct Sender {
 
 /// What must be shown before a question is decided.
 #[derive(Clone, Copy, Debug)]
-pub struct Doubt {
+pub struct PresenceCheck {
     /// That its client was present after this.
     pub changed: Tick,
     /// It looks given up, so that a proxy, which is present in its client's place, should have time to pass a close on.
     pub looks_late: bool,
 }
 
-impl Doubt {
+impl PresenceCheck {
     pub fn and(self, other: Self) -> Self {
         Self { changed: self.changed.max(other.changed), looks_late: self.looks_late || other.looks_late }
     }
@@ -44,7 +44,7 @@ impl Doubt {
 
 impl Sender {
     /// For a producer that may have left this connection by then, without a word to this coordinator.
-    pub fn doubt_if_opened_before(self, changed: Tick) -> Option<Doubt> {
-        (self.opened.max(self.present) < changed).then_some(Doubt { changed, looks_late: true })
+    pub fn doubt_if_opened_before(self, changed: Tick) -> Option<PresenceCheck> {
+        (self.opened.max(self.present) < changed).then_some(PresenceCheck { changed, looks_late: true })
     }
 }

@@ -18,7 +18,7 @@ use std::time::UNIX_EPOCH;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, openat, renameat, statat, unlinkat};
 
 use crate::closings::Closings;
-use crate::memo::Memo;
+use crate::sync_watermark::SyncWatermark;
 use crate::turns::Turns;
 use crate::{Blocks, Disk, File, Turn};
 
@@ -32,7 +32,7 @@ pub struct FolderDisk {
     closings: Arc<Closings>,
     turns: Arc<Turns>,
     path: PathBuf,
-    memo: Option<Memo>,
+    sync_watermark: Option<SyncWatermark>,
 }
 
 /// The lock around this is never held across a system call, so one slow file delays no other.
@@ -58,7 +58,7 @@ impl FolderDisk {
             closings: Arc::default(),
             turns: Arc::default(),
             path,
-            memo: None,
+            sync_watermark: None,
         })
     }
 
@@ -66,9 +66,9 @@ impl FolderDisk {
         Self { most_open, ..self }
     }
 
-    /// Until this has succeeded, memos are dropped.
-    pub fn keep_memos(&mut self) -> io::Result<()> {
-        Memo::open(&self.path).map(|memo| self.memo = Some(memo))
+    /// Until this has succeeded, sync watermarks are dropped.
+    pub fn keep_sync_watermarks(&mut self) -> io::Result<()> {
+        SyncWatermark::open(&self.path).map(|sync_watermark| self.sync_watermark = Some(sync_watermark))
     }
 
     /// Keeps every other process of this machine from locking the same folder, by whatever path, until ours ends.
@@ -222,16 +222,16 @@ impl Disk for FolderDisk {
         self.turns.time_sync(bytes, sync);
     }
 
-    fn memo(&self) -> Vec<u8> {
-        self.memo.as_ref().map(Memo::read).unwrap_or_default()
+    fn sync_watermark(&self) -> Vec<u8> {
+        self.sync_watermark.as_ref().map(SyncWatermark::read).unwrap_or_default()
     }
 
-    fn leave_memo(&self, bytes: &[u8]) {
-        self.memo.iter().for_each(|memo| memo.write(bytes));
+    fn leave_sync_watermark(&self, bytes: &[u8]) {
+        self.sync_watermark.iter().for_each(|sync_watermark| sync_watermark.write(bytes));
     }
 
-    fn discard_memo(&self) {
-        self.memo.iter().for_each(Memo::discard);
+    fn discard_sync_watermark(&self) {
+        self.sync_watermark.iter().for_each(SyncWatermark::discard);
     }
 }
 

@@ -8,9 +8,9 @@ mod closings;
 mod depth;
 mod folder;
 mod format;
-mod memo;
 mod memory;
 mod reserve;
+mod sync_watermark;
 mod turns;
 
 use std::io;
@@ -20,9 +20,9 @@ use std::sync::Arc;
 pub use blocks::{BLOCK, Blocks};
 pub use folder::FolderDisk;
 pub use format::{format_among, raise_format};
-pub use memo::remove_memos_under;
 pub use memory::MemoryDisk;
 pub use reserve::Reserve;
+pub use sync_watermark::remove_sync_watermarks_under;
 pub use turns::Turn;
 
 /// One flat folder of files.
@@ -46,11 +46,11 @@ pub trait Disk: Send + Sync {
     }
 
     /// Begins with what was last left in the machine's memory for this folder, unless that has been lost.
-    fn memo(&self) -> Vec<u8>;
-    /// It outlives the process, but not a reboot, and no copy of the folder has it. An older memo never comes back.
-    fn leave_memo(&self, bytes: &[u8]);
-    /// For a process that is about to exit, and whose memos must not be believed.
-    fn discard_memo(&self);
+    fn sync_watermark(&self) -> Vec<u8>;
+    /// It outlives the process, but not a reboot, and no copy of the folder has it. An older sync watermark never comes back.
+    fn leave_sync_watermark(&self, bytes: &[u8]);
+    /// For a process that is about to exit, and whose sync watermarks must not be believed.
+    fn discard_sync_watermark(&self);
 }
 
 pub trait File: Send + Sync {

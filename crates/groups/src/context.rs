@@ -10,7 +10,7 @@ use shoal_metadata::Image;
 use shoal_partitions::ReplicaHandle;
 
 use crate::coordinator::Shared;
-use crate::fence::Fence;
+use crate::last_change::LastChange;
 use crate::record::Key;
 use crate::since::Clock;
 use crate::{Outcome, Ticket};
@@ -63,7 +63,7 @@ pub struct Context<'a, 'w> {
     pub room: usize,
     pub turn: &'a mut Turn<Output>,
     /// Of all the offsets that the shard does not have.
-    pub fence_of_absent: &'a mut Fence,
+    pub fence_of_absent: &'a mut LastChange,
     /// When the group next wants a tick. Too early does no harm, so a heartbeat need not move it.
     pub alarm: Option<Moment>,
     /// Whether the members may have changed, so that the group must be weighed again.

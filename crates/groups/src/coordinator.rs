@@ -16,7 +16,9 @@ use crate::hosted::{FormerTerm, Hosted};
 use crate::limits::{LONGEST_ID, Room};
 use crate::offsets::Offsets;
 use crate::silence::LongSilent;
-use crate::{Asked, Doubt, Outcome, Question, Refusal, Sender, Tick, Ticket, TransactionNotice, home_of};
+use crate::{
+    Asked, Outcome, PresenceCheck, Question, Refusal, Sender, Tick, Ticket, TransactionNotice, home_of,
+};
 
 /// Java's consumer repeats a heartbeat of the consumer protocol at once when it is told that we are loading.
 const LOADING_IS_TOLD_AFTER: Duration = Duration::from_millis(100);
@@ -28,7 +30,7 @@ pub struct Shared {
     pub long_silent: BTreeMap<PartitionId, Vec<LongSilent>>,
     pub tick: Tick,
     /// With the connections whose clients are in doubt.
-    pub doubts: Vec<(u64, Doubt)>,
+    pub doubts: Vec<(u64, PresenceCheck)>,
     pub answers: VecDeque<(Ticket, Outcome)>,
     pub notices: VecDeque<TransactionNotice>,
     pub to_leaders: Vec<(Post, Message)>,
@@ -111,7 +113,7 @@ impl Coordinator {
         producer: i64,
         has_own_epoch: bool,
         sender: Sender,
-    ) -> Option<Doubt> {
+    ) -> Option<PresenceCheck> {
         self.runtime.shard(home.index)?.producers.doubt(producer, has_own_epoch, sender)
     }
 
@@ -248,7 +250,7 @@ impl Coordinator {
     }
 
     /// A question of this connection waits for [`Self::handle_present`].
-    pub fn next_doubt(&mut self) -> Option<(u64, Doubt)> {
+    pub fn next_doubt(&mut self) -> Option<(u64, PresenceCheck)> {
         self.shared.doubts.pop()
     }
 

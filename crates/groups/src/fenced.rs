@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use shoal_base::PartitionId;
 
-use crate::{Asked, Doubt, Question, Tick};
+use crate::{Asked, PresenceCheck, Question, Tick};
 
 #[derive(Default)]
 pub struct Fenced {
@@ -24,7 +24,7 @@ impl Fenced {
     }
 
     /// Commits count in the order of their arrival, so one that waits already fences those that come after it.
-    pub fn doubt(&self, asked: &Asked<impl AsRef<str>>) -> Option<Doubt> {
+    pub fn doubt(&self, asked: &Asked<impl AsRef<str>>) -> Option<PresenceCheck> {
         if self.commits.is_empty() {
             return None;
         }
@@ -32,7 +32,7 @@ impl Fenced {
         let latest =
             |offset| self.commits.range((offset, sender.present)..(offset, sender.arrived)).next_back();
         let changed = committed_by(asked).filter_map(latest).map(|&(_, arrived)| arrived).max()?;
-        Some(Doubt { changed, looks_late: false })
+        Some(PresenceCheck { changed, looks_late: false })
     }
 
     pub fn take(&mut self, connection: u64) -> Vec<Asked<String>> {

@@ -12,7 +12,7 @@ use shoal_metadata::{Image, Topic};
 use crate::classic::Classic;
 use crate::consumer::Consumer;
 use crate::context::{Context, World};
-use crate::fence::Fence;
+use crate::last_change::LastChange;
 use crate::limits::{LONGEST_ID, MOST_MEMBERS};
 use crate::offsets::{Entry, Offsets};
 use crate::pending::{Pending, PendingOffset, TransactionKey};
@@ -21,8 +21,8 @@ use crate::share;
 use crate::silence::{Session, Silences};
 use crate::since::Since;
 use crate::{
-    Answer, Caller, Description, Doubt, Kind, Outcome, Partitions, Question, Refusal, Sender, Step, Summary,
-    Ticket, Transaction,
+    Answer, Caller, Description, Kind, Outcome, Partitions, PresenceCheck, Question, Refusal, Sender, Step,
+    Summary, Ticket, Transaction,
 };
 
 /// Kept from when a group first has a member.
@@ -85,12 +85,13 @@ impl Group {
         image: &Image,
         sender: Sender,
         question: &Question,
-        absent: Fence,
-    ) -> Option<Doubt> {
+        absent: LastChange,
+    ) -> Option<PresenceCheck> {
         match question {
             Question::Commit(caller, positions) => {
                 let doubts = self.offsets.doubt_commit(sender, positions, absent).into_iter();
-                let doubt = doubts.chain(self.pending.doubt_commit(sender, positions)).reduce(Doubt::and)?;
+                let doubt =
+                    doubts.chain(self.pending.doubt_commit(sender, positions)).reduce(PresenceCheck::and)?;
                 match caller.epoch {
                     Some(_) => (!self.offsets.has_left(sender, positions)).then_some(doubt),
                     None => (!self.has_members()).then_some(doubt),
@@ -104,19 +105,19 @@ impl Group {
             // A member that leaves does not come back under its id, so only a removal by its instance can meet a successor.
             Question::Leave(callers) if callers.len() <= MOST_MEMBERS => {
                 let removed = callers.iter().filter(|it| it.member.is_empty());
-                removed.filter_map(|it| self.fence_of(it)?.doubt(sender, false)).reduce(Doubt::and)
+                removed.filter_map(|it| self.fence_of(it)?.doubt(sender, false)).reduce(PresenceCheck::and)
             }
             _ => self.fence_of(&question.changed_member()?)?.doubt(sender, false),
         }
     }
 
-    fn fence_of(&mut self, caller: &Caller) -> Option<&mut Fence> {
+    fn fence_of(&mut self, caller: &Caller) -> Option<&mut LastChange> {
         self.classic.fence_of(caller).or_else(|| self.consumer.fence_of(caller))
     }
 
-    fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<Doubt> {
+    fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<PresenceCheck> {
         let doubts = self.offsets.doubt_deletion(sender, doomed).into_iter();
-        doubts.chain(self.pending.doubt_deletion(sender, doomed)).reduce(Doubt::and)
+        doubts.chain(self.pending.doubt_deletion(sender, doomed)).reduce(PresenceCheck::and)
     }
 
     pub fn handle(&mut self, cx: &mut Context, ticket: Ticket, sender: Sender, question: Question) {
@@ -362,7 +363,7 @@ impl Group {
         written_in: LeaderEpoch,
         key: Key<'_>,
         value: Option<&[u8]>,
-        fence: Fence,
+        fence: LastChange,
     ) -> Result<(), Undecodable> {
         fn read<T: DeserializeOwned>(value: Option<&[u8]>) -> Result<Option<T>, Undecodable> {
             value.map(decode).transpose()

@@ -7,11 +7,11 @@ use shoal_partitions::{Owner, ReplicaHandle};
 use crate::context::{Output, World};
 use crate::coordinator::Shared;
 use crate::early_commits::EarlyCommits;
-use crate::fence::Fence;
 use crate::fenced::Fenced;
+use crate::last_change::LastChange;
 use crate::producer_connections::ProducerConnections;
 use crate::shard::Shard;
-use crate::{Asked, Doubt, Question, Refusal, TOPIC, Tick};
+use crate::{Asked, PresenceCheck, Question, Refusal, TOPIC, Tick};
 
 /// The connections of that time may still hold commits that were meant for it.
 #[derive(Clone, Copy)]
@@ -52,7 +52,7 @@ impl Hosted {
             return 0;
         }
         let found = self.shard.doubt(world.image, &asked).into_iter().chain(self.fenced.doubt(&asked));
-        let Some(doubt) = found.reduce(Doubt::and) else { return self.shard.handle(world, asked) };
+        let Some(doubt) = found.reduce(PresenceCheck::and) else { return self.shard.handle(world, asked) };
         // Two changes have crossed while the first of them waited, and a client is asked only once.
         if doubt.changed > asked.sender.arrived {
             self.shard.turn.outputs.push(Output::Answer(asked.ticket, Err(Refusal::Crossed)));
@@ -90,7 +90,8 @@ impl shoal_coordinator::Shard for Hosted {
     fn restore(&mut self, written_in: LeaderEpoch, key: &[u8], value: Option<&[u8]>) -> Option<()> {
         self.producers.forget_until(self.load_began);
         let overtaken = self.former.filter(|term| term.epoch < written_in);
-        let fence = Fence::against_all(self.load_began, overtaken.map(|term| term.ended).unwrap_or_default());
+        let fence =
+            LastChange::against_all(self.load_began, overtaken.map(|term| term.ended).unwrap_or_default());
         self.shard.restore(written_in, key, value, fence)
     }
 

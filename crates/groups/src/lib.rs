@@ -14,10 +14,10 @@ mod coordinator;
 mod early_commits;
 mod embedded;
 mod epoch;
-mod fence;
 mod fenced;
 mod group;
 mod hosted;
+mod last_change;
 mod limits;
 mod migration;
 mod offsets;
@@ -44,6 +44,6 @@ pub use question::{
     Asked, Beat, Caller, Client, Join, Partitions, Position, Question, Step, Sync, Transaction,
 };
 pub use share::ShareQuestion;
-pub use shoal_coordinator::{Doubt, Sender, Tick};
 pub use shoal_coordinator::{PARTITIONS, Ticket};
+pub use shoal_coordinator::{PresenceCheck, Sender, Tick};
 pub use topic::{TOPIC, creation, home_of};

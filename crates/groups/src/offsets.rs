@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use shoal_base::{Account, Offset, PartitionId, TopicId, or_default};
 
 use crate::context::Context;
-use crate::fence::Fence;
+use crate::last_change::LastChange;
 use crate::limits::OFFSET_BYTES;
 use crate::record::Key;
 use crate::since::Since;
-use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender};
+use crate::{Committed, Partitions, Position, PresenceCheck, Refusal, Sender};
 
 pub struct Entry {
     position: Position,
@@ -22,7 +22,7 @@ pub struct Entry {
     safe: Option<Offset>,
     /// Likewise. Nothing reads it.
     has_moved: bool,
-    fence: Fence,
+    fence: LastChange,
 }
 
 shoal_base::stored_form! {
@@ -56,21 +56,26 @@ impl Offsets {
     }
 
     /// `absent` is the fence of the offsets that are not there. Most of those were never deleted.
-    pub fn doubt_commit(&self, sender: Sender, positions: &Committed, absent: Fence) -> Option<Doubt> {
+    pub fn doubt_commit(
+        &self,
+        sender: Sender,
+        positions: &Committed,
+        absent: LastChange,
+    ) -> Option<PresenceCheck> {
         let doubt = |(id, new): (_, &Position)| match self.entries.get(id) {
             Some(old) if old.fence.has_overtaken(sender) => None,
             Some(old) => {
                 old.fence.doubt(sender, new.offset < old.position.offset).filter(|_| *new != old.position)
             }
-            None => absent.doubt(sender, false).map(|doubt| Doubt { looks_late: false, ..doubt }),
+            None => absent.doubt(sender, false).map(|doubt| PresenceCheck { looks_late: false, ..doubt }),
         };
-        positions.iter().filter_map(doubt).reduce(Doubt::and)
+        positions.iter().filter_map(doubt).reduce(PresenceCheck::and)
     }
 
     /// Of these offsets, or of all.
-    pub fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<Doubt> {
+    pub fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<PresenceCheck> {
         let entries = self.entries.iter().filter(|(id, _)| doomed.is_none_or(|doomed| doomed.contains(id)));
-        entries.filter_map(|(_, entry)| entry.fence.doubt(sender, true)).reduce(Doubt::and)
+        entries.filter_map(|(_, entry)| entry.fence.doubt(sender, true)).reduce(PresenceCheck::and)
     }
 
     /// Whether a member's commit came over a connection that the member has left.
@@ -112,7 +117,13 @@ impl Offsets {
 
     /// One of a transaction, which had room while it was pending. It keeps the fence that it got then, since the marker may
     /// come after the transaction's answer, and so after a plain commit that follows it.
-    pub fn commit_pending(&mut self, cx: &mut Context, id: PartitionId, position: Position, fence: Fence) {
+    pub fn commit_pending(
+        &mut self,
+        cx: &mut Context,
+        id: PartitionId,
+        position: Position,
+        fence: LastChange,
+    ) {
         let fence = self.entries.get(&id).map_or(fence, |old| old.fence.along_with(fence).by_transaction());
         self.save(cx, id, position, None, fence);
     }
@@ -123,7 +134,7 @@ impl Offsets {
         id: PartitionId,
         position: Position,
         safe: Option<Offset>,
-        fence: Fence,
+        fence: LastChange,
     ) {
         let entry = Entry {
             position,
@@ -178,7 +189,7 @@ impl Offsets {
         }
     }
 
-    pub fn restore(&mut self, id: PartitionId, entry: Option<Entry>, fence: Fence) {
+    pub fn restore(&mut self, id: PartitionId, entry: Option<Entry>, fence: LastChange) {
         self.set(id, entry.map(|entry| Entry { fence, ..entry.with_only_its_safe_copy() }));
     }
 

@@ -9,10 +9,10 @@ use std::time::Duration;
 use shoal_base::{Account, Moment, PartitionId, ProducerEpoch, Threshold, or_default, threshold};
 
 use crate::context::Context;
-use crate::fence::Fence;
+use crate::last_change::LastChange;
 use crate::offsets::weight;
 use crate::record::Key;
-use crate::{Committed, Doubt, Partitions, Position, Refusal, Sender, Tick};
+use crate::{Committed, Partitions, Position, PresenceCheck, Refusal, Sender, Tick};
 
 /// Then the transaction's coordinator is asked whether it knows of it.
 const OVERDUE_AFTER: Threshold<Duration> = threshold!(
@@ -37,7 +37,7 @@ pub struct PendingOffset {
     /// Of the transaction, unless the slot says it.
     number: Option<u64>,
     slot: u64,
-    fence: Fence,
+    fence: LastChange,
 }
 
 shoal_base::stored_form! {
@@ -92,7 +92,7 @@ impl Pending {
             self.resume(cx);
         }
         let (transaction, order) = ((producer.id, number), self.next_order);
-        let fence = Fence::against_all(cx.world.shared.tick.advance(), Tick::default()).by_transaction();
+        let fence = LastChange::against_all(cx.world.shared.tick.advance(), Tick::default()).by_transaction();
         for (id, position) in positions {
             let slot = self.slot_for(transaction, id);
             let (epoch, number) = (producer.epoch, (number != slot).then_some(number));
@@ -116,15 +116,15 @@ impl Pending {
     }
 
     /// A plain commit takes their place, even if it equals the committed offset.
-    pub fn doubt_commit(&self, sender: Sender, positions: &Committed) -> Option<Doubt> {
+    pub fn doubt_commit(&self, sender: Sender, positions: &Committed) -> Option<PresenceCheck> {
         let doubt = |(id, new): (_, &Position)| {
             let entries = self.entries.values().filter_map(|offsets| offsets.get(id));
             let earlier = entries.filter(|old| !old.fence.has_overtaken(sender));
             earlier
                 .filter_map(|old| old.fence.doubt(sender, new.offset < old.position.offset))
-                .reduce(Doubt::and)
+                .reduce(PresenceCheck::and)
         };
-        positions.iter().filter_map(doubt).reduce(Doubt::and)
+        positions.iter().filter_map(doubt).reduce(PresenceCheck::and)
     }
 
     /// Whether the commit would go back behind a transaction that may be the later of the two.
@@ -136,17 +136,17 @@ impl Pending {
     }
 
     /// Of these offsets, or of all.
-    pub fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<Doubt> {
+    pub fn doubt_deletion(&self, sender: Sender, doomed: Option<&Partitions>) -> Option<PresenceCheck> {
         let entries =
             self.entries.values().flatten().filter(|(id, _)| doomed.is_none_or(|it| it.contains(id)));
-        entries.filter_map(|(_, entry)| entry.fence.doubt(sender, true)).reduce(Doubt::and)
+        entries.filter_map(|(_, entry)| entry.fence.doubt(sender, true)).reduce(PresenceCheck::and)
     }
 
     /// What the transaction would commit.
     pub fn offsets_of(
         &self,
         transaction: TransactionKey,
-    ) -> impl Iterator<Item = (PartitionId, Position, Fence)> {
+    ) -> impl Iterator<Item = (PartitionId, Position, LastChange)> {
         let entries = self.entries.get(&transaction).into_iter().flatten();
         entries.map(|(&id, entry)| (id, entry.position.clone(), entry.fence))
     }
@@ -215,7 +215,13 @@ impl Pending {
     }
 
     /// Compaction may have taken the tombstone between two holders of the place.
-    pub fn restore(&mut self, place: Place, id: PartitionId, entry: Option<PendingOffset>, fence: Fence) {
+    pub fn restore(
+        &mut self,
+        place: Place,
+        id: PartitionId,
+        entry: Option<PendingOffset>,
+        fence: LastChange,
+    ) {
         if let Some(former) = self.holder_of(place, id) {
             self.set(former, id, None);
         }

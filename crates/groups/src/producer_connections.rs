@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use shoal_base::{Threshold, mark, threshold};
 
-use crate::{Doubt, Refusal, Sender, Tick, Transaction};
+use crate::{PresenceCheck, Refusal, Sender, Tick, Transaction};
 
 const KEPT: Threshold<usize> = threshold!("groups: producers whose connections are remembered", 4096, 1);
 
@@ -44,13 +44,14 @@ impl ProducerConnections {
         );
     }
 
-    pub fn doubt(&self, producer: i64, has_own_epoch: bool, sender: Sender) -> Option<Doubt> {
+    pub fn doubt(&self, producer: i64, has_own_epoch: bool, sender: Sender) -> Option<PresenceCheck> {
         if has_own_epoch {
             return sender.doubt_if_opened_before(self.forgotten.min(self.of(producer).unheard));
         }
         let Known { aborted, unheard, .. } = self.of(producer);
-        let after_abort = sender.doubt_if_opened_before(aborted).map(|it| Doubt { looks_late: false, ..it });
-        after_abort.into_iter().chain(sender.doubt_if_opened_before(unheard)).reduce(Doubt::and)
+        let after_abort =
+            sender.doubt_if_opened_before(aborted).map(|it| PresenceCheck { looks_late: false, ..it });
+        after_abort.into_iter().chain(sender.doubt_if_opened_before(unheard)).reduce(PresenceCheck::and)
     }
 
     /// The client was asked about any doubt when its request arrived. One that is left has arisen since.

@@ -12,14 +12,14 @@ use shoal_coordinator::{Turn, read_key};
 use shoal_metadata::Image;
 
 use crate::context::{Context, Output, World};
-use crate::fence::Fence;
 use crate::group::Group;
+use crate::last_change::LastChange;
 use crate::limits::{GROUP_BYTES, Room, SHARD_BYTES};
 use crate::pending::TransactionKey;
 use crate::record::Key;
 use crate::silence::LongSilent;
 use crate::since::{Clock, Since};
-use crate::{Answer, Asked, Doubt, Tick, Ticket, TransactionNotice};
+use crate::{Answer, Asked, PresenceCheck, Tick, Ticket, TransactionNotice};
 
 /// Time enough for the controller to confirm our settings.
 const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -43,7 +43,7 @@ pub struct Shard {
     saved_time: Option<Since>,
     bytes: usize,
     /// Of all the offsets that it does not have, since any of them may have been deleted.
-    fence_of_absent: Fence,
+    fence_of_absent: LastChange,
     pub turn: Turn<Output>,
 }
 
@@ -60,7 +60,7 @@ impl Shard {
             clock: Clock::default(),
             saved_time: None,
             bytes: 0,
-            fence_of_absent: Fence::against_all(now, Tick::default()),
+            fence_of_absent: LastChange::against_all(now, Tick::default()),
             turn: Turn::default(),
         }
     }
@@ -70,7 +70,7 @@ impl Shard {
         written_in: LeaderEpoch,
         key: &[u8],
         value: Option<&[u8]>,
-        fence: Fence,
+        fence: LastChange,
     ) -> Option<()> {
         match read_key::<(&str, Key)>(key)? {
             (_, Key::Clock) => self.saved_time = Some(decode(value?).ok()?),
@@ -130,7 +130,7 @@ impl Shard {
         bytes
     }
 
-    pub fn doubt(&mut self, image: &Image, asked: &Asked<impl AsRef<str>>) -> Option<Doubt> {
+    pub fn doubt(&mut self, image: &Image, asked: &Asked<impl AsRef<str>>) -> Option<PresenceCheck> {
         let doubt =
             |group: &mut Group| group.doubt(image, asked.sender, &asked.question, self.fence_of_absent);
         self.groups.get_mut(asked.group.as_ref()).map_or_else(|| doubt(&mut Group::default()), doubt)

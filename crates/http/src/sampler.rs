@@ -12,7 +12,7 @@ use crate::Delivery;
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
 /// A control thread that takes longer is stuck.
-const PATIENCE: Duration = Duration::from_secs(3);
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Snapshot {
     pub sample: Sample,
@@ -59,7 +59,7 @@ impl Sampler {
 
     /// The same, for those who need one that is younger than `age`.
     pub async fn take_within(&self, age: Duration) -> Option<Rc<Snapshot>> {
-        timeout(PATIENCE, self.fresh(age)).await.ok()?
+        timeout(SAMPLE_TIMEOUT, self.fresh(age)).await.ok()?
     }
 
     async fn fresh(&self, age: Duration) -> Option<Rc<Snapshot>> {

@@ -19,7 +19,7 @@ const GROUPS_EVERY: Duration = Duration::from_secs(5);
 /// A browser wakes a hidden tab once a minute.
 const ABANDONED_AFTER: Duration = Duration::from_secs(90);
 /// A silent broker holds up a round by this much, until it is fenced.
-const PATIENCE: Duration = Duration::from_millis(800);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(800);
 /// For what a visitor has asked for by name, which may be large.
 const LONG_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -51,7 +51,7 @@ impl Survey {
     pub fn start(sampler: Rc<Sampler>, security: Security) -> Rc<Self> {
         let client = |request_timeout| {
             let (security, connect_timeout, patience) =
-                (security.clone(), PATIENCE, request_timeout + 2 * PATIENCE);
+                (security.clone(), ANSWER_TIMEOUT, request_timeout + 2 * ANSWER_TIMEOUT);
             Client::new(Config {
                 security,
                 connect_timeout,
@@ -62,7 +62,7 @@ impl Survey {
         };
         let survey = Rc::new(Self {
             sampler,
-            client: client(PATIENCE),
+            client: client(ANSWER_TIMEOUT),
             patient_client: client(LONG_PATIENCE),
             has_begun: Cell::new(false),
             looked_at: Cell::new(Instant::now()),

@@ -389,22 +389,22 @@ mod tests {
         };
         let start =
             || Clocks { panel: (0..3).map(sender).collect(), ..Clocks::new(sender(0), Now::default()) };
-        let (mut witness, mut newcomer, error_ms) = (start(), start(), -7_200_000);
+        let (mut monitor, mut newcomer, error_ms) = (start(), start(), -7_200_000);
         assert!(
-            is_true_date_possible(&mut witness, 0, 0) && is_true_date_possible(&mut witness, 1000, error_ms)
+            is_true_date_possible(&mut monitor, 0, 0) && is_true_date_possible(&mut monitor, 1000, error_ms)
         );
         assert!(!is_true_date_possible(&mut newcomer, 2000, error_ms));
 
         let echo = Reading { incarnation: Incarnation(1), at: at(2000) };
-        let Some(Body::DateBeforeSetback { unix_ms, lasts_ms, .. }) = witness.tell_of_setback(echo.at, echo)
+        let Some(Body::DateBeforeSetback { unix_ms, lasts_ms, .. }) = monitor.tell_of_setback(echo.at, echo)
         else {
             panic!("the witness tells nothing")
         };
         newcomer.handle_setback(echo.at, echo.at, unix_ms, lasts_ms);
         assert!(is_true_date_possible(&mut newcomer, WEEK_MS, error_ms));
         assert!(!is_true_date_possible(&mut newcomer, WEEK_MS + 1000, error_ms));
-        assert!(is_true_date_possible(&mut witness, WEEK_MS + 1000, error_ms));
-        assert!(witness.tell_of_setback(at(WEEK_MS + 1000), echo).is_none());
+        assert!(is_true_date_possible(&mut monitor, WEEK_MS + 1000, error_ms));
+        assert!(monitor.tell_of_setback(at(WEEK_MS + 1000), echo).is_none());
     }
 
     #[test]

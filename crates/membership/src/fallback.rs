@@ -1,7 +1,7 @@
 //! Datagrams go by TCP as well wherever a firewall lets only that through.
 //!
-//! A witness whose pings get no answer from a machine that does take connections sends one ping by TCP too. An answer goes
-//! back the way that the question came, so the witness learns which ways work. While only TCP does, it sends everything
+//! A monitor whose pings get no answer from a machine that does take connections sends one ping by TCP too. An answer goes
+//! back the way that the question came, so the monitor learns which ways work. While only TCP does, it sends everything
 //! both ways, and asks the peer to do the same. The first pong by UDP ends that.
 //!
 //! A peer that is merely stalled or starved answers by UDP no later than by TCP, and so costs only the trials.
@@ -17,11 +17,11 @@ use crate::timing::{is_due, ms};
 use crate::{Output, Way};
 
 /// Before a ping is tried by TCP, and between such trials. It is well under any wait for a kernel that answers.
-const PATIENCE: Duration = ms(300);
+const UDP_TIMEOUT: Duration = ms(300);
 /// No stall explains pongs that come only by TCP for this long.
 const SURE_AFTER: Duration = ms(1000);
 const TELL_AGAIN: Duration = ms(1000);
-/// A witness gets round to every broker of a large rack several times within this.
+/// A monitor gets round to every broker of a large rack several times within this.
 const WORD_STANDS_FOR: Duration = ms(6000);
 
 #[derive(Default)]
@@ -91,7 +91,7 @@ impl Fallback {
 
     fn needs_copy(&mut self, now: Moment, to: SocketAddr, message: &Message) -> bool {
         match message.body {
-            // Gossip would need a connection between every two brokers, and the witnesses can do without it.
+            // Gossip would need a connection between every two brokers, and the monitors can do without it.
             Body::Swim(_) | Body::Pong { .. } | Body::Date { .. } => false,
             Body::Ping(..) => self.unanswered.entry(to).or_insert(Unanswered::new(now)).takes_ping(now),
             _ => self.is_blocked(now, to),
@@ -105,7 +105,7 @@ impl Unanswered {
     }
 
     fn takes_ping(&mut self, now: Moment) -> bool {
-        let is_trial = self.is_worth_a_trial && now - self.tried.unwrap_or(self.since) >= PATIENCE;
+        let is_trial = self.is_worth_a_trial && now - self.tried.unwrap_or(self.since) >= UDP_TIMEOUT;
         if is_trial {
             (self.is_worth_a_trial, self.tried) = (false, Some(now));
         }

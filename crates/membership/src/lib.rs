@@ -11,8 +11,8 @@
 //! | unanswered      | accepted, or anything else | a stall, until it is not    | 3 s           |
 //!
 //! Every broker runs SWIM (`gossip`) and passes its suspicions to the voters (`hints`). Each voter is a
-//! `witness`: it keeps a `watch` on every broker and on every `rack`, and tells the other voters what it
-//! sees. Whichever of them is the controller weighs that word (`jury`), so a new controller starts with
+//! `monitor`: it keeps a `watch` on every broker and on every `rack`, and tells the other voters what it
+//! sees. Whichever of them is the controller weighs that word (`monitor_quorum`), so a new controller starts with
 //! the evidence in hand. Only a promise of time depends on any of this: a wrong verdict moves leaders,
 //! and loses nothing.
 //!
@@ -25,15 +25,15 @@ mod clocks;
 mod fallback;
 mod gossip;
 mod hints;
-mod jury;
 mod machines;
 mod membership;
 mod message;
+mod monitor;
+mod monitor_quorum;
 mod rack;
 mod round_trip;
 mod timing;
 mod watch;
-mod witness;
 
 use std::net::SocketAddr;
 
@@ -50,7 +50,7 @@ pub enum Knock {
     Refused,
 }
 
-/// What the witnesses know of a run whose id another process claims.
+/// What the monitors know of a run whose id another process claims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Presence {
     Heard,

@@ -52,7 +52,7 @@ impl Machines {
         }
     }
 
-    /// The machines that have answered nothing for their wait, and may be fenced for that. `own` is this witness's
+    /// The machines that have answered nothing for their wait, and may be fenced for that. `own` is this monitor's
     /// machine, whose kernel is plainly alive.
     pub fn dark(
         &self,

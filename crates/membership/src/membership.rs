@@ -1,4 +1,4 @@
-//! One broker's part: it gossips, answers pings, passes hints on, and is a witness while it is a voter.
+//! One broker's part: it gossips, answers pings, passes hints on, and is a monitor while it is a voter.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -12,8 +12,8 @@ use crate::fallback::Fallback;
 use crate::gossip::Gossip;
 use crate::hints::Hints;
 use crate::message::{Body, IDS_PER_MESSAGE, Outbox, PAYLOAD_BYTES};
+use crate::monitor::FailureMonitor;
 use crate::timing::ms;
-use crate::witness::Witness;
 use crate::{Knock, Message, Output, Presence, Way};
 
 /// How soon we repeat that a peer is ahead of us.
@@ -36,7 +36,7 @@ pub struct Membership {
     is_reverted: bool,
     /// From our registration on, which gives us a name to gossip under.
     gossip: Option<Gossip>,
-    witness: Option<Witness>,
+    monitor: Option<FailureMonitor>,
     controller: Option<BrokerId>,
     hints: Hints,
     clocks: Clocks,
@@ -62,7 +62,7 @@ impl Membership {
             pongs: 0,
             is_reverted: false,
             gossip: None,
-            witness: None,
+            monitor: None,
             controller: None,
             hints: Hints::default(),
             clocks: Clocks::new(me, now),
@@ -86,10 +86,10 @@ impl Membership {
         voters.clone_into(&mut self.voters);
         self.clocks.handle_roster(now.at, image, voters);
         if voters.contains(&self.me.id) {
-            let witness = self.witness.get_or_insert_with(|| Witness::new(self.me, self.seed, now.at));
-            witness.handle_roster(now.at, image, voters, controller);
+            let monitor = self.monitor.get_or_insert_with(|| FailureMonitor::new(self.me, self.seed, now.at));
+            monitor.handle_roster(now.at, image, voters, controller);
         } else {
-            self.witness = None;
+            self.monitor = None;
         }
         self.controller = controller;
         if image.shares_brokers_with(&before) {
@@ -126,35 +126,35 @@ impl Membership {
             self.ahead = Some((message.index, from));
         }
         let mine = self.me.incarnation;
-        match (message.body, &mut self.witness) {
+        match (message.body, &mut self.monitor) {
             (Body::Swim(packet), _) => {
                 self.gossip.iter_mut().for_each(|it| it.handle_packet(now.at, &packet))
             }
             (Body::Ping(_, (run, count)), _) if run == mine && count > self.pongs => self.is_reverted = true,
-            (Body::Ping(echo, _), witness) if self.replies.len() < MOST_REPLIES => {
+            (Body::Ping(echo, _), monitor) if self.replies.len() < MOST_REPLIES => {
                 self.pongs += 1;
-                let report = witness.as_mut().and_then(|witness| witness.handle_ping(from.id, echo));
+                let report = monitor.as_mut().and_then(|monitor| monitor.handle_ping(from.id, echo));
                 self.replies.push((
                     way,
                     from.address,
                     Body::Pong { echo, count: self.pongs, stall: self.stall, report },
                 ));
             }
-            (Body::Pong { echo, count, stall, report }, Some(witness)) if echo.incarnation == mine => {
+            (Body::Pong { echo, count, stall, report }, Some(monitor)) if echo.incarnation == mine => {
                 if self.fallback.handle_pong(now.at, from.address, echo.at, way) {
                     self.replies.push((Way::Tcp, from.address, Body::UdpIsBlocked));
                 }
-                witness.note_count(from, count);
-                witness.handle_pong(now.at, from, echo.at, stall);
+                monitor.note_count(from, count);
+                monitor.handle_pong(now.at, from, echo.at, stall);
                 if let Some(report) = report {
-                    witness.handle_report(now.at, from, echo.at, report);
+                    monitor.handle_report(now.at, from, echo.at, report);
                 }
             }
-            (Body::Report { echo, report }, Some(witness)) if echo.incarnation == mine => {
-                witness.handle_report(now.at, from, echo.at, report);
+            (Body::Report { echo, report }, Some(monitor)) if echo.incarnation == mine => {
+                monitor.handle_report(now.at, from, echo.at, report);
             }
-            (Body::Hint(ids), Some(witness)) => {
-                ids.into_iter().for_each(|id| witness.handle_hint(now.at, id))
+            (Body::Hint(ids), Some(monitor)) => {
+                ids.into_iter().for_each(|id| monitor.handle_hint(now.at, id))
             }
             (Body::Health(report), Some(_)) => self.reports.push_back((now.at, from, report)),
             (Body::Fenced(ids), None) if is_ahead => {
@@ -181,8 +181,8 @@ impl Membership {
         if knock == Knock::Accepted {
             self.fallback.handle_sign_of_life(address);
         }
-        if let Some(witness) = &mut self.witness {
-            witness.handle_knock(now.at, address, knock);
+        if let Some(monitor) = &mut self.monitor {
+            monitor.handle_knock(now.at, address, knock);
         }
     }
 
@@ -199,19 +199,19 @@ impl Membership {
             .collect()
     }
 
-    /// A link to this broker broke or went quiet: have the witnesses look at once.
+    /// A link to this broker broke or went quiet: have the monitors look at once.
     pub fn handle_hint(&mut self, now: Now, id: BrokerId) {
         if self.image.is_live(id) {
             self.hints.add(now.at, id);
-            if let Some(witness) = &mut self.witness {
-                witness.handle_hint(now.at, id);
+            if let Some(monitor) = &mut self.monitor {
+                monitor.handle_hint(now.at, id);
             }
         }
     }
 
     /// Sends the report as a datagram to every voter.
     pub fn send_health(&mut self, now: Now, mut report: Box<HealthReport>) {
-        if self.witness.is_some() {
+        if self.monitor.is_some() {
             self.reports.push_back((now.at, self.me, report.clone()));
         }
         if encode(&report).len() > PAYLOAD_BYTES {
@@ -224,11 +224,11 @@ impl Membership {
         }
     }
 
-    /// The worst of this broker's own stalls. It tells the witnesses whether we are fit to be elected, or to return.
+    /// The worst of this broker's own stalls. It tells the monitors whether we are fit to be elected, or to return.
     pub fn set_stall(&mut self, stall: Option<Stall>) {
         self.stall = stall;
-        if let Some(witness) = &mut self.witness {
-            witness.is_stalled = stall.is_some()
+        if let Some(monitor) = &mut self.monitor {
+            monitor.is_stalled = stall.is_some()
                 && !matches!(self.image.broker_state(self.me.id), Some(BrokerState::Demoted(_)));
         }
     }
@@ -240,7 +240,7 @@ impl Membership {
             // A fenced broker asks only once its data thread answers, and needs no more than that.
             return self.stall.is_none() || !self.image.is_live(id);
         }
-        probation.is_zero() || self.witness.as_ref().is_some_and(|it| it.has_seen_well(now.at, id, probation))
+        probation.is_zero() || self.monitor.as_ref().is_some_and(|it| it.has_seen_well(now.at, id, probation))
     }
 
     /// At the controller: is the run on record still there, whose id a process at another address claims?
@@ -252,7 +252,7 @@ impl Membership {
                 Presence::Gone
             };
         }
-        self.witness.as_mut().map_or(Presence::Unknown, |witness| witness.look_for(now.at, id))
+        self.monitor.as_mut().map_or(Presence::Unknown, |monitor| monitor.look_for(now.at, id))
     }
 
     /// How many pings this run has answered.
@@ -260,7 +260,7 @@ impl Membership {
         self.pongs
     }
 
-    /// Whether a witness has heard more from this run than the run remembers saying. Its machine was then put back to a
+    /// Whether a monitor has heard more from this run than the run remembers saying. Its machine was then put back to a
     /// snapshot with its memory, and has forgotten what it acknowledged since.
     pub fn is_reverted(&self) -> bool {
         self.is_reverted
@@ -279,7 +279,7 @@ impl Membership {
 
     /// At a voter: has a whole rack stopped answering, so that a verdict may follow shortly?
     pub fn doubts_a_rack(&self) -> bool {
-        self.witness.as_ref().is_some_and(Witness::doubts_a_rack)
+        self.monitor.as_ref().is_some_and(FailureMonitor::doubts_a_rack)
     }
 
     /// Whether comparing the clocks now would say much more than it last did.
@@ -316,8 +316,8 @@ impl Membership {
                 outbox.send(voter.registration.peer_address, Body::Hint(ids.clone()));
             }
         }
-        if let Some(witness) = &mut self.witness {
-            witness.poll(now.at, outbox);
+        if let Some(monitor) = &mut self.monitor {
+            monitor.poll(now.at, outbox);
         }
         self.clocks.poll(now.at, outbox);
         self.fallback.copy(now.at, outputs, first);
@@ -325,7 +325,7 @@ impl Membership {
 
     pub fn deadline(&self) -> Option<Moment> {
         let gossip = self.gossip.as_ref().and_then(Gossip::deadline);
-        let witness = self.witness.as_ref().map(Witness::deadline);
-        earliest([gossip, self.hints.deadline(), witness, self.clocks.deadline()])
+        let monitor = self.monitor.as_ref().map(FailureMonitor::deadline);
+        earliest([gossip, self.hints.deadline(), monitor, self.clocks.deadline()])
     }
 }

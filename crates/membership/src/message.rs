@@ -27,7 +27,7 @@ pub enum Body {
     Swim(Vec<u8>),
     /// To the voters: look at these.
     Hint(Vec<BrokerId>),
-    /// With the highest count of pongs that the witness has had from the run on record.
+    /// With the highest count of pongs that the monitor has had from the run on record.
     Ping(Reading, (Incarnation, u64)),
     /// Between voters it carries a report.
     Pong {
@@ -51,7 +51,7 @@ pub enum Body {
         unix_ms: i64,
     },
     Health(Box<HealthReport>),
-    /// From a witness: your pongs reach me only by TCP, so use that for whatever you tell me.
+    /// From a monitor: your pongs reach me only by TCP, so use that for whatever you tell me.
     UdpIsBlocked,
     /// Comes before a `Date`, from cluster version 11: what the clocks would read if most had not been set back.
     DateBeforeSetback {
@@ -69,10 +69,10 @@ pub struct Reading {
     pub at: Moment,
 }
 
-/// All that a witness finds worth saying. It replaces the witness's earlier reports.
+/// All that a monitor finds worth saying. It replaces the monitor's earlier reports.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
-    /// By the witness's clock, and only to put its reports in order.
+    /// By the monitor's clock, and only to put its reports in order.
     pub written: Moment,
     /// In order of ordinal.
     pub brokers: Vec<(Ordinal, Grade)>,
@@ -108,10 +108,10 @@ impl Report {
     }
 }
 
-/// What a witness makes of one broker, weightiest first.
+/// What a monitor makes of one broker, weightiest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Grade {
-    /// Another witness doubts it, but it answers us. This is a veto.
+    /// Another monitor doubts it, but it answers us. This is a veto.
     Well,
     /// Its port refuses connections.
     Gone,

@@ -1,7 +1,7 @@
-//! One witness's watch on a rack as a whole.
+//! One monitor's watch on a rack as a whole.
 //!
 //! One sentinel a beat, taken in turn, shows that the rack has power, and in time visits every broker.
-//! When the sentinels stop answering, the witness asks the whole rack at once.
+//! When the sentinels stop answering, the monitor asks the whole rack at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -9,10 +9,10 @@ pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-/// How often a witness pings each other voter, and one broker of each rack.
+/// How often a monitor pings each other voter, and one broker of each rack.
 pub const BEAT: Duration = ms(20);
 
-/// For how long the latest word of another witness counts with a starved one.
+/// For how long the latest word of another monitor counts with a starved one.
 pub const LATE_WORD_LASTS: Duration = ms(4000);
 
 /// Fewer ignored knocks than this could be packet loss in front of a stalled process.

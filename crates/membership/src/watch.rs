@@ -1,4 +1,4 @@
-//! What one witness knows of one run of one broker, and when to ask it again.
+//! What one monitor knows of one run of one broker, and when to ask it again.
 //!
 //! Silence counts from a question that got no answer, never from the last answer: a broker that nobody
 //! asked owes nothing.
@@ -11,10 +11,10 @@ use shoal_metadata::{Broker, BrokerState};
 
 use crate::Knock;
 use crate::message::{Grade, Ordinal};
+use crate::monitor::presence::Search;
 use crate::timing::{
     BEAT, DARK_MACHINE, LONG_WAIT, LONG_WAIT_IF_STARVED, STALL, STALL_OF_NOTE, TIME_TO_REGISTER, is_due, ms,
 };
-use crate::witness::presence::Search;
 
 /// Silence that a few lost datagrams do not explain.
 const NOTABLE_SILENCE: Duration = ms(100);
@@ -36,8 +36,8 @@ pub struct Watch {
     pub answered_up_to: Moment,
     pinged: Option<Moment>,
     answer: Option<Answer>,
-    doubt: Option<Doubt>,
-    /// When other witnesses began to doubt it, and when they last said so.
+    doubt: Option<Suspicion>,
+    /// When other monitors began to doubt it, and when they last said so.
     rumour: Option<(Moment, Moment)>,
 }
 
@@ -53,7 +53,7 @@ struct Answer {
 
 /// A question that is still open.
 #[derive(Default)]
-struct Doubt {
+struct Suspicion {
     /// Unlike `opened`, it is not moved by a long blindness.
     asked: Moment,
     opened: Moment,
@@ -73,7 +73,7 @@ struct Doubt {
     ignored: Option<(Moment, u32)>,
 }
 
-impl Doubt {
+impl Suspicion {
     fn new(now: Moment) -> Self {
         Self { asked: now, opened: now, since: now, ..Self::default() }
     }
@@ -84,7 +84,7 @@ impl Doubt {
     }
 }
 
-/// How hard a witness may press.
+/// How hard a monitor may press.
 #[derive(Clone, Copy)]
 pub struct Pace {
     /// A ping is overdue after this.
@@ -128,11 +128,11 @@ impl Watch {
 
     /// Opens a question, unless one is open.
     pub fn ask(&mut self, now: Moment) {
-        self.doubt.get_or_insert(Doubt::new(now));
+        self.doubt.get_or_insert(Suspicion::new(now));
     }
 
     pub fn handle_hint(&mut self, now: Moment) {
-        let doubt = self.doubt.get_or_insert(Doubt::new(now));
+        let doubt = self.doubt.get_or_insert(Suspicion::new(now));
         // Every peer of a stalled broker hints at it, and each knock takes a place in its accept queue.
         if is_due(doubt.hinted, ms(500), now) {
             doubt.hinted = Some(now);
@@ -212,9 +212,14 @@ impl Watch {
     pub fn reopen(&mut self, now: Moment) {
         if let Some(doubt) = &mut self.doubt {
             let excess = (now - doubt.since).saturating_sub(LONG_WAIT - ms(500));
-            let Doubt { asked, outlasted, longest_round, .. } = *doubt;
-            *doubt =
-                Doubt { since: doubt.since + excess, asked, outlasted, longest_round, ..Doubt::new(now) };
+            let Suspicion { asked, outlasted, longest_round, .. } = *doubt;
+            *doubt = Suspicion {
+                since: doubt.since + excess,
+                asked,
+                outlasted,
+                longest_round,
+                ..Suspicion::new(now)
+            };
         }
     }
 
@@ -325,7 +330,7 @@ impl Watch {
         } else if silence >= NOTABLE_SILENCE || replaced_for.is_some() {
             Some(Grade::Doubted)
         } else {
-            // A blind witness's clocks stand still, and its veto must not.
+            // A blind monitor's clocks stand still, and its veto must not.
             let answered = self.answered().filter(|&at| now - at < VETO_LASTS + round_trip)?;
             (answered > self.rumour_began(now)?).then_some(Grade::Well)
         }

@@ -112,7 +112,7 @@ fn a_rack_is_fenced_within_a_second_in_bad_weather() {
 }
 
 #[test]
-fn a_rack_is_fenced_within_two_seconds_by_starved_witnesses() {
+fn a_rack_is_fenced_within_two_seconds_by_starved_monitors() {
     let crowd = Layout::of(300, 3);
     for mut world in worlds(crowd, 10) {
         world.weather = Weather::STARVED;
@@ -360,7 +360,7 @@ fn a_cut_between_two_racks_fences_neither() {
 }
 
 #[test]
-fn one_witness_that_hears_a_broker_outweighs_four_that_do_not() {
+fn one_monitor_that_hears_a_broker_outweighs_four_that_do_not() {
     for mut world in all_worlds(NINE, 10) {
         world.cut(&[0, 1, 2, 3], &[8]);
         expect_calm(&mut world, ms(10_000));
@@ -370,7 +370,7 @@ fn one_witness_that_hears_a_broker_outweighs_four_that_do_not() {
 }
 
 #[test]
-fn one_witness_that_hears_a_rack_outweighs_three_that_do_not() {
+fn one_monitor_that_hears_a_rack_outweighs_three_that_do_not() {
     let layout = Layout::of(20, 5);
     for mut world in all_worlds(layout, 5) {
         world.cut(&[0, 1, 2], &layout.rack(4));
@@ -487,7 +487,7 @@ fn a_laggard_hears_of_a_newer_index_by_gossip_and_of_a_fence_at_once() {
 }
 
 #[test]
-fn an_idle_broker_wakes_a_few_times_a_second_and_the_witnesses_cost_the_same_at_any_size() {
+fn an_idle_broker_wakes_a_few_times_a_second_and_the_monitors_cost_the_same_at_any_size() {
     for brokers in [9, 300, 1000] {
         let mut world = Graded::world(Layout::of(brokers, 3), Settings::default(), 0);
         world.wake_ups = 0;

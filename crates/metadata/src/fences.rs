@@ -29,7 +29,7 @@ impl Author {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Fence {
+struct LastChange {
     index: u64,
     author: Author,
     /// Of the last decision by anybody else, which the author's own must not hide.
@@ -39,13 +39,13 @@ struct Fence {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fences {
     #[serde(deserialize_with = "crate::careful::map")]
-    newer: OrdMap<SubjectId, Fence>,
+    newer: OrdMap<SubjectId, LastChange>,
     #[serde(deserialize_with = "crate::careful::map")]
-    older: OrdMap<SubjectId, Fence>,
-    forgotten: Fence,
+    older: OrdMap<SubjectId, LastChange>,
+    forgotten: LastChange,
 }
 
-impl Fence {
+impl LastChange {
     fn against(self, author: Author) -> u64 {
         if self.author == author { self.others_index } else { self.index }
     }
@@ -68,14 +68,15 @@ impl Fences {
         self.remembered(subject).against(author)
     }
 
-    fn remembered(&self, subject: SubjectId) -> Fence {
+    fn remembered(&self, subject: SubjectId) -> LastChange {
         self.newer.get(&subject).or_else(|| self.older.get(&subject)).copied().unwrap_or_default()
     }
 
     pub(crate) fn raise(&mut self, subject: SubjectId, index: u64, author: Author) {
-        self.newer.insert(subject, self.remembered(subject).and(Fence { index, author, others_index: 0 }));
+        self.newer
+            .insert(subject, self.remembered(subject).and(LastChange { index, author, others_index: 0 }));
         if self.newer.len() >= KEPT.get() {
-            self.forgotten = self.older.values().copied().fold(self.forgotten, Fence::and);
+            self.forgotten = self.older.values().copied().fold(self.forgotten, LastChange::and);
             self.older = std::mem::take(&mut self.newer);
         }
     }

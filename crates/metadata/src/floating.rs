@@ -1,7 +1,7 @@
 //! Floating addresses: which machine answers for each of them.
 //!
 //! An address belongs to the broker that registered with it, which is its owner, until that broker registers with another,
-//! is removed, or has the address retired by an operator. While the owner is down another broker, its heir, holds the
+//! is removed, or has the address retired by an operator. While the owner is down another broker, its address holder, holds the
 //! address and refuses connections there, so that clients stop waiting for the owner.
 
 use std::net::IpAddr;
@@ -38,7 +38,8 @@ pub struct Claim {
     pub registration: Registration,
     /// The run that is on record under the sender's id. For a fenced broker that is its own.
     pub replaces: Option<Incarnation>,
-    pub is_heir: bool,
+    #[serde(rename = "is_heir")]
+    pub is_verified_restart: bool,
     /// The epoch in which the sender has added the address, with no former holder left to wait for.
     pub added_in: Option<u64>,
     pub versions: Versions,

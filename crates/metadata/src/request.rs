@@ -29,7 +29,8 @@ pub enum Request {
         registration: Registration,
         replaces: Option<Incarnation>,
         /// The machine's memory shows that the disk of logs has lost nothing since that run.
-        is_heir: bool,
+        #[serde(rename = "is_heir")]
+        is_verified_restart: bool,
         versions: Versions,
         listeners: crate::Listeners,
     },
@@ -307,7 +308,7 @@ pub enum Admin {
         entity: QuotaEntity,
         changes: BTreeMap<QuotaKey, Option<NonZero<u64>>>,
     },
-    /// Takes a floating address from its owner, which must be down, and so from its heir.
+    /// Takes a floating address from its owner, which must be down, and so from its address holder.
     RetireAddress(IpAddr),
     /// Like `ConfigureTopic`, and it also edits lists, as they are when the controller decides.
     EditTopicLists {

@@ -34,7 +34,7 @@ pub enum FromData {
     /// Comes first: the logs on this disk have been recovered.
     Recovered {
         disk: LogDisk,
-        heir_of: Vec<shoal_base::Incarnation>,
+        verified_restart_of: Vec<shoal_base::Incarnation>,
         sealed_by: Option<Vec<shoal_base::Incarnation>>,
     },
     Ask(Request),

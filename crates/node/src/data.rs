@@ -131,7 +131,7 @@ impl DataPlane {
         let mut store = Store::recover_with(disk, limits)?;
         store.sync_on_demand();
         let id = Identity::claim(disk, config.registration.id, config.registration.incarnation.0)?;
-        let heir_of = store.begin_run(disk, config.registration.incarnation)?;
+        let verified_restart_of = store.begin_run(disk, config.registration.incarnation)?;
         let mark = DiskMark { id, birth: Store::birth(disk), frames: store.frames() };
         let has_seals = shoal_disk::format_among(&disk.list()?) >= Some(shoal_base::Version::V11.0.into());
         let sealed_by =
@@ -152,7 +152,7 @@ impl DataPlane {
             congested: false,
             is_shedding: false,
             modes: Modes { deciders: config.deciders as u64, ..Modes::default() },
-            outputs: vec![DataOutput::Control(FromData::Recovered { disk, heir_of, sealed_by })],
+            outputs: vec![DataOutput::Control(FromData::Recovered { disk, verified_restart_of, sealed_by })],
             from_api: Vec::new(),
             from_replicas: Vec::new(),
             for_links: Vec::new(),

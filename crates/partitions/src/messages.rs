@@ -5,7 +5,7 @@ use shoal_base::{
     Traces, TransactionMessage,
 };
 use shoal_kafka_codec::ErrorCode;
-use shoal_replication::{Notice, Shown, Waiter};
+use shoal_replication::{Notice, SequenceHint, Waiter};
 use smol_str::SmolStr;
 
 use crate::deciders::Order;
@@ -120,10 +120,10 @@ pub struct Write {
 pub struct Evidence {
     /// If the log does not know the producer, this batch may be its first there, whatever its sequence.
     pub may_be_first: bool,
-    /// See [`Shown::Replacement`].
+    /// See [`SequenceHint::Replacement`].
     pub is_replacement: bool,
     /// What counts if nothing else is shown.
-    pub guess: Shown,
+    pub guess: SequenceHint,
 }
 
 pub struct Transaction {

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use shoal_base::{
     About, BatchHeader, Decider, NewBatch, Now, PartitionId, ProducerEpoch, Sequence, prefetch_value,
 };
-use shoal_replication::{Replicas, Shown, Waiter};
+use shoal_replication::{Replicas, SequenceHint, Waiter};
 use shoal_storage::{Log, SequenceCheck};
 
 use crate::deciders::Deciders;
@@ -117,17 +117,17 @@ impl Writes {
             }
         }
         if evidence.may_be_first && is_producer_unknown(replicas, id, sequence) {
-            return Ok(replicas.append_shown(now, id, batch, Shown::First, waiter)?);
+            return Ok(replicas.append_shown(now, id, batch, SequenceHint::First, waiter)?);
         }
         let begins = |log: &&Log| !log.transactions().open().contains_key(&sequence.producer);
         let shown = match transaction.and_then(|it| Some((it.explicit, replicas.log(id).filter(begins)?))) {
-            Some((None, _)) => Shown::NewEpoch,
+            Some((None, _)) => SequenceHint::NewEpoch,
             Some((Some(flow), log)) => self.participant.writers.shown(id, sequence, flow.connection, log),
-            None => Shown::None,
+            None => SequenceHint::None,
         };
         let shown = match shown {
-            Shown::None if evidence.is_replacement => Shown::Replacement,
-            Shown::None => evidence.guess,
+            SequenceHint::None if evidence.is_replacement => SequenceHint::Replacement,
+            SequenceHint::None => evidence.guess,
             shown => shown,
         };
         // One that is turned away at once has replaced nothing yet.

@@ -158,8 +158,8 @@ impl Follower {
             cx.disk.copying == Copying::UpToEpochStart && !uses_margin || self.unfit_bytes.is_some();
         let (start, end, committed, purged) = (log.start(), log.end(), log.committed(), log.purged());
         Position {
-            last: log.reign_at(end - 1),
-            last_committed: log.reign_at(committed - 1),
+            last: log.epoch_entry_at(end - 1),
+            last_committed: log.epoch_entry_at(committed - 1),
             stamp: log.stamp(),
             start,
             end,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, LeaderEpoch, Offset, PartitionId, TransactionMessage};
 use shoal_storage::{
-    Age, Cutoffs, Fingerprint, FirstChecksum, History, PastProducers, Patch, Provenance, Reign,
+    Age, Cutoffs, EpochEntry, Fingerprint, FirstChecksum, History, PastProducers, Patch, Provenance,
     SharedTransactions,
 };
 
@@ -210,8 +210,8 @@ pub enum FromFollower {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Position {
     /// Of its last record, and of the last that it knows to be committed.
-    pub last: Option<Reign>,
-    pub last_committed: Option<Reign>,
+    pub last: Option<EpochEntry>,
+    pub last_committed: Option<EpochEntry>,
     pub stamp: Option<LeaderEpoch>,
     pub start: Offset,
     pub end: Offset,
@@ -339,7 +339,7 @@ pub enum Inquiry {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
-    pub last: Option<Reign>,
+    pub last: Option<EpochEntry>,
     pub last_committed: Option<Fingerprint>,
 }
 

@@ -81,7 +81,7 @@ pub enum Refusal {
 
 /// What a batch's connection has shown about it, which its log cannot know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shown {
+pub enum SequenceHint {
     None,
     /// The log does not know its producer, which has nothing earlier to send.
     First,
@@ -93,7 +93,7 @@ pub enum Shown {
     Redone,
     /// Its producer looks like one that takes back the sequence of a send that has failed, even if its batch was stored.
     /// That is a guess, and never shows that a batch is new.
-    WindsBack {
+    SequenceReset {
         /// It is in its connection's first request, so it may be a retry whose records have been dealt out anew.
         is_first: bool,
     },

@@ -30,7 +30,7 @@ pub fn may_cut(cx: &mut Context, id: PartitionId, parting: Parting) -> bool {
     }
 }
 
-/// For the whole log of a removed replica. If a reverted machine may have written its offsets again, the reigns do not show
+/// For the whole log of a removed replica. If a reverted machine may have written its offsets again, the epoch entries do not show
 /// where the logs part.
 pub fn may_remove(cx: &mut Context, id: PartitionId, parting: Parting, has_other_batch: bool) -> bool {
     let is_unexplained = match is_loss(cx, id, parting) {
@@ -67,10 +67,10 @@ pub fn delete_before(cx: &mut Context, id: PartitionId, start: Offset) {
     raise_start(cx, id, start);
 }
 
-/// The reigns of deleted records stay for as long as some log may have to be compared with them.
+/// The epoch entries of deleted records stay for as long as some log may have to be compared with them.
 pub fn raise_start(cx: &mut Context, id: PartitionId, start: Offset) {
     cx.disk.store.raise_start(id, start);
-    cx.disk.store.forget_old_reigns(id, || cx.image.may_forget_history(id));
+    cx.disk.store.forget_old_epoch_entries(id, || cx.image.may_forget_history(id));
 }
 
 /// The leader has all that the log holds, so no earlier election casts doubt on it any more.

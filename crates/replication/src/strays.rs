@@ -116,7 +116,7 @@ impl Strays {
     pub fn question_about(&mut self, cx: &mut Context, id: PartitionId) -> Option<Question> {
         let stray = self.removed_at.get_mut(&id)?;
         if stray.question.is_none() {
-            let (last, committed) = (cx.log(id).reign_at(cx.log(id).end() - 1), cx.log(id).committed());
+            let (last, committed) = (cx.log(id).epoch_entry_at(cx.log(id).end() - 1), cx.log(id).committed());
             let last_committed =
                 Fingerprints::read(&mut cx.disk.store, id, committed - 1)?.first_in(committed - 1..committed);
             stray.question = Some(Question { last, last_committed });

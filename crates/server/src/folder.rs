@@ -64,7 +64,7 @@ impl Folder {
                 return Err(Error::InnerFolderLocked(path.join(name)));
             }
         }
-        if let Err(why) = metadata.keep_memos().and(logs.keep_memos()) {
+        if let Err(why) = metadata.keep_sync_watermarks().and(logs.keep_sync_watermarks()) {
             tracing::info!("no memos are kept in /dev/shm ({why}), so every restart counts as a reboot");
         }
         if format.is_none() {

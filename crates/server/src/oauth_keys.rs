@@ -14,7 +14,7 @@ use ureq::tls::{RootCerts, TlsConfig};
 const PAUSE: Duration = Duration::from_secs(2);
 /// A key that the provider has withdrawn works for five more minutes at most.
 const PAUSES_BETWEEN_FETCHES: usize = 150;
-const PATIENCE: Duration = Duration::from_secs(10);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub struct OAuth {
@@ -92,7 +92,7 @@ fn get(url: &str) -> Result<Vec<u8>, Box<dyn Error>> {
     check_url(url)?;
     let tls = TlsConfig::builder().root_certs(RootCerts::PlatformVerifier);
     let tls = tls.unversioned_rustls_crypto_provider(shoal_tls::provider()).build();
-    let config = Agent::config_builder().tls_config(tls).timeout_global(Some(PATIENCE));
+    let config = Agent::config_builder().tls_config(tls).timeout_global(Some(FETCH_TIMEOUT));
     // That holds for redirections too.
     let config = config.https_only(!url.to_ascii_lowercase().starts_with("http:"));
     Ok(config.build().new_agent().get(url).call()?.body_mut().read_to_vec()?)

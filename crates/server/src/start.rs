@@ -168,7 +168,7 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
         let unusable = |why| Error::Folder { path: config.data_dir.clone(), why };
         folder::once_there_is_room(|| folder::mark(&**disk).map_err(unusable))?;
     }
-    let with_memos = [metadata.clone(), logs.clone()];
+    let with_sync_watermarks = [metadata.clone(), logs.clone()];
     // A broker without a vote starts with blank metadata at any version, so only its marks tell that it need not wait.
     let is_raised = [&metadata, &logs].iter().any(|it| folder::has_reached(&***it, node.versions.oldest));
     let may_be_refused = plane.awaits_raise() && plane.cluster().is_some() && !is_raised;
@@ -197,14 +197,14 @@ pub fn run(mut config: Config, observe: impl FnOnce(Probe) -> io::Result<()>) ->
     reactor.registry().register(&mut signals, token, Interest::READABLE).map_err(Error::System)?;
     let was_hidden = folder.watch(reactor.mailbox()).map_err(Error::System)?;
     observe(probe).map_err(Error::System)?;
-    // The reason may be that the machine was put back to a snapshot, and its memos with it.
+    // The reason may be that the machine was put back to a snapshot, and its sync watermarks with it.
     let outcome =
         ControlLoop { plane, reactor, peers, signals, disk: metadata.clone(), data, mover, client_ports }
             .run(hold_writes);
     if outcome.is_ok() && was_hidden.load(Ordering::SeqCst) {
         return Err(Error::FolderHidden(config.data_dir));
     }
-    outcome.inspect_err(|_| with_memos.iter().for_each(|disk| disk.discard_memo()))
+    outcome.inspect_err(|_| with_sync_watermarks.iter().for_each(|disk| disk.discard_sync_watermark()))
 }
 
 impl Config {

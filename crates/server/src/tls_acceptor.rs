@@ -23,7 +23,7 @@ use crate::net::{Listener, Port, Stream};
 use crate::open_files::HANDED_OVER;
 use crate::{clock, process};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// While the data thread has yet to take those that were handed to it.
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 /// For how long hands are shaken before more callers are taken in.
@@ -132,7 +132,12 @@ impl TlsAcceptor {
             let now = clock::moment();
             if !self.is_crowded() {
                 for (stream, from) in self.listener.accept(now) {
-                    _ = self.admit(Caller { stream, from, expires: now + PATIENCE, is_in_line: false });
+                    _ = self.admit(Caller {
+                        stream,
+                        from,
+                        expires: now + HANDSHAKE_TIMEOUT,
+                        is_in_line: false,
+                    });
                 }
             }
             while let Some(id) = self.overstayer(now) {

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 /// Only from the environment, since anyone on the machine can read a command line.
 const PASSWORD: &str = "SHOAL_PASSWORD";
 /// Long enough to ride out a failover, and short enough for a person.
-const PATIENCE: Duration = Duration::from_secs(15);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const TIME_TO_DEMAND_LOGIN: Duration = Duration::from_secs(2);
 
 /// For the items of a list that was typed with spaces after its commas.
@@ -107,7 +107,7 @@ impl Connect {
     }
 
     fn run_on(self, mut runtime: Builder, work: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
-        let config = Config { patience: PATIENCE, ..self.config()? };
+        let config = Config { patience: REQUEST_TIMEOUT, ..self.config()? };
         runtime.enable_all().build()?.block_on(work(Client::new(config))).map_err(advise)
     }
 

@@ -19,8 +19,8 @@ use shoal_disk::{Disk, Reserve, is_full};
 use crate::bookmark::Bookmark;
 use crate::bundle::{self, Bundle, Unbundling, View};
 use crate::checkpoint::{self, Checkpoint};
-use crate::memo::Memo;
 use crate::segment::{FileId, Piece, Segment, Slices, WriteBack, blames_the_file, make_holes};
+use crate::sync_watermark::SyncWatermark;
 use crate::trouble::Trouble;
 use crate::wal::{Border, Wipe};
 
@@ -68,7 +68,7 @@ enum Step {
     SyncNames,
     Bookmark(Bookmark),
     /// A checkpoint may hold frames that found no room, and writes are then acknowledged on it.
-    Memo(Memo, u64),
+    SyncWatermark(SyncWatermark, u64),
     /// Holds each store's logs until they are encoded, and then the copies that are still to be written.
     Save {
         logs: Vec<Checkpoint>,
@@ -268,12 +268,17 @@ impl Background {
     }
 
     /// The other stores must have written all the pieces that it names.
-    pub fn begin_checkpoint(&mut self, Gathered { logs, unsynced, border, bundle }: Gathered, memo: Memo) {
-        let memo = Step::Memo(memo, border.replay_from.frames_before());
+    pub fn begin_checkpoint(
+        &mut self,
+        Gathered { logs, unsynced, border, bundle }: Gathered,
+        sync_watermark: SyncWatermark,
+    ) {
+        let sync_watermark = Step::SyncWatermark(sync_watermark, border.replay_from.frames_before());
         let (copies, is_padded) = (vec![1 - self.first_copy, self.first_copy], border.wipes.is_some());
         let save =
             Step::Save { logs, bytes: Vec::new(), copies, is_padded, before: bundle, named: BTreeSet::new() };
-        self.checkpoint = unsynced.into_iter().map(Step::Sync).chain([Step::SyncNames, save, memo]).collect();
+        self.checkpoint =
+            unsynced.into_iter().map(Step::Sync).chain([Step::SyncNames, save, sync_watermark]).collect();
         self.checkpoint.extend(border.wipes.into_iter().flatten().map(Step::Wipe));
         self.checkpoint.extend(border.kept_bytes.map(|size| Step::Shrink(border.freed, size)));
     }
@@ -387,7 +392,9 @@ impl Step {
             Self::Create(name) | Self::Sync(name) => name.clone(),
             Self::Shrink(name, _) | Self::Wipe(Wipe { name, .. }) => (*name).to_owned(),
             Self::Save { .. } => "the checkpoint".to_owned(),
-            Self::Remove(_) | Self::SyncNames | Self::Bookmark(_) | Self::Memo(..) => "the folder".to_owned(),
+            Self::Remove(_) | Self::SyncNames | Self::Bookmark(_) | Self::SyncWatermark(..) => {
+                "the folder".to_owned()
+            }
         }
     }
 
@@ -439,8 +446,8 @@ impl Step {
                 bookmark.write(disk);
                 Ok(())
             }
-            Self::Memo(memo, frames) => {
-                memo.note(disk, *frames);
+            Self::SyncWatermark(sync_watermark, frames) => {
+                sync_watermark.note(disk, *frames);
                 Ok(())
             }
             Self::Save { logs, bytes, copies, is_padded, before, named } => {

@@ -33,7 +33,6 @@ mod job;
 mod limits;
 mod log;
 pub mod lost;
-mod memo;
 mod probe;
 mod reads;
 mod repair;
@@ -42,6 +41,7 @@ mod seal;
 mod segment;
 mod set_aside;
 mod store;
+mod sync_watermark;
 mod transfer;
 mod trouble;
 mod wal;
@@ -50,9 +50,9 @@ pub use identity::Identity;
 pub use job::{Done, Job, Lane};
 pub use limits::Limits;
 pub use log::{
-    Aborted, AbortedBatches, Age, Cutoffs, Expiry, Fingerprint, FirstChecksum, Generation, History, Label,
-    LastMarker, Log, OpenTransaction, Original, Parting, PastProducers, Provenance, Reign, SequenceCheck,
-    SharedTransactions, Transactions, Vintage,
+    Aborted, AbortedBatches, Age, Cutoffs, EpochEntry, Expiry, Fingerprint, FirstChecksum, Generation,
+    History, Label, LastMarker, Log, OpenTransaction, Original, Parting, PastProducers, Provenance,
+    SequenceCheck, SharedTransactions, Transactions, Vintage,
 };
 pub use reads::Reader;
 pub use repair::Patch;

@@ -1,6 +1,6 @@
 //! How the [`Tiering`](crate::Tiering)s of one broker's deciders act as one.
 //!
-//! Only the first does what is of no partition: the marker, the cards, timelines and deleted topics. It alone reports the
+//! Only the first does what is of no partition: the marker, the ownership records, timelines and deleted topics. It alone reports the
 //! broker's trouble, which is that of any decider.
 
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ pub struct Budgets {
 /// From one decider to all, in order.
 #[derive(Clone)]
 pub enum Word {
-    /// The cards show that the brokers share the store, by metadata of this lineage.
+    /// The ownership records show that the brokers share the store, by metadata of this lineage.
     Shared(Option<Lineage>),
     /// What the jobs of the decider with this index have met.
     Trouble(usize, Option<StoreTrouble>),
@@ -47,7 +47,7 @@ impl Colleagues {
     }
 
     /// For the first decider.
-    pub fn note_cards(&mut self, image: &Image, is_shared: bool) {
+    pub fn note_ownership_records(&mut self, image: &Image, is_shared: bool) {
         let lineage = is_shared.then(|| image.lineage());
         if std::mem::replace(&mut self.shared_in, lineage) != lineage && self.me.count() > 1 {
             self.words.push(Word::Shared(lineage));

@@ -20,7 +20,7 @@ use crate::name::{Name, key_after};
 use crate::object::{Block, Contents, Index, open, past_in, seal};
 use crate::reads::Finding;
 use crate::set_aside::Memory;
-use crate::sharing::{OldCards, RollCall};
+use crate::sharing::{OldOwnershipRecords, RollCall};
 use crate::timelines::Register;
 use crate::{leading, reads, sharing, timelines, upkeep};
 
@@ -63,7 +63,7 @@ pub(crate) enum Work {
     Open {
         key: String,
         probe: String,
-        cards: OldCards,
+        ownership_records: OldOwnershipRecords,
     },
     End(TimelineId),
     /// Looks for the objects of the first of these offsets.
@@ -120,7 +120,7 @@ pub(crate) enum Outcome {
     /// The same job is to be handed out again.
     Unfinished,
     Listing(Listing),
-    /// Of this broker's cards. `None` if the store may be another cluster's.
+    /// Of this broker's ownership records. `None` if the store may be another cluster's.
     Authors(Option<BTreeSet<BrokerId>>),
     Opened(Register),
     /// The objects up to this offset are there. They may have added to the history.
@@ -220,8 +220,8 @@ impl Place<'_> {
             Work::PutMarker => self.store.put(&self.access.marker, MARKER_TEXT.into())?,
             Work::FindMarker => self.find_marker()?,
             Work::RollCall(call) => return self.call_roll(&call).map(Outcome::Authors),
-            Work::Open { key, probe, cards } => {
-                self.retire(&cards)?;
+            Work::Open { key, probe, ownership_records } => {
+                self.retire(&ownership_records)?;
                 return self.open_timeline(&key, &probe).map(Outcome::Opened);
             }
             Work::FindUnsaved(from) => return self.find_unsaved(from),

@@ -26,7 +26,7 @@ pub enum Lane {
     Sweeps,
     /// The marker, and deleted topics.
     Upkeep,
-    Cards,
+    OwnershipRecords,
     Timelines,
     Scrubs,
 }

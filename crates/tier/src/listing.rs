@@ -4,23 +4,23 @@
 //! the one is garbled, and then readers go on to the other, or if it is of records that the partition has since lost.
 //! So an object counts only as far as it is known to be of the log's history, which the metadata keeps too.
 //!
-//! A partition that lost every disk before cluster version 12 knows only its last reign from then. The earlier ones are traced
-//! back through the objects. One of version 11 names the reigns before it, and an older one's name tells how the object before it ended.
+//! A partition that lost every disk before cluster version 12 knows only its last epoch entry from then. The earlier ones are traced
+//! back through the objects. One of version 11 names the epoch entries before it, and an older one's name tells how the object before it ended.
 
 use std::io;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{Offset, Threshold, mark, threshold};
-use shoal_storage::{History, Reign};
+use shoal_storage::{EpochEntry, History};
 
 use crate::name::Name;
 
 pub const PAGE: Threshold<usize> = threshold!("tier: names in a page", 256, 32);
 
-/// So many of a reign's first objects are tried for one with a sound index.
+/// So many of an epoch entry's first objects are tried for one with a sound index.
 const MOST_WITNESSES: usize = 4;
 
-/// What an object says of the reigns before it.
+/// What an object says of the epoch entries before it.
 pub enum Past {
     Told(History),
     Untold,
@@ -95,16 +95,16 @@ impl Listing {
         past_of: impl Fn(&Name) -> io::Result<Past>,
     ) -> io::Result<Self> {
         let (mut history, mut has_grown) = (history.clone(), false);
-        for name in self.first_of_each_reign() {
+        for name in self.first_of_each_epoch_entry() {
             if history.remembers_before(name.base) || name.agrees_until(&history) <= name.base {
                 continue;
             }
-            let of_reign =
+            let of_epoch_entry =
                 self.objects.iter().filter(|it| it.has_its_size && name.shares_past_with(&it.name));
-            let mut pasts = of_reign.take(MOST_WITNESSES).map(|it| past_of(&it.name));
+            let mut pasts = of_epoch_entry.take(MOST_WITNESSES).map(|it| past_of(&it.name));
             has_grown |= match pasts.find(|it| !matches!(it, Ok(Past::Unreadable))).transpose()? {
                 Some(Past::Told(past)) if past.remembers_before(name.base) => history.recall_all(&past),
-                Some(_) => self.reign_before(&name).is_some_and(|it| history.recall(it, name.base)),
+                Some(_) => self.epoch_entry_before(&name).is_some_and(|it| history.recall(it, name.base)),
                 None => false,
             };
         }
@@ -122,14 +122,14 @@ impl Listing {
     }
 
     /// By the names alone. If objects of two histories ended alike, nothing tells which of them it followed.
-    fn reign_before(&self, name: &Name) -> Option<Reign> {
+    fn epoch_entry_before(&self, name: &Name) -> Option<EpochEntry> {
         let before = self.having(name.base - 1).filter(|it| name.counts_on_from(&it.name));
-        let mut reigns = before.map(|it| it.name.last);
-        reigns.next().filter(|&first| reigns.all(|it| it == first))?
+        let mut epoch_entries = before.map(|it| it.name.last);
+        epoch_entries.next().filter(|&first| epoch_entries.all(|it| it == first))?
     }
 
-    /// Those that may follow an object of another reign, from the latest to the earliest.
-    fn first_of_each_reign(&self) -> Vec<Name> {
+    /// Those that may follow an object of another epoch entry, from the latest to the earliest.
+    fn first_of_each_epoch_entry(&self) -> Vec<Name> {
         let mut first_ends = FxHashMap::default();
         let is_first =
             |it: &Name| it.base < *first_ends.entry(it.last).or_insert(it.end) && self.after < it.base;

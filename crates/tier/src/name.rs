@@ -6,7 +6,7 @@ use shoal_base::{
     ClusterId, LeaderEpoch, Offset, crc32c_of_pieces, decode, decode_next, encode, encode_onto,
 };
 use shoal_metadata::TimelineId;
-use shoal_storage::{History, Reign, Vintage};
+use shoal_storage::{EpochEntry, History, Vintage};
 use uuid::Uuid;
 
 const LEGACY_FORMAT: u8 = 1;
@@ -21,7 +21,7 @@ pub struct Name {
     /// Its leader's epoch, and how many jobs that run had handed out.
     pub upload: (LeaderEpoch, u64),
     /// Of its last record.
-    pub last: Option<Reign>,
+    pub last: Option<EpochEntry>,
     /// Of its batches, and of its index behind them.
     pub bytes: u64,
     pub index_bytes: u32,
@@ -42,7 +42,7 @@ shoal_base::stored_form! {
         base: Offset,
         end: Offset,
         upload: (LeaderEpoch, u64),
-        last: Option<Reign>,
+        last: Option<EpochEntry>,
         bytes: u64,
         index_bytes: u32,
         index_checksum: u32,
@@ -141,7 +141,7 @@ mod tests {
                 base: 1 << 48,
                 end: 1 << 49,
                 upload: (epoch, 1 << 34),
-                last: Some(Reign { epoch, writer: Some(Incarnation(u64::MAX)) }),
+                last: Some(EpochEntry { epoch, writer: Some(Incarnation(u64::MAX)) }),
                 bytes: 1 << 27,
                 index_bytes: 1 << 20,
                 index_checksum: u32::MAX,

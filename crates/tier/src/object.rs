@@ -1,5 +1,5 @@
 //! What an object holds: batches as Kafka has them, and then an index. At cluster version 11 that ends with the object's *past*,
-//! which is the last reigns of its log.
+//! which is the last epoch entries of its log.
 //!
 //! The name has the index's checksum, and the index has those of the *blocks*, into which it divides the batches. So nothing
 //! is served that differs from what was uploaded, even in the offset and the epoch, which a batch's own checksum leaves out.

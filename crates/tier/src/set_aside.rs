@@ -23,7 +23,7 @@ const RECEIPT_TEXT: &str = "The object of this name has been copied to the folde
 
 /// What shows a leader that its log lacks an object.
 pub struct Memory {
-    /// Without the reigns that only objects have shown, which are too rough. Its last reign goes on beyond its end.
+    /// Without the epoch entries that only objects have shown, which are too rough. Its last epoch entry goes on beyond its end.
     pub history: History,
     pub announced: Announced,
     /// The metadata says that the partition has objects to set aside, and they wait for a claim.
@@ -118,7 +118,7 @@ impl Place<'_> {
         self.upload(ours, upload.contents).map(|()| Outcome::Finished)
     }
 
-    /// A broker that is reverted with its memory writes its offsets again in the same reign, so only the contents can tell.
+    /// A broker that is reverted with its memory writes its offsets again in the same epoch entry, so only the contents can tell.
     fn rivals_among(&self, others: &[Name], ours: &Name, pieces: &[Batches]) -> io::Result<Vec<Name>> {
         let mut rivals = Vec::new();
         for &name in others.iter().filter(|it| it.base < ours.end && ours.base < it.end) {

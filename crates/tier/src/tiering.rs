@@ -249,7 +249,7 @@ impl Tiering {
         match lane {
             Lane::Reads => self.reads.handle_done(now.at, number, outcome.ok()),
             Lane::Upkeep => self.upkeep.handle_done(now.at, outcome.ok(), held),
-            Lane::Cards => self.sharing.handle_done(now.at, outcome.ok()),
+            Lane::OwnershipRecords => self.sharing.handle_done(now.at, outcome.ok()),
             Lane::Timelines => self.timelines.handle_done(now.at, image, number, outcome),
             Lane::Sweeps => self.leading.handle_listing(now, number, outcome.ok(), held, store),
             Lane::Scrubs => {
@@ -343,7 +343,7 @@ impl Tiering {
         let is_known = image.tiers.store.is_some() && image.is_current(self.me.id, self.me.incarnation);
         let is_between_timelines = image.version >= Version::V12 && ownership.current().is_none();
         let is_in_place = is_known && !is_between_timelines && self.elsewhere(image).is_none();
-        // The job for the cards needs the new metadata, and the rights need the cards' new state.
+        // The job for the ownership records needs the new metadata, and the rights need the ownership records' new state.
         self.grant(now, image, own, self.lanes.access.rights);
         let is_first = self.colleagues.me.is_first();
         match is_in_place && is_first {
@@ -351,7 +351,7 @@ impl Tiering {
             false => (self.sharing.look_at, self.sharing.trouble) = (None, None),
         }
         if is_first {
-            self.colleagues.note_cards(image, self.sharing.is_shared());
+            self.colleagues.note_ownership_records(image, self.sharing.is_shared());
         }
         let may_change = is_in_place && !sharing::is_in_dispute(image);
         let is_shared = may_change && self.colleagues.is_shared(image);

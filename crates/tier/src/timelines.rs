@@ -20,7 +20,7 @@ use crate::lanes::{Lane, Lanes};
 use crate::leading::recorded_history;
 use crate::listing::PAGE;
 use crate::name::partition_folder;
-use crate::sharing::OldCards;
+use crate::sharing::OldOwnershipRecords;
 
 pub const MOST_JOBS: usize = 16;
 /// A claim fails once its jobs have done nothing else for so long.
@@ -177,8 +177,8 @@ impl Timelines {
                 let began = image.tiers.ownership.timelines[id].began_unix_ms.unwrap_or_default();
                 // Each broker has keys of its own, since some stores take only one write a second to a key.
                 let probe = format!("{}/probe-{me}", image.cluster.0);
-                let cards = OldCards::of(image, claim.is_some());
-                Work::Open { key: format!("{folder}/{id}.{began}.{me}"), probe, cards }
+                let ownership_records = OldOwnershipRecords::of(image, claim.is_some());
+                Work::Open { key: format!("{folder}/{id}.{began}.{me}"), probe, ownership_records }
             }
             Task::Verify(id, from, traced) => {
                 let Some((topic, tier)) = image.topic(id.topic).zip(image.tiers.get(*id)) else { return };

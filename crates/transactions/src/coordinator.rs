@@ -7,7 +7,7 @@ use shoal_base::{
     About, BrokerId, Marker, Moment, Now, PartitionId, ProducerEpoch, ProducerOwner, Query, Ruling, TopicId,
     Traces, TransactionMessage,
 };
-use shoal_coordinator::{Doubt, Readiness, Runtime, Sender, Tick, Ticket};
+use shoal_coordinator::{PresenceCheck, Readiness, Runtime, Sender, Tick, Ticket};
 use shoal_metadata::Image;
 use shoal_partitions::{ReplicaHandle, Waiter};
 use shoal_status::TransactionTally;
@@ -61,7 +61,7 @@ impl Coordinator {
         transactional_id: &str,
         starts: bool,
         sender: Sender,
-    ) -> Option<Doubt> {
+    ) -> Option<PresenceCheck> {
         self.runtime.shard(home_of(image, transactional_id)?.index)?.doubt(transactional_id, starts, sender)
     }
 

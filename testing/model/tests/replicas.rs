@@ -26,7 +26,7 @@ const CRASH_AND_ROLLBACK: Replicas = Replicas { set_changes: 0, crashes: 1, ..RO
 /// one may be taken back at any moment.
 const SLOW_BROKER_OUT: Replicas = Replicas { third_begins_out: true, crashes: 1, ..ROLLBACK };
 const TWO_ROLLBACKS: Replicas = Replicas { rollbacks: 2, ..ROLLBACK };
-const HEIR: Replicas = Replicas { set_changes: 0, process_crashes: 1, ..ROLLBACK };
+const VERIFIED_RESTART: Replicas = Replicas { set_changes: 0, process_crashes: 1, ..ROLLBACK };
 const ABSENTEE: Replicas = Replicas { set_changes: 0, absentees: 1, ..ROLLBACK };
 const TWO_ELECTIONS: Replicas = Replicas { elections: 2, rollbacks: 0, ..ROLLBACK };
 const PAIR: Replicas = Replicas { live: 2, writes: 2, elections: 3, set_changes: 0, ..ROLLBACK };
@@ -56,7 +56,7 @@ holds! {
     writes_survive_a_crash_and_a_rollback: CRASH_AND_ROLLBACK;
     writes_survive_a_lost_rack_and_a_rollback_while_a_slow_broker_is_out: SLOW_BROKER_OUT;
     writes_survive_two_rollbacks_at_once_or_in_turn: TWO_ROLLBACKS;
-    writes_survive_an_heir_and_a_rollback: HEIR;
+    writes_survive_a_verified_restart_and_a_rollback: VERIFIED_RESTART;
     writes_survive_a_rollback_beside_a_broker_that_is_gone: ABSENTEE;
     writes_survive_two_elections_and_a_new_member: TWO_ELECTIONS;
     writes_survive_two_new_disks_at_once: TWO_NEW_DISKS;
@@ -67,7 +67,7 @@ holds! {
     #[ignore = "takes up to a few minutes"]
     writes_survive_two_rollbacks_and_a_crash_of_the_third: Replicas { rollbacks: 2, ..CRASH_AND_ROLLBACK };
     #[ignore = "takes up to a few minutes"]
-    writes_survive_an_heir_a_rollback_and_a_new_member: Replicas { set_changes: 1, ..HEIR };
+    writes_survive_a_verified_restart_a_rollback_and_a_new_member: Replicas { set_changes: 1, ..VERIFIED_RESTART };
     #[ignore = "takes up to a few minutes"]
     writes_survive_an_absentee_a_rollback_and_a_new_member: Replicas { set_changes: 1, ..ABSENTEE };
     #[ignore = "takes up to a few minutes"]
@@ -75,7 +75,7 @@ holds! {
     #[ignore = "takes up to a few minutes"]
     writes_survive_two_rollbacks_and_two_elections: Replicas { elections: 2, set_changes: 0, ..TWO_ROLLBACKS };
     #[ignore = "takes up to a few minutes"]
-    a_pair_survives_an_heir_as_well: Replicas { writes: 1, process_crashes: 1, ..PAIR };
+    a_pair_survives_a_verified_restart_as_well: Replicas { writes: 1, process_crashes: 1, ..PAIR };
     #[ignore = "takes up to a few minutes"]
     a_pair_survives_a_crash_as_well: CRASHING_PAIR;
     #[ignore = "takes up to a few minutes"]
@@ -111,8 +111,8 @@ needs! {
     dropping_slow_followers_would_leave_one_disk_to_forget: DropsLeaveTwoTrusted, Replicas { set_changes: 2, ..ROLLBACK };
     a_slow_broker_would_be_taken_back_without_the_write: JoiningNeedsTheWatermark, SLOW_BROKER_OUT;
     two_restored_disks_would_outvote_an_absent_one: EveryMemberReports, Replicas { set_changes: 0, ..TWO_ROLLBACKS };
-    a_memo_would_vouch_for_a_restored_disk: MemosAreCompared, ROLLBACK;
-    a_second_restart_would_clear_a_restored_disk: HeirsContinueTheRecord, HEIR;
+    a_sync_watermark_would_vouch_for_a_restored_disk: SyncWatermarksAreCompared, ROLLBACK;
+    a_second_restart_would_clear_a_restored_disk: VerifiedRestartsContinueTheRecord, VERIFIED_RESTART;
     a_leader_would_make_way_for_a_restored_disk: WinnersHoldTheWatermark, ROLLBACK;
     so_would_one_that_has_committed_nothing: WinnersHoldWhatCameBefore, PAIR;
     two_empty_disks_would_lead_if_they_alone_were_in_sync: SomeMemberKeepsItsDisk, TWO_NEW_DISKS;

@@ -34,7 +34,7 @@ const BOTH_ANCHORS: Voters = Voters { rollbacks: 2, entries: 0, has_musters: tru
 const ONE_ANCHOR: Voters = Voters { anchors: 1, ..ANCHORED_FOR_GOOD };
 const ANCHORS_RESTART: Voters =
     Voters { campaigns: 0, entries: 0, crashes: 2, tries_recovery: true, ..ANCHORED_FOR_GOOD };
-/// A voter goes on elsewhere, and may return to the disk and the memo that it left.
+/// A voter goes on elsewhere, and may return to the disk and the sync watermark that it left.
 const MOVED: Voters = Voters { moves: 1, rollbacks: 0, campaigns: 1, ..THREE };
 
 holds! {
@@ -65,20 +65,20 @@ holds! {
     one_anchor_recovers_with_either_other_voter: Voters { anchors: 1, ..ANCHORS_RESTART };
     three_anchors_recover_without_the_other_two_voters: Voters { voters: 5, anchors: 3, crashes: 1, ..ANCHORS_RESTART };
     two_anchors_of_five_recover_with_any_third_voter: Voters { voters: 5, crashes: 0, ..ANCHORS_RESTART };
-    an_heir_of_three_may_return_at_any_time: MOVED;
+    a_verified_restart_of_three_may_return_at_any_time: MOVED;
     #[ignore = "takes up to a few minutes"]
-    an_heir_of_five_may_return_at_any_time: Voters { voters: 5, ..MOVED };
-    a_bare_majority_of_heirs_recovers: Voters { moves: 2, campaigns: 0, entries: 1, tries_recovery: true, ..MOVED };
+    a_verified_restart_of_five_may_return_at_any_time: Voters { voters: 5, ..MOVED };
+    a_bare_majority_of_verified_restarts_recovers: Voters { moves: 2, campaigns: 0, entries: 1, tries_recovery: true, ..MOVED };
     #[ignore = "takes up to a few minutes"]
-    an_heir_survives_two_campaigns: Voters { campaigns: 2, ..MOVED };
+    a_verified_restart_survives_two_campaigns: Voters { campaigns: 2, ..MOVED };
     #[ignore = "takes up to a few minutes"]
-    an_heir_may_return_to_two_anchors: Voters { moves: 1, rollbacks: 0, ..ANCHORED_FOR_GOOD };
+    a_verified_restart_may_return_to_two_anchors: Voters { moves: 1, rollbacks: 0, ..ANCHORED_FOR_GOOD };
     #[ignore = "takes up to a few minutes"]
-    an_heir_may_return_to_one_anchor: Voters { moves: 1, rollbacks: 0, ..ONE_ANCHOR };
+    a_verified_restart_may_return_to_one_anchor: Voters { moves: 1, rollbacks: 0, ..ONE_ANCHOR };
     #[ignore = "takes up to a few minutes"]
-    an_heir_survives_a_second_move: Voters { moves: 2, has_musters: true, ..MOVED };
+    a_verified_restart_survives_a_second_move: Voters { moves: 2, has_musters: true, ..MOVED };
     #[ignore = "takes up to a few minutes"]
-    an_heir_survives_a_rollback: Voters { rollbacks: 1, has_musters: true, ..MOVED };
+    a_verified_restart_survives_a_rollback: Voters { rollbacks: 1, has_musters: true, ..MOVED };
     #[ignore = "takes up to a few minutes"]
     three_voters_survive_a_crash_and_two_rollbacks_in_turn: Voters { crashes: 1, one_at_a_time: true, ..THREE };
     #[ignore = "takes up to a few minutes"]
@@ -125,12 +125,12 @@ needs! {
     a_deposed_leader_would_vouch: TrustAwaitsTheCommit, THREE;
     a_voter_would_be_trusted_with_an_empty_log: TrustAwaitsTheOwnLog, FIVE;
     a_blackout_would_be_for_good: SuspectsStillVote, BLACKOUT;
-    a_memo_would_vouch_for_an_old_disk: MemosAreCompared, THREE;
-    an_heir_would_forget_what_it_promised_elsewhere: HeirsAreLookedUp, MOVED;
-    a_candidate_would_overlook_its_own_last_entry: HeirsAreLookedUpToTheEnd, MOVED;
+    a_sync_watermark_would_vouch_for_an_old_disk: SyncWatermarksAreCompared, THREE;
+    a_verified_restart_would_forget_what_it_promised_elsewhere: VerifiedRestartsAreLookedUp, MOVED;
+    a_candidate_would_overlook_its_own_last_entry: VerifiedRestartsAreLookedUpToTheEnd, MOVED;
     a_lingering_candidate_adds_up_a_late_return_and_a_rollback: VotesNeedAMuster, Voters { rollbacks: 1, has_musters: true, ..MOVED };
     what_every_disk_has_forgotten_is_lost: SomebodyRemembers, THREE;
-    two_old_memos_would_pass_for_two_crashes: FewMemosGoBack, Voters { moves: 2, entries: 1, has_musters: true, ..MOVED };
+    two_old_sync_watermarks_would_pass_for_two_crashes: FewSyncWatermarksGoBack, Voters { moves: 2, entries: 1, has_musters: true, ..MOVED };
     two_old_disks_would_outvote_an_absent_one: EveryVoterMustAgree, FIVE;
     two_old_anchors_would_outvote_an_absent_voter: OnlyOneAnchorMayBeSuspect, Voters { anchorings: 3, ..BOTH_ANCHORS };
     both_sides_of_a_cut_would_go_on_without_the_other: AMajorityRemains, Voters { gone: 2, rollbacks: 0, ..THREE };

@@ -48,16 +48,16 @@ impl Sim {
         self.world().cut_power(broker);
     }
 
-    /// What a reboot does to a broker that is down, but for the silence: its next run finds no memo.
+    /// What a reboot does to a broker that is down, but for the silence: its next run finds no sync watermark.
     pub fn clear_memory(&self, broker: BrokerId) {
         info!("* b{broker}'s machine forgets its memos");
-        self.world().machine(broker).discard_memos();
+        self.world().machine(broker).discard_sync_watermarks();
     }
 
-    /// Until this, every start finds the memo of its logs gone, so that a mere crash makes its replicas suspects.
-    pub fn keep_memos_of_logs(&self) {
+    /// Until this, every start finds the sync watermark of its logs gone, so that a mere crash makes its replicas suspects.
+    pub fn keep_sync_watermarks_of_logs(&self) {
         info!("* the machines keep the memos of their logs");
-        self.world().machines.iter_mut().for_each(|machine| machine.keeps_memo_of_logs = true);
+        self.world().machines.iter_mut().for_each(|machine| machine.keeps_sync_watermark_of_logs = true);
     }
 
     /// SIGSTOP. Its kernel goes on answering.
@@ -411,9 +411,10 @@ impl Sim {
         info!("* b{broker}'s disks are copied");
         let disks =
             self.world().machine(broker).devices.each_ref().map(|it| (it.disk.copy(), it.rot.clone()));
-        let memos = self.world().machine(broker).devices.each_ref().map(|it| it.disk.memo());
+        let sync_watermarks =
+            self.world().machine(broker).devices.each_ref().map(|it| it.disk.sync_watermark());
         let image = self.world().process(broker).map(|it| it.data.replicas().image().clone());
-        Backup { broker, disks, image, memos }
+        Backup { broker, disks, image, sync_watermarks }
     }
 
     /// Kills the broker, and puts these of its disks back as they were.
@@ -446,8 +447,10 @@ impl Sim {
         let image = backup.image.clone().expect("the broker ran");
         self.cut_power(backup.broker);
         self.restore(backup, Drive::BOTH);
-        for (device, memo) in self.world().machine(backup.broker).devices.iter().zip(&backup.memos) {
-            device.disk.leave_memo(memo);
+        for (device, sync_watermark) in
+            self.world().machine(backup.broker).devices.iter().zip(&backup.sync_watermarks)
+        {
+            device.disk.leave_sync_watermark(sync_watermark);
         }
         self.world().machine_mut(backup.broker).reverts_to = Some((run, image.index));
         self.world().checks.excuses.note_revert(backup.broker, &image);
@@ -476,7 +479,7 @@ impl Sim {
             world.kill(broker);
             world.checks.note_forgetting(broker);
             let device = world.machine_mut(broker).device_mut(drive);
-            disk.leave_memo(&device.disk.memo());
+            disk.leave_sync_watermark(&device.disk.sync_watermark());
             (device.disk, device.rot) = (disk, rot);
         }
         self.repair_disk(broker, drive);

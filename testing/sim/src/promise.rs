@@ -45,7 +45,7 @@ pub(crate) enum Promise {
     /// A cluster deletes only the objects that are provably its own.
     Ownership,
     /// A broker is advertised only once its floating address leads to it, and in a calm cluster each address
-    /// has one holder: its owner, or an heir while the owner is down.
+    /// has one holder: its owner, or an address holder while the owner is down.
     Addresses,
     /// Once the faults end, the cluster repairs itself and takes writes.
     Progress,

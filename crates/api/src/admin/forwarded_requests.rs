@@ -15,14 +15,14 @@ use shoal_metadata::{
 
 use super::{named_twice, unconfirmed};
 use crate::alarms::Alarms;
+use crate::client_presence::Probe;
 use crate::connections::{Connections, Reason, Responder};
 use crate::failure::Failure;
-use crate::fence::Probe;
 use crate::security::{AuditProgress, Rights, audit};
 use crate::{ConnectionId, Output, topics};
 
 /// With the wait at the gate, less than clients wait by default, so that they hear why.
-const PATIENCE: Duration = Duration::from_secs(20);
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(20);
 /// Steps that the controller has yet to answer. A client that hangs up does not take its own back.
 const MAX_STEPS: usize = 250_000;
 /// While the requests that wait take more memory than this, only those of users who have few are passed on.
@@ -141,7 +141,7 @@ impl ForwardedRequests {
         for step in steps.iter_mut().filter(|step| step.is_ok()).skip(room) {
             *step = Err(Failure::new(ErrorCode::ThrottlingQuotaExceeded, "Too many changes are under way."));
         }
-        let (connection, first_token, expires) = (to.connection, self.next_token, now.at + PATIENCE);
+        let (connection, first_token, expires) = (to.connection, self.next_token, now.at + FORWARD_TIMEOUT);
         self.next_token += steps.len() as u64;
         let unanswered = steps.iter().flatten().count();
         // One that was refused outright does not wait, and must not take room from those who have rights.

@@ -11,7 +11,7 @@ use shoal_metadata::Issued;
 use shoal_partitions::{Arrival, ReplicaHandle};
 
 /// Long enough for an election.
-const PATIENCE: Duration = Duration::from_secs(8);
+const GATE_TIMEOUT: Duration = Duration::from_secs(8);
 const SHORT_PATIENCE: Duration = Duration::from_secs(2);
 /// The scheduler looks again after a quarter of the wait so far, within these bounds.
 const SHORTEST_DELAY: Duration = Duration::from_millis(1);
@@ -41,7 +41,7 @@ impl ReadIndexWait {
         replicas: &mut ReplicaHandle,
     ) -> Duration {
         let patience = match need {
-            ReadIndexNeed::Required => PATIENCE,
+            ReadIndexNeed::Required => GATE_TIMEOUT,
             ReadIndexNeed::Description => SHORT_PATIENCE,
             ReadIndexNeed::Preferred if has_controller => SHORT_PATIENCE,
             _ => return Duration::ZERO,

@@ -1,5 +1,5 @@
 //! A client that gets no answer to DeleteTopics asks again over a new connection. If it names the topic, the repeat would take the
-//! next topic of that name, and no [fence](crate::fence) can tell it from a new request.
+//! next topic of that name, and no [fence](crate::client_presence) can tell it from a new request.
 //!
 //! So a broker notes the deletions whose answers may not have been read, and refuses what may be their repeat with an error that
 //! no client retries by itself. Whoever means it asks once more. An answer counts as read if its connection goes on, or closes

@@ -9,7 +9,7 @@ use shoal_base::{Frame, Moment};
 
 use super::{ConnectionId, Connections, Responder};
 use crate::data::AskedOffsets;
-use crate::groups::Unlogged;
+use crate::groups::AuditWait;
 use crate::handler::Handler;
 
 /// What the requests that could be refused instead may take together.
@@ -22,7 +22,7 @@ pub(crate) enum Awaited {
     /// The partitions answer.
     Lookup(AskedOffsets),
     /// Its line of the audit log is written.
-    AuditLine(Unlogged),
+    AuditLine(AuditWait),
     /// Only its time comes. This is its response.
     Time(Frame),
 }

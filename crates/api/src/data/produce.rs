@@ -14,7 +14,7 @@ use shoal_kafka_codec::{Decoded, ErrorCode, Malformed, Writer};
 use shoal_metadata::{Image, MIRROR_TAG, Mirror, Operation};
 use shoal_partitions::{
     Copies, Evidence, ExplicitFlow, Gap, Message, Notice, OwedKey, Owner, Prefetch, Refusal, Rejection,
-    ReplicaHandle, Shown, Transaction, Waiter, Write, Written,
+    ReplicaHandle, SequenceHint, Transaction, Waiter, Write, Written,
 };
 use shoal_records::{Allowance, Codec, MAX_INFLATED_BYTES, RecordError, Validated, validate};
 use slab::Slab;
@@ -74,8 +74,8 @@ struct Entry {
     bytes: u32,
     /// In its topic's codec it would be too large.
     has_outgrown: bool,
-    /// [`Shown::WindsBack`], if it may be a part of a split send.
-    guessed: Shown,
+    /// [`SequenceHint::SequenceReset`], if it may be a part of a split send.
+    guessed: SequenceHint,
 }
 
 enum Stage {
@@ -142,7 +142,7 @@ impl Produce {
                     stage,
                     bytes: records.len() as u32,
                     has_outgrown: false,
-                    guessed: Shown::None,
+                    guessed: SequenceHint::None,
                 });
             }
             body.skip_tags()?;
@@ -163,7 +163,7 @@ impl Produce {
         if self.may_be_split && ids.any(|id| replicas.leading(id).is_err()) {
             self.refuse_as_misdirected();
         }
-        self.entries.iter_mut().for_each(|entry| entry.guessed = shown.unwrap_or(Shown::None));
+        self.entries.iter_mut().for_each(|entry| entry.guessed = shown.unwrap_or(SequenceHint::None));
     }
 
     fn nudge(&mut self, connection: ConnectionId, image: &Image, api: &mut Api) {
@@ -509,7 +509,7 @@ impl Api {
         }
         // As a replacement, a wound-back batch of another length would be out of order, and its retry would lose records.
         if let (Some((id, batch)), Err(Refusal::EvictedProducer)) = (id.zip(*sequence), &outcome)
-            && *guessed != (Shown::WindsBack { is_first: true })
+            && *guessed != (SequenceHint::SequenceReset { is_first: true })
         {
             let given_up = self.connections.given_up(waiting.to.connection);
             given_up.into_iter().for_each(|it| it.note(id, batch, first_record));

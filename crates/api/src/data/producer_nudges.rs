@@ -1,4 +1,4 @@
-//! Has Java's producers ask for metadata just before an heir resets their connections to a dead broker.
+//! Has Java's producers ask for metadata just before an address holder resets their connections to a dead broker.
 //!
 //! Such a producer asks when it loses a connection. But it takes a second loss at that moment for a failed request, and backs
 //! off, for twice as long each time. A rack's loss ends several connections at once. So a few survivors each turn away one

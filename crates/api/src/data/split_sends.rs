@@ -17,7 +17,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHasher};
 use shoal_base::{Frame, Moment, TopicId};
 use shoal_metadata::{Delta, Image, Topic};
-use shoal_partitions::{ReplicaHandle, Shown};
+use shoal_partitions::{ReplicaHandle, SequenceHint};
 
 use crate::ConnectionId;
 use crate::connections::{Awaited, ClientProfile, Connections, Responder};
@@ -71,7 +71,7 @@ impl SplitSends {
         topics: &[&Topic],
         image: &Image,
         connections: &mut Connections,
-    ) -> Option<Shown> {
+    ) -> Option<SequenceHint> {
         let client = connections.profile(connection);
         if !client.may_split_sends() {
             return None;
@@ -85,9 +85,9 @@ impl SplitSends {
         let sender = if topics.len() > 1 { sender.get_or_insert_default() } else { sender.as_mut()? };
         (sender.has_written, sender.writes) = (true, sender.writes.saturating_add(1));
         Some(if client.may_rewind_sequences() {
-            Shown::WindsBack { is_first: sender.writes == 1 }
+            SequenceHint::SequenceReset { is_first: sender.writes == 1 }
         } else {
-            Shown::None
+            SequenceHint::None
         })
     }
 

@@ -70,7 +70,7 @@ impl Responder {
     }
 }
 
-pub(crate) struct Arrivals {
+pub(crate) struct MirroredOffsetWait {
     turnstile: Turnstile,
     /// For each term, its last done cut, and the reading from before that began.
     done: BTreeMap<Term, (u64, u64)>,
@@ -103,7 +103,7 @@ fn is_any_sealed(image: &Image, topics: &[TopicId]) -> bool {
     states.any(|it| it.is_sealed)
 }
 
-impl Arrivals {
+impl MirroredOffsetWait {
     pub fn new(seed: u64) -> Self {
         let (done, mirror_is_alive_until, waiting, refused, due) = Default::default();
         Self {

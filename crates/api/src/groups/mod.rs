@@ -31,11 +31,11 @@ use crate::inquiries::LEFT_CONNECTION;
 use crate::security::Rights;
 use crate::topics::by_topic;
 
-pub(crate) use arrivals::{Arrivals, CutWait, awaits_cuts};
+pub(crate) use arrivals::{CutWait, MirroredOffsetWait, awaits_cuts};
 pub(crate) use offset_commit::{check_commit, position};
-pub(crate) use past_ends::{Held, PastEnds};
+pub(crate) use past_ends::{Held, StaleCommitCheck};
 pub(crate) use questions::{Answered, Groups, partition_code};
-pub(crate) use unlogged::Unlogged;
+pub(crate) use unlogged::AuditWait;
 
 /// A request along with its client's name for itself.
 pub(crate) struct Signed<R> {

@@ -22,11 +22,11 @@ use crate::{Api, ConnectionId};
 
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 /// Clients then retry.
-const GIVE_UP: Duration = Duration::from_secs(2);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// What the waiting requests may take. Any more are told to retry.
 const MOST_MEMORY: usize = 16 << 20;
 
-pub(crate) struct PastEnds {
+pub(crate) struct StaleCommitCheck {
     /// By the serials of their questions.
     waiting: BTreeMap<u64, Waiting>,
     serial: u64,
@@ -62,7 +62,7 @@ struct Waiting {
     doubted: BTreeMap<PartitionId, Offset>,
 }
 
-impl PastEnds {
+impl StaleCommitCheck {
     pub fn new(seed: u64) -> Self {
         // An answer to an earlier run's question must not pass for one to ours.
         Self { waiting: BTreeMap::new(), serial: seed >> 1, due: None, unconfirmed: Slab::new() }
@@ -145,7 +145,7 @@ impl Api {
         doubted: BTreeMap<PartitionId, Offset>,
         replicas: &mut ReplicaHandle,
     ) {
-        let PastEnds { waiting, serial, due, .. } = &mut self.past_ends;
+        let StaleCommitCheck { waiting, serial, due, .. } = &mut self.past_ends;
         *serial += 1;
         let new = Waiting { held, since: now.at, doubted };
         new.ask(now, *serial, replicas);
@@ -210,7 +210,7 @@ impl Api {
             return;
         }
         while let Some((&serial, oldest)) = self.past_ends.waiting.first_key_value()
-            && now.at - oldest.since >= GIVE_UP
+            && now.at - oldest.since >= CHECK_TIMEOUT
         {
             self.release_commit(now, serial, Err(ErrorCode::CoordinatorLoadInProgress), replicas);
         }

@@ -16,7 +16,7 @@ use crate::connections::{Connections, Reason, Timer};
 const SILENT_FOR: Duration = Duration::from_secs(2);
 
 pub(crate) fn handle_image(now: Moment, image: &Image, delta: &Delta, connections: &mut Connections) {
-    // The heir of a floating address resets the client's connection.
+    // The address holder of a floating address resets the client's connection.
     let is_silent = |id| {
         image.broker(id).is_some_and(|it| {
             it.health.broker_state == BrokerState::Fenced && it.registration.floating_ip.is_none()

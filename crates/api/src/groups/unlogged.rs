@@ -11,7 +11,7 @@ use crate::security::AuditProgress;
 /// It must delete nothing if it is given a failure.
 type Delete = Box<dyn FnOnce(&mut Api, Call<'_>, Result<(), Failure>) + Send>;
 
-pub(crate) struct Unlogged {
+pub(crate) struct AuditWait {
     delete: Delete,
     /// Where its line ends.
     end: u64,
@@ -39,15 +39,15 @@ impl Api {
             return delete(self, call, Err(unread()));
         }
         let until = call.now.at + AuditProgress::PATIENCE;
-        self.await_audit_line(call, Unlogged { delete: Box::new(delete), end, until });
+        self.await_audit_line(call, AuditWait { delete: Box::new(delete), end, until });
     }
 
-    fn await_audit_line(&mut self, call: Call<'_>, unlogged: Unlogged) {
+    fn await_audit_line(&mut self, call: Call<'_>, unlogged: AuditWait) {
         let due = call.now.at + AuditProgress::LOOK_AGAIN;
         self.connections.delay(call.to, Awaited::AuditLine(unlogged), Some(due));
     }
 
-    pub(crate) fn review_unlogged(&mut self, call: Call<'_>, unlogged: Unlogged) {
+    pub(crate) fn review_unlogged(&mut self, call: Call<'_>, unlogged: AuditWait) {
         let is_held = self.logins.policy.audit.holds_back(unlogged.end);
         if is_held && call.now.at < unlogged.until {
             self.await_audit_line(call, unlogged);

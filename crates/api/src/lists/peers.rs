@@ -14,7 +14,7 @@ use crate::Api;
 use crate::inquiries::{OF_A_PEER, Parts};
 
 /// The client is then told to ask again.
-const PATIENCE: Duration = Duration::from_secs(1);
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Unanswered questions of one broker. Their answers take about as much memory as five whole lists.
 const MOST_ASKED: usize = 256;
 
@@ -51,7 +51,7 @@ impl PeerLists {
             return parts.refuse(ErrorCode::CoordinatorLoadInProgress.into());
         }
         for (partition, leader) in elsewhere {
-            let (serial, due) = (self.next_serial, now.at + PATIENCE);
+            let (serial, due) = (self.next_serial, now.at + PEER_TIMEOUT);
             self.next_serial += 1;
             self.asked.insert(serial, Asked { listed, index: partition.index, ticket: parts.ticket(), due });
             replicas.send_transaction(now, leader, TransactionMessage::AskList { serial, partition });

@@ -30,7 +30,7 @@ use crate::connections::{Connections, Reason, Responder};
 use crate::handler::{Call, Handler};
 use crate::{Api, ConnectionId, Origin, Output};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_STRANGERS: usize = 16_384;
 const WARN_EVERY: Duration = Duration::from_secs(10);
 /// Stands in for the header that such a token lacks. No request has that version.
@@ -246,8 +246,8 @@ impl Logins {
     fn login_of(&mut self, now: Now, connection: ConnectionId, origin: &Origin) -> &mut Login {
         self.unfinished.entry(connection).or_insert_with(|| {
             self.strangers.insert(connection, origin.address.ip());
-            self.alarms.set(now.at + PATIENCE, connection);
-            Login { stage: Stage::Unannounced, expires: now.at + PATIENCE, is_unsure: false }
+            self.alarms.set(now.at + LOGIN_TIMEOUT, connection);
+            Login { stage: Stage::Unannounced, expires: now.at + LOGIN_TIMEOUT, is_unsure: false }
         })
     }
 

@@ -29,7 +29,7 @@ use crate::topics::{self, by_topic, name_of};
 use crate::{Api, ConnectionId};
 
 /// The lags that are then unknown are told as -1.
-const PATIENCE: Duration = Duration::from_secs(1);
+const LAG_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Of the partitions that all waiting requests ask about. Further requests get no lags.
 const MOST_ASKED: usize = 500_000;
 
@@ -87,7 +87,7 @@ impl Handler for DescribeShareGroupOffsetsRequest {
             return api.tell_lags(Call { now, replicas, to }, groups, Extents::new());
         }
         lags.serial += 1;
-        let (serial, due, missing) = (lags.serial, now.at + PATIENCE, questions.len());
+        let (serial, due, missing) = (lags.serial, now.at + LAG_QUERY_TIMEOUT, questions.len());
         lags.waiting.insert(serial, Waiting { groups, to, due, asked, missing, extents: Extents::new() });
         for (leader, partitions) in questions {
             let partitions = Vec::from_iter(partitions);

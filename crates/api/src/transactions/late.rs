@@ -1,14 +1,14 @@
 //! The gate that every request of a transactional producer passes on its way to a coordinator, since its client may have
-//! given it up. The coordinator says what is in doubt, and [the connection's fence](crate::fence) has the client asked.
+//! given it up. The coordinator says what is in doubt, and [the connection's fence](crate::client_presence) has the client asked.
 
 use shoal_base::{crc32c, encode, mark};
-use shoal_groups::Doubt;
+use shoal_groups::PresenceCheck;
 use shoal_kafka_codec::messages::txn_offset_commit_request::TxnOffsetCommitRequestTopic;
 use shoal_metadata::Image;
 
 use crate::Api;
+use crate::client_presence::{CHANGE_AWAITS_CLOSE, Probe};
 use crate::connections::Responder;
-use crate::fence::{CHANGE_AWAITS_CLOSE, Probe};
 
 /// What a producer's request would do.
 #[derive(Clone, Copy)]
@@ -54,8 +54,8 @@ impl Api {
         };
         // Coordinators go by the order of connections, and the news of an opening can be as late as the request.
         let of_opening = (sender.spoke.max(sender.present) == sender.opened)
-            .then_some(Doubt { changed: sender.opened, looks_late: false });
-        match doubt.into_iter().chain(of_opening).reduce(Doubt::and) {
+            .then_some(PresenceCheck { changed: sender.opened, looks_late: false });
+        match doubt.into_iter().chain(of_opening).reduce(PresenceCheck::and) {
             None => Passage::Free,
             // A client is asked only once.
             Some(doubt) if doubt.changed > sender.arrived => Passage::Closed,
@@ -63,7 +63,8 @@ impl Api {
             Some(doubt) => {
                 mark!("api: a producer's request waits for its client");
                 let looks_late = doubt.looks_late && sender.quiet_since < doubt.changed;
-                let (probe, now) = (fence.probe_for_offsets(Doubt { looks_late, ..doubt }), fence.last);
+                let (probe, now) =
+                    (fence.probe_for_offsets(PresenceCheck { looks_late, ..doubt }), fence.last);
                 // KafkaJS keeps its socket open when a request times out, and its abort may go to another broker.
                 if !repeats && let Step::Offsets { group, topics, .. } = step {
                     let told = self.connections.told_to_repeat(

@@ -259,7 +259,7 @@ fn drain(draft: &mut Draft, id: BrokerId, cancel: bool) -> Answer {
     Ok(())
 }
 
-/// The same decision goes on to take the address from its heir, since it then has no owner.
+/// The same decision goes on to take the address from its address holder, since it then has no owner.
 fn retire_address(draft: &mut Draft, ip: IpAddr) -> Answer {
     let Some((owner, is_live)) = draft.image().owner_of(ip).map(|it| (it.id(), it.is_live())) else {
         return refuse(RefusalKind::InvalidRequest, format!("No broker has the floating address {ip}."));

@@ -150,7 +150,7 @@ fn a_broker_is_gone_only_for_the_absence_that_was_meant() {
 }
 
 #[test]
-fn an_heir_keeps_its_replica_state_but_not_its_epoch() {
+fn a_verified_restart_keeps_its_replica_state_but_not_its_epoch() {
     let mut world = world();
     world.resume(1);
     assert_eq!((world.show().as_str(), world.p().epoch.0), ("1 2* 3", 1));

@@ -99,7 +99,7 @@ fn a_restart_ends_the_epoch_and_a_late_registration_changes_nothing() {
                 replaces,
                 versions: world.versions,
                 listeners: Default::default(),
-                is_heir: false,
+                is_verified_restart: false,
             },
         );
     }

@@ -40,7 +40,7 @@ impl World {
             added_in,
             versions: self.versions,
             listeners: Default::default(),
-            is_heir: false,
+            is_verified_restart: false,
         };
         self.controller.handle_request(self.now, run.sender(), Request::Claim(claim.into()));
         self.commit();
@@ -67,23 +67,25 @@ impl World {
 }
 
 #[test]
-fn one_entry_fences_a_hundred_brokers_and_gives_each_address_an_heir_of_its_own() {
+fn one_entry_fences_a_hundred_brokers_and_gives_each_address_an_address_holder_of_its_own() {
     let mut world = World::with_floating_ips(300);
     let commits = world.commits;
     world.fence((1..300).step_by(3));
     assert_eq!(world.commits, commits + 1);
-    let heirs: BTreeSet<_> = (1..300).step_by(3).map(|id| world.holder(ip(id)).unwrap()).collect();
-    assert!(heirs.len() == 100 && heirs.iter().all(|heir| heir % 3 != 1));
+    let address_holders: BTreeSet<_> = (1..300).step_by(3).map(|id| world.holder(ip(id)).unwrap()).collect();
+    assert!(
+        address_holders.len() == 100 && address_holders.iter().all(|address_holder| address_holder % 3 != 1)
+    );
 }
 
 #[test]
 fn an_add_from_an_earlier_epoch_admits_nobody() {
     let (mut world, returning) = (World::with_floating_ips(3), run(1, 2, ip(1)));
     world.fence([1]);
-    let heir = world.holder(ip(1)).unwrap();
+    let address_holder = world.holder(ip(1)).unwrap();
     world.claim(&returning, None);
     let before_the_release = world.epoch(ip(1));
-    world.release(heir, ip(1));
+    world.release(address_holder, ip(1));
     world.claim(&returning, before_the_release);
     assert!(!world.image.is_live(BrokerId(1)));
     assert!(world.admit(&returning));
@@ -98,7 +100,7 @@ fn a_request_to_return_from_before_the_fence_admits_nobody() {
 }
 
 #[test]
-fn an_address_goes_back_to_an_heir_if_its_claimant_falls_silent() {
+fn an_address_goes_back_to_an_address_holder_if_its_claimant_falls_silent() {
     let mut world = World::with_floating_ips(3);
     world.fence([1]);
     world.claim(&run(1, 2, ip(1)), None);
@@ -126,19 +128,19 @@ fn an_address_is_given_to_another_broker_only_once_it_has_been_retired() {
 }
 
 #[test]
-fn an_address_that_its_owner_no_longer_uses_is_taken_from_the_heir_and_forgotten() {
+fn an_address_that_its_owner_no_longer_uses_is_taken_from_the_address_holder_and_forgotten() {
     let mut world = World::with_floating_ips(3);
     world.fence([1]);
-    let heir = world.holder(ip(1)).unwrap();
+    let address_holder = world.holder(ip(1)).unwrap();
     assert!(world.admit(&run(1, 2, ip(9))));
     assert_eq!(world.holder(ip(1)), None);
-    world.release(heir, ip(1));
+    world.release(address_holder, ip(1));
     world.release(1, ip(1));
     assert_eq!(world.image.floating_ip(ip(1)), None);
 }
 
 #[test]
-fn only_a_broker_with_an_address_of_the_same_family_is_an_heir() {
+fn only_a_broker_with_an_address_of_the_same_family_is_an_address_holder() {
     let mut world = World::new(2, 3);
     assert!(world.admit(&run(2, 1, "fd00::2".parse().unwrap())) && world.admit(&run(3, 1, ip(3))));
     world.fence([3]);
@@ -148,27 +150,27 @@ fn only_a_broker_with_an_address_of_the_same_family_is_an_heir() {
 }
 
 #[test]
-fn an_heir_that_is_removed_from_the_cluster_still_owes_the_address_if_it_rejoins() {
+fn an_address_holder_that_is_removed_from_the_cluster_still_owes_the_address_if_it_rejoins() {
     let mut world = World::with_floating_ips(4);
     world.fence([1]);
-    let heir = BrokerId(world.holder(ip(1)).unwrap());
-    for broker in [BrokerId(1), heir] {
+    let address_holder = BrokerId(world.holder(ip(1)).unwrap());
+    for broker in [BrokerId(1), address_holder] {
         world.admin(Admin::Drain { broker, cancel: false }).unwrap();
     }
-    world.fence([heir.0]);
+    world.fence([address_holder.0]);
     world.wait(40_000);
-    assert!(world.image.broker(heir).is_none() && world.image.broker(BrokerId(1)).is_none());
+    assert!(world.image.broker(address_holder).is_none() && world.image.broker(BrokerId(1)).is_none());
     world.release(world.image.floating_ip(ip(1)).unwrap().former_holders.last().unwrap().0.0, ip(1));
     assert!(world.admit(&run(1, 2, ip(1))));
-    assert!(world.image.floating_ip(ip(1)).unwrap().former_run_of(heir).is_some());
+    assert!(world.image.floating_ip(ip(1)).unwrap().former_run_of(address_holder).is_some());
 }
 
-/// The heir's `add` may have ended after the owner's, so the owner must add the address once more.
+/// The address holder's `add` may have ended after the owner's, so the owner must add the address once more.
 #[test]
 fn a_claim_does_not_count_in_the_entry_in_which_a_former_holder_gives_the_address_up() {
     let mut world = World::with_floating_ips(3);
     world.fence([0]);
-    let (heir, _) = world.image.floating_ip(ip(0)).unwrap().holder.unwrap();
+    let (address_holder, _) = world.image.floating_ip(ip(0)).unwrap().holder.unwrap();
     let owner = run(0, 2, ip(0));
     world.claim(&owner, None);
     let epoch = world.epoch(ip(0)).unwrap();
@@ -178,10 +180,10 @@ fn a_claim_does_not_count_in_the_entry_in_which_a_former_holder_gives_the_addres
         added_in: Some(epoch),
         versions: world.versions,
         listeners: Default::default(),
-        is_heir: false,
+        is_verified_restart: false,
     };
     world.controller.handle_request(world.now, owner.sender(), Request::Claim(claim.into()));
-    world.send(heir.0, Request::ReleaseIps(vec![(ip(0), epoch)]));
+    world.send(address_holder.0, Request::ReleaseIps(vec![(ip(0), epoch)]));
     assert!(!world.image.is_live(BrokerId(0)), "it is admitted on an add that may have been overtaken");
     world.claim(&owner, world.epoch(ip(0)));
     assert!(world.image.is_live(BrokerId(0)));

@@ -14,7 +14,10 @@ fn start_on(world: &mut World, id: i32, disk: u32, port: u16) {
     registration.peer_address.set_port(port);
     registration.disk.as_mut().unwrap().mark.id = DiskId(NonZero::new(disk).unwrap());
     let (versions, listeners) = (old.versions, old.listeners);
-    world.send(id, Request::Register { registration, replaces, is_heir: false, versions, listeners });
+    world.send(
+        id,
+        Request::Register { registration, replaces, is_verified_restart: false, versions, listeners },
+    );
 }
 
 #[test]

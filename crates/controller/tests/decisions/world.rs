@@ -238,7 +238,7 @@ impl World {
         self.commit();
     }
 
-    fn queue_run(&mut self, id: i32, rack: String, is_heir: bool) {
+    fn queue_run(&mut self, id: i32, rack: String, is_verified_restart: bool) {
         self.incarnations += 1;
         let registration = Registration {
             id: BrokerId(id),
@@ -258,7 +258,7 @@ impl World {
                 replaces,
                 versions: self.versions,
                 listeners: Default::default(),
-                is_heir,
+                is_verified_restart,
             },
         );
     }

@@ -46,7 +46,7 @@ struct State {
     failing_reads: BTreeMap<u64, (Range<u64>, i32)>,
     /// By name: the error's number.
     failing_opens: BTreeMap<String, i32>,
-    memo: Vec<u8>,
+    sync_watermark: Vec<u8>,
     /// How often its files have been copied one by one.
     copies: u64,
 }
@@ -78,7 +78,11 @@ impl MemoryDisk {
 
     /// An independent disk in the same state, unsynced writes included. The two share unchanged pages.
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(State { handles: Vec::new(), memo: Vec::new(), ..self.state().clone() })))
+        Self(Arc::new(Mutex::new(State {
+            handles: Vec::new(),
+            sync_watermark: Vec::new(),
+            ..self.state().clone()
+        })))
     }
 
     /// The same, made file by file as `cp` does it, and not from the blocks of the device.
@@ -101,7 +105,7 @@ impl MemoryDisk {
             }
         }
         state.names = state.durable_names.clone();
-        state.memo.clear();
+        state.sync_watermark.clear();
         lost
     }
 
@@ -345,16 +349,16 @@ impl Disk for MemoryDisk {
         sync();
     }
 
-    fn memo(&self) -> Vec<u8> {
-        self.state().memo.clone()
+    fn sync_watermark(&self) -> Vec<u8> {
+        self.state().sync_watermark.clone()
     }
 
-    fn leave_memo(&self, bytes: &[u8]) {
-        self.state().memo = bytes.to_vec();
+    fn leave_sync_watermark(&self, bytes: &[u8]) {
+        self.state().sync_watermark = bytes.to_vec();
     }
 
-    fn discard_memo(&self) {
-        self.state().memo.clear();
+    fn discard_sync_watermark(&self) {
+        self.state().sync_watermark.clear();
     }
 }
 

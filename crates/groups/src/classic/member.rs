@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::context::Context;
-use crate::fence::Fence;
+use crate::last_change::LastChange;
 use crate::limits::bytes_of_protocols;
 use crate::migration::Migrant;
 use crate::roster::Listed;
@@ -23,7 +23,7 @@ pub struct Member {
     pub waiting: Option<Ticket>,
     /// Does not count while it waits for us.
     pub running: Session,
-    pub fence: Fence,
+    pub fence: LastChange,
 }
 
 shoal_base::stored_form! {

@@ -17,7 +17,7 @@ use shoal_metadata::Image;
 use self::member::Member;
 use crate::context::Context;
 use crate::embedded::CONSUMERS;
-use crate::fence::Fence;
+use crate::last_change::LastChange;
 use crate::record::Key;
 use crate::roster::Roster;
 use crate::silence::Session;
@@ -127,7 +127,7 @@ impl Classic {
         self.generation = generation.unwrap_or_default();
     }
 
-    pub fn restore_member(&mut self, id: &str, member: Option<Member>, fence: Fence) {
+    pub fn restore_member(&mut self, id: &str, member: Option<Member>, fence: LastChange) {
         self.members.remove(id);
         if let Some(mut member) = member {
             member.fence = fence;
@@ -136,7 +136,7 @@ impl Classic {
     }
 
     /// Of whoever holds the caller's instance, or else its id.
-    pub fn fence_of(&mut self, caller: &Caller) -> Option<&mut Fence> {
+    pub fn fence_of(&mut self, caller: &Caller) -> Option<&mut LastChange> {
         let holder = self.members.holder_of(&caller.instance);
         Some(&mut self.members.get_mut(holder.as_ref().unwrap_or(&caller.member))?.fence)
     }

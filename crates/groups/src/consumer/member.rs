@@ -11,7 +11,7 @@ use shoal_metadata::{Caller as User, Image, Operation, ResourceKind, Topic};
 
 use crate::context::Context;
 use crate::embedded::Subscription;
-use crate::fence::Fence;
+use crate::last_change::LastChange;
 use crate::limits::{CONSUMER_SESSION, bytes_of_protocols};
 use crate::migration::Migrant;
 use crate::roster::Listed;
@@ -77,7 +77,7 @@ pub struct Member {
     pub session: Session,
     /// Counts only while it is revoking.
     revoke_by: Moment,
-    pub fence: Fence,
+    pub fence: LastChange,
 }
 
 shoal_base::stored_form! {

@@ -20,7 +20,7 @@ use self::member::Member;
 pub use self::patterns::NamePattern;
 use self::patterns::Patterns;
 use crate::context::Context;
-use crate::fence::Fence;
+use crate::last_change::LastChange;
 use crate::limits::PARTITION_BYTES;
 use crate::record::Key;
 use crate::roster::Roster;
@@ -95,7 +95,7 @@ impl Consumer {
         self.epoch = epoch.unwrap_or_default();
     }
 
-    pub fn restore_member(&mut self, id: &str, member: Option<Member>, fence: Fence) {
+    pub fn restore_member(&mut self, id: &str, member: Option<Member>, fence: LastChange) {
         self.members.remove(id);
         if let Some(mut member) = member {
             member.fence = fence;
@@ -104,7 +104,7 @@ impl Consumer {
     }
 
     /// Of whoever holds the caller's instance, or else its id.
-    pub fn fence_of(&mut self, caller: &Caller) -> Option<&mut Fence> {
+    pub fn fence_of(&mut self, caller: &Caller) -> Option<&mut LastChange> {
         let holder = self.members.holder_of(&caller.instance);
         Some(&mut self.members.get_mut(holder.as_ref().unwrap_or(&caller.member))?.fence)
     }

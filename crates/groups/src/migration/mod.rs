@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::fence::Fence;
+use crate::last_change::LastChange;
 use crate::silence::Session;
 use crate::{Client, Partitions};
 
@@ -27,5 +27,5 @@ pub struct Migrant {
     pub protocols: Vec<(String, Bytes)>,
     pub assigned: Partitions,
     pub session: Session,
-    pub fence: Fence,
+    pub fence: LastChange,
 }

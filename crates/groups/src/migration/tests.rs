@@ -11,7 +11,7 @@ use shoal_records::Records;
 use crate::context::World;
 use crate::coordinator::Shared;
 use crate::embedded::{read_assignment, write_assignment};
-use crate::fence::Fence;
+use crate::last_change::LastChange;
 use crate::shard::Shard;
 use crate::*;
 
@@ -39,7 +39,7 @@ impl Rig {
         image.apply(Record::PartitionsAdded(topic, vec![Partition::new([BrokerId(0)]); 4]), delta);
         let mut shard = Shard::new(PartitionId { topic, index: 0 }, Tick::default());
         for (key, value) in log {
-            shard.restore(LeaderEpoch(0), key, value.as_deref(), Fence::default()).unwrap();
+            shard.restore(LeaderEpoch(0), key, value.as_deref(), LastChange::default()).unwrap();
         }
         let mut rig = Self {
             image,

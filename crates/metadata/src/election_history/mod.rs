@@ -185,7 +185,7 @@ impl ElectionHistory {
 }
 
 impl Image {
-    /// Whether every log of the partition has been compared with its leader's, so that none needs old reigns or recoveries.
+    /// Whether every log of the partition has been compared with its leader's, so that none needs old epoch entries or recoveries.
     /// Any broker that is away may hold one, since lost decisions may have given it a replica.
     pub fn may_forget_history(&self, id: PartitionId) -> bool {
         let is_trusted = |it: &Replica| it.replica_state == ReplicaState::Trusted;

@@ -27,7 +27,7 @@ use crate::flow::Flow;
 use crate::mirror::News;
 
 /// After so long without a whole cut, any backup is better than none.
-const PATIENCE: Duration = Duration::from_secs(45);
+const CUT_TIMEOUT: Duration = Duration::from_secs(45);
 /// A cut that has failed is followed by a rest of so many times its length, in which commits go on.
 const REST: u32 = 4;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
@@ -100,7 +100,7 @@ impl<R: FnMut(News)> Making<'_, R> {
         let holding = source.holding_topics().await?;
         let stable = Stable::read(source, self.backup, &keys).await?;
         let cutting = Instant::now();
-        let is_last = self.first_cut.get_or_insert(cutting).elapsed() > PATIENCE;
+        let is_last = self.first_cut.get_or_insert(cutting).elapsed() > CUT_TIMEOUT;
         let Cut { groups, ends, is_whole } = source.cut(&keys).await?;
         let rest = if is_whole { Duration::ZERO } else { REST * cutting.elapsed() };
         let (later, standby, ()) = tokio::try_join!(
@@ -151,7 +151,7 @@ impl<R: FnMut(News)> Making<'_, R> {
                 return Ok(true);
             }
         }
-        sleep(rest.min(PATIENCE)).await;
+        sleep(rest.min(CUT_TIMEOUT)).await;
         Ok(false)
     }
 

@@ -27,7 +27,7 @@ use crate::mirror::Mirror;
 use crate::plan::Plan;
 
 /// A running mirror brings over within this what the source had when the comparison began.
-const PATIENCE: Duration = Duration::from_secs(10);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -98,7 +98,7 @@ impl Mirror {
             if lag < least {
                 (least, since) = (lag, Instant::now());
             }
-            if behind.is_empty() || since.elapsed() > PATIENCE {
+            if behind.is_empty() || since.elapsed() > CATCH_UP_TIMEOUT {
                 return Ok(behind);
             }
             sleep(BETWEEN_LOOKS).await;
@@ -120,7 +120,7 @@ impl Mirror {
 
     /// Gives those that no running mirror takes.
     async fn await_steps(&mut self, mut pending: Vec<String>) -> Result<Vec<String>> {
-        let give_up = Instant::now() + PATIENCE;
+        let give_up = Instant::now() + CATCH_UP_TIMEOUT;
         while !pending.is_empty() && Instant::now() < give_up {
             sleep(BETWEEN_LOOKS).await;
             let still = std::collections::BTreeSet::from_iter(self.look().await?.1.pending());
@@ -131,7 +131,7 @@ impl Mirror {
 
     /// A group may be at work, so a copied commit is right if it lies between the source's of `before` and of now.
     async fn compare_commits(&self, plan: &Plan, before: &Groups) -> Result<(usize, Vec<String>)> {
-        let (released, give_up) = (self.target.copies().await?.released, Instant::now() + PATIENCE);
+        let (released, give_up) = (self.target.copies().await?.released, Instant::now() + CATCH_UP_TIMEOUT);
         loop {
             let (mut ours, mut after) = (self.target.groups().await?, self.source.groups().await?);
             [&mut ours, &mut after].into_iter().for_each(|it| it.retain(|name, _| !released.contains(name)));
@@ -251,7 +251,7 @@ async fn await_stable_ends(source: &Cluster, target: &Cluster, keys: Vec<Key>) -
     if keys.is_empty() {
         return Ok(keys);
     }
-    let (wanted, give_up) = (source.last_stable_offsets(&keys).await?, Instant::now() + PATIENCE);
+    let (wanted, give_up) = (source.last_stable_offsets(&keys).await?, Instant::now() + CATCH_UP_TIMEOUT);
     loop {
         let ends = target.last_stable_offsets(&keys).await?.into_iter().zip(&wanted);
         let reached = keys.iter().zip(ends).filter(|(_, (ours, theirs))| ours >= theirs);

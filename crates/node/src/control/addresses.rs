@@ -34,9 +34,9 @@ const LONGEST_PAUSE_IF_LEASED: Duration = Duration::from_secs(3);
 const LONGEST_PAUSE_IN_PROBES: Duration = Duration::from_secs(3);
 /// A live former holder has ended its last `add` by then, even if it cannot remove the address.
 const AWAIT_FORMER_HOLDERS: Duration = ADDRESS_JOB_LIMIT.saturating_add(Duration::from_secs(2));
-/// A broker that cannot add its own address leaves it to the heir for so long, and twice as long each time.
+/// A broker that cannot add its own address leaves it to the address holder for so long, and twice as long each time.
 const FIRST_PAUSE_IN_CLAIMS: Duration = Duration::from_secs(4);
-/// A broker is a last choice as an heir for so long after a job has failed. It is longer than the longest pause
+/// A broker is a last choice as an address holder for so long after a job has failed. It is longer than the longest pause
 /// and a job that hangs, so that a broken hook does not look repaired between two repeats.
 const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(45);
 const ASK_AGAIN: Duration = Duration::from_millis(200);
@@ -86,14 +86,14 @@ enum Vacancy {
     Unknown,
     /// With the probe's evidence.
     Taken(String),
-    /// A probe has found none, or the broker is on record as the owner, so that whoever answers there is its heir.
+    /// A probe has found none, or the broker is on record as the owner, so that whoever answers there is its address holder.
     Free,
 }
 
 /// How far a broker that is not admitted yet has come with its own address.
 #[derive(Clone, Copy)]
 pub enum OwnAddress {
-    /// It has just failed to add the address, which is better off with an heir for now.
+    /// It has just failed to add the address, which is better off with an address holder for now.
     Unwanted,
     Wanted,
     AddedIn(u64),
@@ -346,8 +346,8 @@ impl Addresses {
         } else if let Some((_, failure)) = &self.last_failure {
             Some(format!("waiting for its floating address, and {failure}"))
         } else {
-            let heir = self.live_former_holder(image)?;
-            Some(format!("waiting for broker {heir} to give up floating address {ip}"))
+            let address_holder = self.live_former_holder(image)?;
+            Some(format!("waiting for broker {address_holder} to give up floating address {ip}"))
         }
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use shoal_base::Moment;
 
 /// Less than the time after which any request is repeated, so that the first repeat takes the detour.
-const PATIENCE: Duration = Duration::from_millis(150);
+const DIRECT_ROUTE_TIMEOUT: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub struct Detour {
@@ -24,7 +24,7 @@ pub struct Detour {
 impl Detour {
     /// Notes that a request goes to the controller, and says whether to send it through the voters too.
     pub fn is_needed(&mut self, now: Moment) -> bool {
-        now - *self.unheard_since.get_or_insert(now) > PATIENCE
+        now - *self.unheard_since.get_or_insert(now) > DIRECT_ROUTE_TIMEOUT
     }
 
     /// The voter through which the next routine request goes.

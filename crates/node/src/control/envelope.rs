@@ -46,7 +46,7 @@ pub enum Letter {
     ReadIndex(ReadIndex),
     /// Those to add to the sender's last list of `Clients`.
     NewClients(ClientList),
-    /// Answers a registration: the witnesses still hear the run on record, at this address.
+    /// Answers a registration: the monitors still hear the run on record, at this address.
     IdInUse(SocketAddr),
     /// A copy of a datagram, since those do not seem to get through.
     Datagram(shoal_membership::Message),

@@ -106,8 +106,8 @@ impl ControlPlane {
                 overdue.for_each(|it| self.quorum.handle_overdue(now, it.id));
                 self.report_health(now, peers)
             }
-            ControlInput::Data(FromData::Recovered { disk, heir_of, sealed_by }) => {
-                self.lifecycle.handle_disk(disk, heir_of, sealed_by)
+            ControlInput::Data(FromData::Recovered { disk, verified_restart_of, sealed_by }) => {
+                self.lifecycle.handle_disk(disk, verified_restart_of, sealed_by)
             }
             ControlInput::Data(FromData::HealthCheck(health, load)) => {
                 self.excuse_last_turn(now.at);
@@ -240,7 +240,7 @@ impl ControlPlane {
         }
     }
 
-    /// A process takes the id of a run at another address only once the witnesses no longer hear that run.
+    /// A process takes the id of a run at another address only once the monitors no longer hear that run.
     fn may_take_id(&mut self, now: Now, from: Sender, request: &Request) -> bool {
         let on_record = self.image().broker(from.id).map(|broker| broker.registration.peer_address);
         let is_registration = matches!(request, Request::Register { .. } | Request::Claim(_));

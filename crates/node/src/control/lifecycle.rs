@@ -42,7 +42,7 @@ pub enum Step {
 pub struct Lifecycle {
     me: Registration,
     /// The earlier runs of which the disk of logs has lost nothing.
-    heir_of: Vec<Incarnation>,
+    verified_restart_of: Vec<Incarnation>,
     /// Those whose clean stop it shows, so that it is whole even if it is a copy. `None` if its format has no seals.
     sealed_by: Option<Vec<Incarnation>>,
     versions: Versions,
@@ -60,7 +60,7 @@ pub struct Lifecycle {
     asked: Option<(Request, BrokerId, Moment)>,
 }
 
-/// A run with our id and another address, which the controller's witnesses still hear.
+/// A run with our id and another address, which the controller's monitors still hear.
 struct Twin {
     address: SocketAddr,
     first_heard: Moment,
@@ -71,7 +71,7 @@ impl Lifecycle {
     pub fn new(me: Registration, versions: Versions, listeners: Listeners) -> Self {
         Self {
             me,
-            heir_of: Vec::new(),
+            verified_restart_of: Vec::new(),
             sealed_by: None,
             versions,
             listeners,
@@ -94,10 +94,10 @@ impl Lifecycle {
     pub fn handle_disk(
         &mut self,
         disk: LogDisk,
-        heir_of: Vec<Incarnation>,
+        verified_restart_of: Vec<Incarnation>,
         sealed_by: Option<Vec<Incarnation>>,
     ) {
-        (self.heir_of, self.sealed_by) = (heir_of, sealed_by);
+        (self.verified_restart_of, self.sealed_by) = (verified_restart_of, sealed_by);
         (self.me.disk, self.frames_told) = (Some(disk), Some(disk.mark.frames));
     }
 
@@ -211,11 +211,18 @@ impl Lifecycle {
                 false => is_sealed.then_some(Copied::AfterStop),
             };
         }
-        let is_heir = replaces.is_some_and(|run| self.heir_of.contains(&run)) && !world.is_vote_in_doubt;
+        let is_verified_restart =
+            replaces.is_some_and(|run| self.verified_restart_of.contains(&run)) && !world.is_vote_in_doubt;
         let added_in = match world.address {
             _ if self.me.floating_ip.is_none() && self.registered => return Some(Request::Return),
             _ if self.me.floating_ip.is_none() => {
-                return Some(Request::Register { registration, replaces, is_heir, versions, listeners });
+                return Some(Request::Register {
+                    registration,
+                    replaces,
+                    is_verified_restart,
+                    versions,
+                    listeners,
+                });
             }
             OwnAddress::Unwanted => return None,
             OwnAddress::Wanted => None,
@@ -224,7 +231,7 @@ impl Lifecycle {
         Some(Request::Claim(Box::new(Claim {
             registration,
             replaces,
-            is_heir,
+            is_verified_restart,
             added_in,
             versions,
             listeners,

@@ -10,7 +10,7 @@ use shoal_base::{BrokerId, Moment, Sender};
 use shoal_metadata::{Admin, Broker, BrokerState, Done, Image};
 
 /// Longer than an ordinary stall.
-const PATIENCE: Duration = Duration::from_secs(3);
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Those that lag are asked again after as long as they have lagged, but no sooner than this.
 const ASK_AGAIN: Duration = Duration::from_millis(5);
 
@@ -61,7 +61,7 @@ impl Revocations {
             let lags = |it: &&Broker| {
                 it.health.broker_state != BrokerState::Stopped && self.reached.get(&it.id()) < Some(&index)
             };
-            let (unheard, ends) = (|| image.brokers().filter(lags), round.began + PATIENCE);
+            let (unheard, ends) = (|| image.brokers().filter(lags), round.began + REVOCATION_TIMEOUT);
             if now < ends && unheard().any(Broker::is_live) {
                 if round.ask_at <= now {
                     round.ask_at = ends.min(now + ASK_AGAIN.max(now - round.began));

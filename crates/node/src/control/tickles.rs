@@ -1,8 +1,8 @@
 //! Frees the clients that wait at a dead broker and have nothing to send.
 //!
-//! An heir's kernel resets a dead broker's connection as soon as a packet of it arrives. But a client whose request was
-//! acknowledged by TCP and never answered, as every long poll is, sends no packet. So the heir sends it one, a tickle,
-//! to which the client's kernel must reply. For that the heir has to know who the clients were.
+//! An address holder's kernel resets a dead broker's connection as soon as a packet of it arrives. But a client whose request was
+//! acknowledged by TCP and never answered, as every long poll is, sends no packet. So the address holder sends it one, a tickle,
+//! to which the client's kernel must reply. For that the address holder has to know who the clients were.
 //!
 //! Every broker with a floating address therefore leaves a list of its clients with two others, in other racks, and
 //! tells them of each new client at once, since a client's first request follows right on its connection. When
@@ -139,10 +139,10 @@ impl Tickles {
             }
             (kept.rounds, kept.next_round_at) = (0, None);
             if std::mem::replace(&mut kept.passed_to, holder) != holder
-                && let Some(heir) =
+                && let Some(address_holder) =
                     holder.filter(|&holder| holder != self.me).and_then(|(id, _)| image.broker(id))
             {
-                steps.push(Step::Send(heir.registration.peer_address, kept.list.clone()));
+                steps.push(Step::Send(address_holder.registration.peer_address, kept.list.clone()));
             }
         }
         steps

@@ -15,7 +15,7 @@ const WHEN_WELL: Duration = Duration::from_millis(500);
 const WHEN_STALLED: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// A peer's word that it has newer metadata is believed for this long, since the peer may be from a history
-/// that an operator has overridden. The witnesses repeat their word far more often to a broker that stalls.
+/// that an operator has overridden. The monitors repeat their word far more often to a broker that stalls.
 const HEARSAY_LASTS: Duration = Duration::from_secs(4);
 
 pub struct Vitals {

@@ -26,7 +26,7 @@ use self::search_time::SearchTime;
 use crate::deciders::Deciders;
 use crate::{ConnectionId, Replies, Reply};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 const READS_AHEAD: usize = 8;
 /// The bytes that all searches together go through in one poll. The last may go beyond it by one batch.
 const SEARCH_BYTES_A_POLL: usize = 16 << 20;
@@ -168,7 +168,7 @@ impl Lookups {
                 }
             };
             let mut is_postponed = false;
-            lookup.alarm = lookup.arrived + PATIENCE;
+            lookup.alarm = lookup.arrived + LOOKUP_TIMEOUT;
             let answer = match (question.awaits_barrier(now, replicas, lookup.arrival), question.wanted) {
                 (Err(error), _) => Err(error),
                 (Ok(Some(until)), _) => {
@@ -197,7 +197,7 @@ impl Lookups {
             };
             match (answer.transpose(), question.id) {
                 (Some(answer), _) => lookup.answers.push(answer),
-                (None, Ok(id)) if now.at < lookup.arrived + PATIENCE => {
+                (None, Ok(id)) if now.at < lookup.arrived + LOOKUP_TIMEOUT => {
                     let connection = lookup.connection;
                     if is_postponed {
                         self.postponed.entry(user).or_default().insert(lookup.ticket, connection);

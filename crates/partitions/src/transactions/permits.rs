@@ -19,7 +19,7 @@ use crate::{Rejection, Write};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// Clients then retry.
-const GIVE_UP: Duration = Duration::from_secs(2);
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const NO_COORDINATOR: &str = "The transaction's coordinator does not answer.";
 const NOT_OPEN: &str = "The partition is not part of an open transaction of this producer.";
 const FULL: &str = "The transaction, or its coordinator, has no room for another partition.";
@@ -123,7 +123,7 @@ impl Writes {
             let permits = &mut self.participant.permits;
             let Some(&key) = permits.by_serial.get(&serial) else { continue };
             let parked = permits.parked.get_mut(&key).expect("each question has its batches");
-            if now.at - parked.since < GIVE_UP {
+            if now.at - parked.since < PERMIT_TIMEOUT {
                 parked.asked = ask(now, serial, key, parked.about.clone(), replicas);
                 if let (Some(coordinator), (partition, producer)) = (parked.asked, key) {
                     let question =

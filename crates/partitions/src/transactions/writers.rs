@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_base::{LeaderEpoch, Moment, Offset, PartitionId, Sequence};
-use shoal_replication::{Leading, Replicas, Shown};
+use shoal_replication::{Leading, Replicas, SequenceHint};
 use shoal_storage::Log;
 
 use crate::ConnectionId;
@@ -38,14 +38,14 @@ struct Writer {
     epoch_began: Option<Offset>,
     /// The first sequence of its last batch whose request failed for good, and where the log ended then.
     failed: Option<(i32, Offset)>,
-    doubt: Option<Doubt>,
+    doubt: Option<AmbiguousRetry>,
     /// It has written since the last sweep, so its first batch may still await a permit.
     is_recent: bool,
 }
 
 /// The producer has left a connection or come from another leader, and its transaction before was aborted.
 #[derive(Clone, Copy)]
-struct Doubt {
+struct AmbiguousRetry {
     /// Where its batches ended then.
     end: Offset,
     /// Set by the first retry of each round that waits.
@@ -125,7 +125,7 @@ impl Writers {
                 log.zip(marker).filter(|(log, marker)| !log.transactions().may_have_committed(marker));
             let end = aborted.and_then(|(log, _)| log.end_of_producer(producer));
             if let Some(end) = end.filter(|&end| writer.doubt.is_none_or(|it| it.end != end)) {
-                writer.doubt = Some(Doubt { end, until: None, rounds: 0 });
+                writer.doubt = Some(AmbiguousRetry { end, until: None, rounds: 0 });
             }
             (writer.connection, writer.failed) = (writer.connection.max(connection), None);
         }
@@ -154,7 +154,9 @@ impl Writers {
         let began = log.transactions().open().get(&batch.producer).map_or(Offset::MAX, |it| it.first);
         match slot.as_mut().zip(log.originals(batch).next().filter(|it| began <= it.base_offset)) {
             None => Retry::Free,
-            Some((Doubt { until: None, .. }, original)) if began < original.base_offset => Retry::Free,
+            Some((AmbiguousRetry { until: None, .. }, original)) if began < original.base_offset => {
+                Retry::Free
+            }
             Some((doubt, original)) if original.end_offset < doubt.end => {
                 let most = if retries_in_rounds { ROUNDS_OF_LIBRDKAFKA } else { 1 };
                 doubt.until.take_if(|until| *until <= now && doubt.rounds < most);
@@ -180,19 +182,25 @@ impl Writers {
     }
 
     /// Of a batch that would be the first of its transaction in this log.
-    pub fn shown(&self, id: PartitionId, batch: Sequence, connection: ConnectionId, log: &Log) -> Shown {
+    pub fn shown(
+        &self,
+        id: PartitionId,
+        batch: Sequence,
+        connection: ConnectionId,
+        log: &Log,
+    ) -> SequenceHint {
         let writer = self.newest.get(&(id, batch.producer)).filter(|it| it.has_sent(batch, connection));
         let Some((writer, marker)) = writer.zip(log.transactions().last_markers().get(&batch.producer))
         else {
-            return Shown::None;
+            return SequenceHint::None;
         };
         let has_failed = writer.failed.is_some_and(|(first, at)| first == batch.first && at <= marker.offset);
         if marker.epoch < batch.epoch || Some(marker.offset) < writer.epoch_began {
-            Shown::NewEpoch
+            SequenceHint::NewEpoch
         } else if has_failed && !log.transactions().may_have_committed(marker) {
-            Shown::Redone
+            SequenceHint::Redone
         } else {
-            Shown::None
+            SequenceHint::None
         }
     }
 

@@ -1,7 +1,7 @@
 //! How many voters are enough, when any number of them may have forgotten what they promised.
 //!
 //! A disk restored from a snapshot looks sound, so every voter is suspect from its start until its own synced log holds
-//! its committed registration, unless its machine can show that its disk has lost nothing (`heirs`). A majority of trusted
+//! its committed registration, unless its machine can show that its disk has lost nothing (`verified_restarts`). A majority of trusted
 //! voters is enough. Without one, every voter must agree, so suspects never outvote one that is absent.
 //!
 //! Anchors let a voter restart while others are down. Every quorum must include some of them, so a set that has them

@@ -6,8 +6,8 @@ use raft::Raft;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use shoal_base::{BrokerId, Moment, Threshold, threshold};
 
-use super::heirs::Runs;
 use super::translate::raft_id;
+use super::verified_restarts::Runs;
 use super::{APPENDS_IN_FLIGHT, Consensus};
 use crate::log::{Log, Position, Run};
 use crate::state::{Anchors, State};

@@ -11,11 +11,11 @@ mod absences;
 mod anchoring;
 mod counting;
 mod election;
-mod heirs;
 mod leading;
 mod learning;
 mod membership_change;
 mod translate;
+mod verified_restarts;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -30,9 +30,9 @@ use self::absences::Absences;
 pub use self::absences::advise_going_on;
 use self::counting::{Electorate, Vote};
 use self::election::{Election, Trial};
-use self::heirs::Runs;
 use self::leading::Leadership;
 use self::translate::{broker_id, from_raft, raft_id, to_raft};
+use self::verified_restarts::Runs;
 use crate::log::{Log, Position, Run};
 use crate::message::{RaftMessage, Rpc};
 use crate::state::{Anchors, State};
@@ -167,9 +167,9 @@ impl Consensus {
         if self.on_probation == Some(id) {
             false
         } else if id == self.me.id {
-            self.is_trusted() || self.is_heir(id)
+            self.is_trusted() || self.is_verified_restart(id)
         } else {
-            self.peers.get(&id).is_some_and(|peer| peer.trusted) || self.is_heir(id)
+            self.peers.get(&id).is_some_and(|peer| peer.trusted) || self.is_verified_restart(id)
         }
     }
 
@@ -318,7 +318,7 @@ impl Consensus {
             Rpc::Vote { trial, granted: true } => self.count_vote(
                 term,
                 trial,
-                Vote { trusted: trusted || self.is_heir(from.id), ..self.vote_of(from.id) },
+                Vote { trusted: trusted || self.is_verified_restart(from.id), ..self.vote_of(from.id) },
             ),
             Rpc::StandNow if current => self.election.invited = true,
             // A refusal tells us no more than its news did.

@@ -15,7 +15,7 @@ use shoal_base::{BrokerId, ClusterId, Moment, Now, Sender, earliest};
 use shoal_metadata::{Absence, Delta};
 
 use self::take_over::TakeOver;
-use self::witness::Witness;
+use self::witness::CommitAttestation;
 use crate::consensus::Consensus;
 use crate::log::{Position, Run};
 use crate::message::{Body, LARGEST_COUNT, Message, News};
@@ -56,7 +56,7 @@ pub struct Member {
     pub were_folders_moved: bool,
     /// This run has adopted backups, and its controller has yet to hear of that.
     pub has_adopted: bool,
-    witness: Witness,
+    witness: CommitAttestation,
     /// Until an operator has checked the settings.
     pub lost_history: Option<LostHistory>,
     outbox: Vec<(SocketAddr, Body)>,
@@ -89,7 +89,7 @@ impl Member {
             take_over: config.take_over.map(|term| TakeOver::new(now, term)),
             were_folders_moved: false,
             has_adopted: false,
-            witness: Witness::default(),
+            witness: CommitAttestation::default(),
             lost_history: None,
             outbox: Vec::new(),
         }
@@ -342,8 +342,12 @@ impl Member {
         }
     }
 
-    /// Applies what the folder held. `in_memo` is the last decision that the machine remembers.
-    pub fn start(&mut self, now: Moment, in_memo: Option<(ClusterId, Position)>) -> Result<(), String> {
+    /// Applies what the folder held. `in_sync_watermark` is the last decision that the machine remembers.
+    pub fn start(
+        &mut self,
+        now: Moment,
+        in_sync_watermark: Option<(ClusterId, Position)>,
+    ) -> Result<(), String> {
         if self.state.index() > 0 {
             self.apply(now)?;
             if self.is_only_voter() {
@@ -352,9 +356,10 @@ impl Member {
             self.remember_names();
             self.note_applied(now, Delta::everything(), true);
         }
-        let in_memo = in_memo.filter(|(cluster, _)| *cluster == self.state.image.cluster).map(|(_, it)| it);
+        let in_sync_watermark =
+            in_sync_watermark.filter(|(cluster, _)| *cluster == self.state.image.cluster).map(|(_, it)| it);
         let remembered = [self.state.position(), self.consensus.writer.identity().witnessed];
-        self.witness = Witness::of(remembered.into_iter().chain(in_memo));
+        self.witness = CommitAttestation::of(remembered.into_iter().chain(in_sync_watermark));
         Ok(())
     }
 

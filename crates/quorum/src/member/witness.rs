@@ -1,7 +1,7 @@
 //! Every broker bears witness to the newest decision that it has known to be committed.
 //!
 //! If every voter that held a decision has gone back, or is said to be gone, somebody may still remember how far the log
-//! had got: a broker without a vote has that beside its identity, a machine in its memo, and a late voter in its log. Each
+//! had got: a broker without a vote has that beside its identity, a machine in its sync watermark, and a late voter in its log. Each
 //! says so whenever it calls. A leader that turns out to lack such a decision raises the alarm, and an only voter does not stand.
 //!
 //! A run without a vote that has applied such a decision is then told so, and ends. All that it holds in memory rests on that
@@ -28,7 +28,7 @@ const ENTRY_COMES_WITHIN: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct Witness {
+pub struct CommitAttestation {
     /// What we knew at the start, until this run has registered. From then on it is the last entry applied.
     pub knows: Position,
     write_at: Option<Moment>,
@@ -50,7 +50,7 @@ pub struct Witness {
     asked: (Moment, u64),
 }
 
-impl Witness {
+impl CommitAttestation {
     pub fn of(remembered: impl Iterator<Item = Position>) -> Self {
         Self { knows: remembered.max_by_key(|it| it.index).unwrap_or_default(), ..Self::default() }
     }
@@ -232,7 +232,7 @@ impl Member {
 
     fn write_down(&mut self, now: Moment) {
         let is_registered = self.state.image.is_current(self.me.id, self.me.incarnation);
-        let Witness { knows, write_at, .. } = &mut self.witness;
+        let CommitAttestation { knows, write_at, .. } = &mut self.witness;
         let is_in_our_log = self.consensus.is_voter() && knows.index <= self.state.index();
         let wanted = if is_in_our_log { Position::default() } else { *knows };
         let writer = &mut self.consensus.writer;

@@ -5,8 +5,8 @@ use std::io;
 use shoal_base::{ClusterId, Incarnation, Version, encode};
 use shoal_disk::{Disk, File, Reserve, raise_format};
 
-use super::memo::Memo;
-use super::{IDENTITY, Identity, LOG, Origin, Step, frames, memo};
+use super::sync_watermark::SyncWatermark;
+use super::{IDENTITY, Identity, LOG, Origin, Step, frames, sync_watermark};
 use crate::log::Position;
 use crate::state::{State, pack};
 
@@ -21,7 +21,7 @@ pub(super) struct Writes {
     pub identity_changed: bool,
     pub witnessed_changed: bool,
     pub log: Option<(Place, Step)>,
-    /// For the memo of that step.
+    /// For the sync watermark of that step.
     pub line: Vec<Incarnation>,
     pub shared: Option<ClusterId>,
     pub applied: Position,
@@ -75,10 +75,13 @@ impl Writes {
         if let Some(version) = self.new_version {
             raise_format(disk, version)?;
         }
-        let length =
-            self.log.as_ref().map(|(place, step)| self.write_with_memo(disk, place, step)).transpose()?;
+        let length = self
+            .log
+            .as_ref()
+            .map(|(place, step)| self.write_with_sync_watermark(disk, place, step))
+            .transpose()?;
         if self.witnessed_changed {
-            memo::take_back(disk, self.identity.cluster, self.identity.witnessed);
+            sync_watermark::take_back(disk, self.identity.cluster, self.identity.witnessed);
         }
         if self.identity_changed || self.witnessed_changed {
             // Replacing the identity syncs the folder, and so makes the reserve's name durable too.
@@ -91,16 +94,20 @@ impl Writes {
         Ok(length)
     }
 
-    fn write_with_memo(&self, disk: &dyn Disk, place: &Place, step: &Step) -> Result<u64, Failure> {
-        let memo = Memo {
+    fn write_with_sync_watermark(&self, disk: &dyn Disk, place: &Place, step: &Step) -> Result<u64, Failure> {
+        let sync_watermark = SyncWatermark {
             line: self.line.clone(),
             hard_state: step.hard_state,
             log_end: step.run.end(),
             shared: self.shared,
             applied: self.applied,
         };
-        memo::announce(disk, &memo, matches!(place, Place::At(_)).then_some(step.run.after));
-        self.write_log(disk, place, step).inspect(|_| memo::leave(disk, &memo))
+        sync_watermark::announce(
+            disk,
+            &sync_watermark,
+            matches!(place, Place::At(_)).then_some(step.run.after),
+        );
+        self.write_log(disk, place, step).inspect(|_| sync_watermark::leave(disk, &sync_watermark))
     }
 
     fn write_log(&self, disk: &dyn Disk, place: &Place, step: &Step) -> Result<u64, Failure> {

@@ -5,8 +5,8 @@
 
 mod frames;
 mod job;
-mod memo;
 mod recover;
+mod sync_watermark;
 mod writer;
 
 use std::net::SocketAddr;
@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use shoal_base::{BrokerId, ClusterId, Incarnation, or_default};
 
 pub use self::job::{Done, Job};
-pub use self::memo::{LONGEST_LINE, last_decision};
 pub use self::recover::{Found, StartError, recover};
+pub use self::sync_watermark::{LONGEST_LINE, last_decision};
 pub use self::writer::{Lsn, Writer};
 use crate::log::{Log, Position, Run};
 use crate::state::State;
@@ -53,7 +53,7 @@ pub struct Past {
     pub is_copy: bool,
     /// The first state that it was given did not name its broker. So if it is blank, it has had nothing to forget.
     pub is_first: bool,
-    /// The last trusted run and its heirs, if the disk has lost nothing since. Only a memo keeps this, never the log.
+    /// The last trusted run and its verified restarts, if the disk has lost nothing since. Only a sync watermark keeps this, never the log.
     pub line: Vec<Incarnation>,
 }
 

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use shoal_base::{BrokerId, ClusterId, decode};
 use shoal_disk::Disk;
 
-use super::{IDENTITY, Identity, LOG, Step, Stored, Writer, frames, memo};
+use super::{IDENTITY, Identity, LOG, Step, Stored, Writer, frames, sync_watermark};
 use crate::Config;
 use crate::log::Run;
 use crate::state::{State, unpack};
@@ -133,10 +133,10 @@ pub fn recover(config: &Config, disk: &dyn Disk) -> Result<Found, StartError> {
             }
             file.sync()?;
             disk.sync_names()?;
-            stored.had_later_voters = memo::knows_of_later_voters(disk, stored);
+            stored.had_later_voters = sync_watermark::knows_of_later_voters(disk, stored);
             stored.has_copied_files = stored.past.is_copy;
             stored.past.is_copy |= stored.had_later_voters;
-            stored.past.line = memo::inherit(disk, stored, config.me.incarnation);
+            stored.past.line = sync_watermark::inherit(disk, stored, config.me.incarnation);
         }
     }
     let stored = stored.unwrap_or_else(|| Stored::at(State::blank(identity.cluster)));

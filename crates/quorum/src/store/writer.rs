@@ -8,7 +8,7 @@ use shoal_base::{Moment, Threshold, Version, mark, threshold};
 use shoal_disk::Reserve;
 
 use super::job::{Failure, Place, Writes};
-use super::{Done, HardState, Identity, Job, Past, Step, memo};
+use super::{Done, HardState, Identity, Job, Past, Step, sync_watermark};
 use crate::log::{Log, Position};
 use crate::state::State;
 
@@ -185,7 +185,7 @@ impl Writer {
                 witnessed_changed,
                 log,
                 line: past.line.clone(),
-                shared: memo::shared(state),
+                shared: sync_watermark::shared(state),
                 applied: state.position(),
                 reserve,
                 reserve_bytes,

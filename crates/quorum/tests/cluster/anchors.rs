@@ -48,7 +48,7 @@ fn a_voter_behind_a_firewall_that_refuses_stands_in_for_the_leader() {
 #[should_panic(expected = "the voter that has returned stands in")]
 fn a_voter_that_returns_stands_in_for_an_anchor_at_once() {
     let (mut world, [leader, _, outsider]) = one_voter_fenced();
-    world.has_memos = true;
+    world.has_sync_watermarks = true;
     world.crash(outsider);
     world.with(leader, |process, now| process.quorum.handle_knock_refused(now, address(outsider)));
     world.run(ms(500));

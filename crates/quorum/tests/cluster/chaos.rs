@@ -97,10 +97,10 @@ fn heal(world: &mut World) {
 }
 
 /// One disk is forgetful in each episode, and the cluster heals between episodes.
-fn storm(seed: u64, has_memos: bool) -> World {
+fn storm(seed: u64, has_sync_watermarks: bool) -> World {
     let (size, seeds) = [(3, 3), (5, 5), (7, 3), (9, 5)][seed as usize % 4];
     let mut world = World::formed(seed, size, seeds);
-    world.has_memos = has_memos;
+    world.has_sync_watermarks = has_sync_watermarks;
     let mut copies: Vec<_> =
         world.machines.iter().map(|it| vec![MemoryDisk::new(), it.disk.copy()]).collect();
     for _ in 0..3 {
@@ -124,8 +124,8 @@ fn storm(seed: u64, has_memos: bool) -> World {
 #[test]
 fn every_broker_applies_a_prefix_of_one_order_and_the_cluster_heals() {
     let (mut entries, mut elections) = (0, 0);
-    for (seed, has_memos) in seeds(0..200).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let world = std::panic::catch_unwind(|| storm(seed, has_memos));
+    for (seed, has_sync_watermarks) in seeds(0..200).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let world = std::panic::catch_unwind(|| storm(seed, has_sync_watermarks));
         let world = world.unwrap_or_else(|_| panic!("replay with QUORUM_SEEDS={seed}..{}", seed + 1));
         entries += world.ledger.newest_index();
         elections += world.ledger.elections();

@@ -145,7 +145,7 @@ fn a_command_that_comes_late_does_not_excuse_a_later_absence() {
 #[test]
 fn an_excuse_that_some_voters_remember_does_not_outvote_a_later_absence() {
     let mut world = World::formed(1, 5, 5);
-    world.has_memos = true;
+    world.has_sync_watermarks = true;
     let copy = world.machines[2].disk.copy();
     (0..2).for_each(|n| world.cut_power(n));
     world.crash(4);
@@ -259,17 +259,17 @@ fn a_voter_that_may_have_left_does_not_lead_the_empty_disk_of_the_one_that_staye
 impl World {
     /// They must elect nobody, and say why.
     #[track_caller]
-    pub fn take_over_from_empty_voters(&mut self, heir: usize) {
+    pub fn take_over_from_empty_voters(&mut self, successor: usize) {
         self.run(ms(10_000));
         assert_eq!(self.leader(), None, "empty voters have elected");
         let (advice, term) =
-            (self.quorum(heir).waiting_for().unwrap(), self.quorum(heir).status(self.time()).term);
+            (self.quorum(successor).waiting_for().unwrap(), self.quorum(successor).status(self.time()).term);
         assert!(
             advice.contains("empty or damaged") && advice.contains(&format!("--take-over {term}")),
             "{advice}"
         );
-        self.machines[heir].take_over = Some(term);
-        self.start(heir);
+        self.machines[successor].take_over = Some(term);
+        self.start(successor);
     }
 }
 

@@ -129,8 +129,8 @@ fn two_damaged_voters_and_two_that_lag_wait_for_the_fifth() {
 fn a_take_over_goes_on_from_the_furthest_log_that_answers() {
     for missed in [1, 5] {
         let mut world = World::formed(1, 5, 5);
-        let [.., ahead, heir]: [_; 5] = std::array::from_fn(|n| (world.leader().unwrap() + n) % 5);
-        world.cut_power(heir);
+        let [.., ahead, successor]: [_; 5] = std::array::from_fn(|n| (world.leader().unwrap() + n) % 5);
+        world.cut_power(successor);
         let last = (0..missed).map(|_| world.commit(vec![])).last().unwrap();
         world.run(ms(20));
         (0..5).for_each(|n| world.cut_power(n));
@@ -138,11 +138,11 @@ fn a_take_over_goes_on_from_the_furthest_log_that_answers() {
         world.start(ahead);
         assert!(!world.has_applied(ahead, last));
 
-        world.machines[heir].take_over = Some(term(&world, ahead));
-        world.start(heir);
+        world.machines[successor].take_over = Some(term(&world, ahead));
+        world.start(successor);
         world.settle();
-        assert_eq!(world.quorum(ahead).voters(), [id(heir)]);
-        assert!(world.has_applied(heir, last));
+        assert_eq!(world.quorum(ahead).voters(), [id(successor)]);
+        assert!(world.has_applied(successor, last));
     }
 }
 
@@ -250,7 +250,7 @@ fn a_rebooted_cluster_of_one_serves_whether_or_not_it_has_since_grown() {
 
 fn restore_with_the_old_join_list(knock_down: fn(&mut World, usize)) -> World {
     let mut world = World::new(1, 3, 1);
-    world.has_memos = true;
+    world.has_sync_watermarks = true;
     world.start(0);
     world.settle();
     let copy = world.machines[0].disk.copy();
@@ -380,29 +380,29 @@ fn two_former_voters_and_two_empty_disks_wait_for_a_successor_that_they_never_kn
 #[test]
 fn a_take_over_is_not_called_off_by_the_late_words_of_a_leader_that_has_stepped_down() {
     let mut world = World::formed(1, 5, 5);
-    let [_, heir, lost @ ..]: [_; 5] = std::array::from_fn(|n| (world.leader().unwrap() + n) % 5);
-    world.machines[heir].paused_until = world.now + ms(12_000);
+    let [_, successor, lost @ ..]: [_; 5] = std::array::from_fn(|n| (world.leader().unwrap() + n) % 5);
+    world.machines[successor].paused_until = world.now + ms(12_000);
     world.run(ms(500));
     lost.into_iter().for_each(|n| world.cut_power(n));
     world.run(ms(9500));
-    world.machines[heir].take_over = Some(term(&world, heir));
-    world.machines[heir].paused_until = world.now;
-    world.start(heir);
-    world.until(ms(4000), |world| world.leader() == Some(heir));
+    world.machines[successor].take_over = Some(term(&world, successor));
+    world.machines[successor].paused_until = world.now;
+    world.start(successor);
+    world.until(ms(4000), |world| world.leader() == Some(successor));
 }
 
 #[test]
 fn a_take_over_is_called_off_by_a_leader_that_can_only_be_heard() {
     let mut world = World::formed(1, 3, 3);
-    let heir = (world.leader().unwrap() + 1) % 3;
-    world.cuts.extend((0..3).map(|n| (heir, n)));
-    world.machines[heir].take_over = Some(term(&world, heir));
-    world.start(heir);
+    let successor = (world.leader().unwrap() + 1) % 3;
+    world.cuts.extend((0..3).map(|n| (successor, n)));
+    world.machines[successor].take_over = Some(term(&world, successor));
+    world.start(successor);
     world.run(ms(10_000));
-    assert_eq!(world.quorum(heir).voters().len(), 3);
+    assert_eq!(world.quorum(successor).voters().len(), 3);
 }
 
-/// A broker that has stalled passes on a heartbeat of a term that the heir itself has ended, and whose controller has left.
+/// A broker that has stalled passes on a heartbeat of a term that the successor itself has ended, and whose controller has left.
 #[test]
 fn a_take_over_is_not_called_off_by_the_heartbeat_of_an_earlier_term() {
     let mut world = World::formed(1, 5, 3);
@@ -418,18 +418,18 @@ fn a_take_over_is_not_called_off_by_the_heartbeat_of_an_earlier_term() {
         }
         world.run(ms(100));
     }
-    let heir = world.leader().unwrap();
-    assert!(!world.quorum(heir).voters().contains(&id(former)));
-    (0..4).filter(|&n| n != heir).for_each(|n| world.cut_power(n));
+    let successor = world.leader().unwrap();
+    assert!(!world.quorum(successor).voters().contains(&id(former)));
+    (0..4).filter(|&n| n != successor).for_each(|n| world.cut_power(n));
     world.run(resumes_at - world.now);
 
     world.cuts.clear();
-    world.machines[heir].take_over = Some(term(&world, heir));
-    world.start(heir);
+    world.machines[successor].take_over = Some(term(&world, successor));
+    world.start(successor);
     world.run(ms(2900));
-    let believed = world.quorum(heir).controller().map(|it| it.id);
+    let believed = world.quorum(successor).controller().map(|it| it.id);
     world.run(ms(10_000));
-    if world.leader() != Some(heir) {
+    if world.leader() != Some(successor) {
         assert_eq!(believed, Some(id(former)), "it has declined for another reason");
         panic!("a former controller has barred the take-over");
     }

@@ -7,23 +7,23 @@ use crate::world::{World, ms};
 
 /// Five voters and broker 5 decide a few things, the last of which is returned. All then go down. Copies of their
 /// devices, from before, are returned too.
-fn go_down(seed: u64, has_memos: bool, meanwhile: fn(&mut World)) -> (World, i64, Vec<MemoryDisk>) {
-    go_down_at(Site::WithOperator, seed, has_memos, meanwhile)
+fn go_down(seed: u64, has_sync_watermarks: bool, meanwhile: fn(&mut World)) -> (World, i64, Vec<MemoryDisk>) {
+    go_down_at(Site::WithOperator, seed, has_sync_watermarks, meanwhile)
 }
 
 fn go_down_at(
     site: Site,
     seed: u64,
-    has_memos: bool,
+    has_sync_watermarks: bool,
     meanwhile: fn(&mut World),
 ) -> (World, i64, Vec<MemoryDisk>) {
     let mut world = site.formed(seed, 6, 5);
-    world.has_memos = has_memos;
+    world.has_sync_watermarks = has_sync_watermarks;
     let copies = Vec::from_iter(world.machines.iter().map(|machine| machine.disk.copy()));
     meanwhile(&mut world);
     let decision = (0..3).map(|_| world.commit(vec![])).last().unwrap();
     world.run(ms(1500));
-    (0..6).for_each(|n| if has_memos { world.crash(n) } else { world.cut_power(n) });
+    (0..6).for_each(|n| if has_sync_watermarks { world.crash(n) } else { world.cut_power(n) });
     world.run(ms(10));
     (world, decision, copies)
 }
@@ -231,7 +231,7 @@ fn a_machine_forgets_a_lost_history_once_its_broker_has_joined_the_other_without
         };
         for meanwhile in [decide, after_blackouts] {
             let (mut world, _, copies) = go_down_at(site, 1, true, meanwhile);
-            (0..4).for_each(|n| world.machines[n].disk.discard_memo());
+            (0..4).for_each(|n| world.machines[n].disk.discard_sync_watermark());
             world.ledger = Default::default();
             world.ledger.may_have_gone_back = true;
             restore(&mut world, 4, copies);

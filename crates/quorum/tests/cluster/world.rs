@@ -82,8 +82,8 @@ pub struct World {
     pub held: BTreeMap<(usize, usize), Vec<Event>>,
     /// The share of messages that has one byte changed.
     pub garbling: f64,
-    /// Whether a machine keeps its memos when its process ends. Without them every restart is a reboot.
-    pub has_memos: bool,
+    /// Whether a machine keeps its sync watermarks when its process ends. Without them every restart is a reboot.
+    pub has_sync_watermarks: bool,
     /// More disks have forgotten than are allowed for, so the ledger is not kept.
     pub may_fork: bool,
     /// When `shoal init` next asks the seeds of machine 0. It is run once, and ends when there is a cluster.
@@ -108,7 +108,7 @@ impl World {
             cuts: BTreeSet::new(),
             held: BTreeMap::new(),
             garbling: 0.0,
-            has_memos: false,
+            has_sync_watermarks: false,
             may_fork: false,
             init_at: Some(Moment::START + ms(1000)),
             events: BTreeMap::new(),
@@ -172,8 +172,8 @@ impl World {
             seed,
         };
         machine.process = None;
-        if !self.has_memos {
-            machine.disk.discard_memo();
+        if !self.has_sync_watermarks {
+            machine.disk.discard_sync_watermark();
         }
         machine.process = Some(Process::new(me, Quorum::recover(config, &machine.disk, now)?));
         self.poll(n);
@@ -219,7 +219,7 @@ impl World {
 
     pub fn restart_with(&mut self, n: usize, disk: MemoryDisk) {
         self.crash(n);
-        disk.leave_memo(&self.machines[n].disk.memo());
+        disk.leave_sync_watermark(&self.machines[n].disk.sync_watermark());
         self.machines[n].disk = disk;
         self.start(n);
     }

@@ -1,6 +1,6 @@
 //! Finds out whether a follower's log is a prefix of ours, and if not, which of the two is wrong.
 //!
-//! One run wrote all records of a [reign](shoal_storage::Reign), so two logs agree up to any offset at which they have the
+//! One run wrote all records of an [epoch entry](shoal_storage::EpochEntry), so two logs agree up to any offset at which they have the
 //! same. That fails only if its machine was reverted to a snapshot with its memory, and wrote the same offsets again. The
 //! second record cannot be committed while an in-sync copy has the first. So the batches above the lower of the two high
 //! watermarks are compared one by one. `crates/model` shows that each rule here is needed.
@@ -17,19 +17,21 @@ use crate::message::{FromLeader, Message, Position, Session};
 
 impl Position {
     pub(super) fn has_parted_from(&self, log: &Log) -> bool {
-        self.last.is_some_and(|last| !log.has_reign(last, self.end))
+        self.last.is_some_and(|last| !log.has_epoch_entry(last, self.end))
     }
 
     /// Whether it holds committed records that this log is known never to have had.
     pub(super) fn has_commit_beyond(&self, log: &Log) -> bool {
         self.start < self.committed
-            && self.last_committed.is_some_and(|reign| !log.has_reign(reign, self.committed))
-            && (self.committed > log.end() || log.reign_at(self.committed - 1).is_some())
+            && self
+                .last_committed
+                .is_some_and(|epoch_entry| !log.has_epoch_entry(epoch_entry, self.committed))
+            && (self.committed > log.end() || log.epoch_entry_at(self.committed - 1).is_some())
     }
 }
 
 impl Leader {
-    /// For a follower whose last reign we have as far as it does.
+    /// For a follower whose last epoch entry we have as far as it does.
     pub(super) fn begin_matching(
         &mut self,
         cx: &mut Context,
@@ -116,7 +118,7 @@ impl Leader {
         true
     }
 
-    /// The follower's log is no prefix of ours: by its reigns, or else by the batch at `differs_from`.
+    /// The follower's log is no prefix of ours: by its epoch entries, or else by the batch at `differs_from`.
     pub(super) fn part_with(
         &mut self,
         cx: &mut Context,

@@ -7,16 +7,16 @@
 //! |---|---|---|---|
 //! | An older epoch | | | `StaleEpoch` |
 //! | The next, or a newer epoch's first | | | New |
-//! | Further ahead | | | `OutOfOrder`, or new as a [`Shown::First`] |
-//! | Perhaps used, by an evicted producer | | | `Unknowable`, or new as a [`Shown::Replacement`], [`Shown::NewEpoch`] or [`Shown::Redone`] |
-//! | Used | Has no batch here yet | | `Reused`, or new as a [`Shown::Redone`] |
+//! | Further ahead | | | `OutOfOrder`, or new as a [`SequenceHint::First`] |
+//! | Perhaps used, by an evicted producer | | | `Unknowable`, or new as a [`SequenceHint::Replacement`], [`SequenceHint::NewEpoch`] or [`SequenceHint::Redone`] |
+//! | Used | Has no batch here yet | | `Reused`, or new as a [`SequenceHint::Redone`] |
 //! | Used, but not by one batch since the last marker | Open | | `Reused` |
-//! | Used, but not by one remembered batch | None | | `OutOfOrder`, or new as a [`Shown::WindsBack`] if it is *apart* |
+//! | Used, but not by one remembered batch | None | | `OutOfOrder`, or new as a [`SequenceHint::SequenceReset`] if it is *apart* |
 //! | Used | | The same, or with headers repeated | A retry |
-//! | Used | | Other headers, or too little left to compare | `Unknowable`, or new as a [`Shown::Replacement`] |
+//! | Used | | Other headers, or too little left to compare | `Unknowable`, or new as a [`SequenceHint::Replacement`] |
 //! | Used | Open | Other keys or values | `Reused`: either batch may be a late one of an aborted transaction |
 //! | Used by the last batch | None | Other keys or values | New |
-//! | Used by an earlier one | None | Other keys or values | `OutOfOrder`, or new as a [`Shown::WindsBack`] if it is *apart* |
+//! | Used by an earlier one | None | Other keys or values | `OutOfOrder`, or new as a [`SequenceHint::SequenceReset`] if it is *apart* |
 //!
 //! A batch is *apart* if it begins as the last one did, and is seen to share no record with any that it overlaps. Sarama
 //! can look like KafkaJS, and cuts its batches anew for a retry.
@@ -40,7 +40,7 @@ use super::Leader;
 use super::writes::Doubted;
 use crate::context::Context;
 use crate::message::{FromLeader, Message, Session};
-use crate::notice::{Notice, Refusal, Shown, Waiter};
+use crate::notice::{Notice, Refusal, SequenceHint, Waiter};
 
 /// What all comparisons of a broker may go through in a second, since writers wait meanwhile.
 const COMPARED_BYTES_A_SECOND: usize = 16 << 20;
@@ -59,12 +59,12 @@ impl Leader {
         &mut self,
         cx: &mut Context,
         batch: NewBatch,
-        shown: Shown,
+        shown: SequenceHint,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
         let mut check = self.decide(cx, &batch, shown)?;
         if check == Some(SequenceCheck::Next)
-            && shown == (Shown::WindsBack { is_first: true })
+            && shown == (SequenceHint::SequenceReset { is_first: true })
             && !batch.header().is_transactional()
             && batch.header().sequence().is_some_and(|it| cx.log(self.id).begins_as_last(it))
         {
@@ -87,26 +87,27 @@ impl Leader {
         &self,
         cx: &mut Context,
         batch: &NewBatch,
-        shown: Shown,
+        shown: SequenceHint,
     ) -> Result<Option<SequenceCheck>, Refusal> {
         use SequenceCheck::{Duplicate, Next, OutOfOrder, Reused, Unknowable};
         let (log, header) = (cx.log(self.id), batch.header());
         let check = match shown {
-            Shown::Replacement => log.check_replacement(header),
+            SequenceHint::Replacement => log.check_replacement(header),
             _ => log.check_batch(header),
         };
         let Some(sequence) = header.sequence().filter(|_| check != Next) else { return Ok(Some(check)) };
         let began = log.transactions().open().get(&sequence.producer).map(|open| open.first);
         let is_used = header.is_transactional() && log.has_used(sequence);
-        let may_be_wound_back = matches!(shown, Shown::WindsBack { .. }) && log.begins_as_last(sequence);
+        let may_be_wound_back =
+            matches!(shown, SequenceHint::SequenceReset { .. }) && log.begins_as_last(sequence);
         let settled = match (check, shown) {
-            (_, Shown::Redone) if is_used && began.is_none() => Some(Next),
+            (_, SequenceHint::Redone) if is_used && began.is_none() => Some(Next),
             (Duplicate { .. }, _) if began.is_some() || !header.is_transactional() => None,
             (Duplicate { .. }, _) => Some(Reused),
             _ if is_used => Some(Reused),
-            (OutOfOrder, Shown::First) | (Unknowable, Shown::Redone) => Some(Next),
+            (OutOfOrder, SequenceHint::First) | (Unknowable, SequenceHint::Redone) => Some(Next),
             (OutOfOrder, _) if may_be_wound_back => return self.next_if_apart(cx, batch, sequence),
-            (Unknowable, Shown::NewEpoch) if sequence.first == 0 => Some(Next),
+            (Unknowable, SequenceHint::NewEpoch) if sequence.first == 0 => Some(Next),
             _ => Some(check),
         };
         if settled.is_some() {
@@ -118,7 +119,7 @@ impl Leader {
         Ok(Some(match self.judge(cx, batch, &originals)? {
             Verdict::Loading => return Ok(None),
             Verdict::Retry(original) => original.into(),
-            Verdict::Unknowable if shown != Shown::Replacement => Unknowable,
+            Verdict::Unknowable if shown != SequenceHint::Replacement => Unknowable,
             Verdict::OtherRecords if header.is_transactional() => Reused,
             _ if is_last => Next,
             _ if may_be_wound_back => return self.next_if_apart(cx, batch, sequence),

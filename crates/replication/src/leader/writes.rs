@@ -7,7 +7,7 @@ use shoal_base::{Moment, NewBatch, Offset};
 
 use super::write_stall::WriteStall;
 use crate::context::Context;
-use crate::notice::{Notice, Refusal, Shown, Waiter, Written};
+use crate::notice::{Notice, Refusal, SequenceHint, Waiter, Written};
 
 #[derive(Default)]
 pub struct Writes {
@@ -35,7 +35,7 @@ struct Waiting {
 /// A batch that waits for its original to come from the disk.
 pub struct Doubted {
     pub batch: NewBatch,
-    pub shown: Shown,
+    pub shown: SequenceHint,
     pub waiter: Waiter,
     pub since: Moment,
 }

@@ -7,7 +7,7 @@ use shoal_storage::Log;
 use super::Replicas;
 use crate::context::Context;
 use crate::leader::Leader;
-use crate::notice::{Notice, Refusal, Shown, Waiter};
+use crate::notice::{Notice, Refusal, SequenceHint, Waiter};
 use crate::role::Role;
 
 pub struct Leading<'a> {
@@ -43,7 +43,7 @@ impl Replicas {
         batch: NewBatch,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
-        self.append_shown(now, id, batch, Shown::None, waiter)
+        self.append_shown(now, id, batch, SequenceHint::None, waiter)
     }
 
     /// As [`Self::append`], for a batch of which more is known than it says.
@@ -52,7 +52,7 @@ impl Replicas {
         now: Now,
         id: PartitionId,
         batch: NewBatch,
-        shown: Shown,
+        shown: SequenceHint,
         waiter: Waiter,
     ) -> Result<(), Refusal> {
         let (leader, cx) = self.leader(now, id)?;

@@ -15,7 +15,7 @@ use crate::events::Source;
 use crate::net::Stream;
 
 /// Just short of the kernel's first retry: whoever still wants to know knocks again.
-const PATIENCE: Duration = Duration::from_millis(900);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 const MAX_UNANSWERED: usize = 2048;
 
 struct Unanswered {
@@ -48,7 +48,7 @@ impl Knocks {
         let started = Stream::dial(address).and_then(|mut stream| {
             stream.reset_on_close();
             stream.register(registry, Source::Knock.token(self.last_id))?;
-            Ok(Unanswered { stream, address, expires: now + PATIENCE })
+            Ok(Unanswered { stream, address, expires: now + CONNECT_TIMEOUT })
         });
         match started {
             Ok(knock) => {

@@ -35,7 +35,7 @@ use crate::{Error, clock, net};
 const FLUSH_WITHIN: Duration = Duration::from_millis(250);
 /// A quarter of the silence after which voters give up on their controller.
 const LONG_TURN: Duration = Duration::from_millis(250);
-/// An heir may hold several addresses, and a round of tickles for one of them sleeps most of the time.
+/// An address holder may hold several addresses, and a round of tickles for one of them sleeps most of the time.
 const TICKLED_AT_ONCE: usize = 4;
 
 /// Lets another thread see how the broker is.

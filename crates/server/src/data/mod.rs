@@ -3,7 +3,7 @@
 //! A [turn](shoal_node::turn) reads the links, starts a sync, serves the clients that the scheduler picks, polls the data plane once, and
 //! writes each socket once. The busier the broker, the more a turn gathers, and the less each message
 //! costs. A busy broker gives its sockets to [`IoThreads`], and then only decides. One with time to spare waits for a quick
-//! sync itself, while a [`Standby`] covers for it, unless it is idle enough to afford a hand-over.
+//! sync itself, while a [`SyncWatchdog`] covers for it, unless it is idle enough to afford a hand-over.
 
 mod bulk;
 mod clients;
@@ -14,7 +14,7 @@ mod io_threads;
 mod links;
 mod object_store;
 mod parse_pool;
-mod standby;
+mod sync_watchdog;
 #[cfg(test)]
 mod tests;
 
@@ -44,7 +44,7 @@ pub use self::io_threads::Reports;
 use self::links::Links;
 use self::object_store::ObjectStoreLane;
 use self::parse_pool::ParsePool;
-use self::standby::Standby;
+use self::sync_watchdog::SyncWatchdog;
 use crate::certificates::Certificates;
 use crate::events::{Mailbox, Reactor, Source};
 use crate::listeners::Terms;
@@ -165,7 +165,7 @@ impl DataLoop {
     }
 
     pub fn run(self) -> Result<(), Error> {
-        let standby = Arc::new(Standby::new().map_err(Error::System)?);
+        let standby = Arc::new(SyncWatchdog::new().map_err(Error::System)?);
         let (other, theirs) = (thread::Builder::new().name("standby".into()), Arc::clone(&standby));
         other.spawn(move || Self::stand_by(&theirs)).map_err(Error::System)?;
         crate::recycling::begin_on_this_thread();
@@ -203,7 +203,7 @@ impl DataLoop {
             && !hands_over
     }
 
-    fn stand_by(standby: &Standby<Box<Self>>) {
+    fn stand_by(standby: &SyncWatchdog<Box<Self>>) {
         loop {
             let mut this = standby.take_over();
             this.deadline = Some(Moment::START);
@@ -235,7 +235,7 @@ impl DataLoop {
         if is_put_off { None } else { self.plane.next_sync(clock::now()) }
     }
 
-    fn wait_for(self: Box<Self>, sync: Job, standby: &Standby<Box<Self>>) -> Box<Self> {
+    fn wait_for(self: Box<Self>, sync: Job, standby: &SyncWatchdog<Box<Self>>) -> Box<Self> {
         let (sync, mailbox) = (self.disk.wal.prepare(sync), self.reactor.mailbox());
         standby.put_down(self, PATIENCE_WITH_A_SYNC);
         let (done, baton) = sync();

@@ -16,7 +16,7 @@ use super::{assigned, is_on_this_machine, netlink};
 
 /// A question may be lost, so it is asked more than once.
 const TRIES: u32 = 3;
-const PATIENCE: Duration = Duration::from_millis(150);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// Fails with the evidence if the address is in use. `segment` is the interface that is on its subnet, if no hook moves it.
 pub fn ensure_unused(address: SocketAddr, segment: Option<u32>) -> io::Result<()> {
@@ -33,7 +33,7 @@ pub fn ensure_unused(address: SocketAddr, segment: Option<u32>) -> io::Result<()
         if let Some(interface) = segment.filter(|&interface| !is_a_neighbour(ip, interface)) {
             _ = netlink::ask(RouteNetlinkMessage::DelNeighbour(message_about(ip, interface)), 0);
         }
-        let answer = TcpStream::connect_timeout(&address, PATIENCE).map_err(|why| why.kind());
+        let answer = TcpStream::connect_timeout(&address, PROBE_TIMEOUT).map_err(|why| why.kind());
         if matches!(answer, Ok(_) | Err(ErrorKind::ConnectionRefused)) {
             return Err(io::Error::other("another machine answers there"));
         }

@@ -54,7 +54,7 @@ impl Port {
         // The kernel lowers this to its limit. A stalled broker looks alive only while there is room.
         self.socket.listen(i32::MAX)?;
         // Nobody could tickle a newcomer yet, so the kernel is to acknowledge its bytes with their answer, or else after 40 ms.
-        // If the machine dies first, the client sends them again, and the heir resets it. Connections inherit the option.
+        // If the machine dies first, the client sends them again, and the address holder resets it. Connections inherit the option.
         if self.is_floating {
             self.socket.set_tcp_quickack(false)?;
         }

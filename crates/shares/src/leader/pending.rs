@@ -18,7 +18,7 @@ use super::{
 };
 
 /// For the coordinator, which has a successor well within this. The request then fails, and the member keeps its other locks.
-const PATIENCE: Duration = Duration::from_secs(5);
+const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Pending {
     connection: ConnectionId,
@@ -66,7 +66,7 @@ impl Dispatcher {
         let (group, earlier, last_served) = (own.group.clone(), own.unanswered.clone(), own.last_served);
         let mut named = Vec::from_iter(request.fetch.iter().flat_map(|_| own.partitions.iter().copied()));
         let (parts, promises) = Default::default();
-        let deadline = now.at + request.fetch.map_or(PATIENCE, |it| it.max_wait);
+        let deadline = now.at + request.fetch.map_or(COORDINATOR_TIMEOUT, |it| it.max_wait);
         let mut pending = Pending {
             connection,
             session,
@@ -265,7 +265,7 @@ impl Dispatcher {
                 queue.used_at = now;
             }
         }
-        self.deadlines.remove(&(std::mem::replace(&mut pending.deadline, now + PATIENCE), id));
+        self.deadlines.remove(&(std::mem::replace(&mut pending.deadline, now + COORDINATOR_TIMEOUT), id));
         self.deadlines.insert((pending.deadline, id));
         if pending.is_over() {
             self.finish(now, image, id, true);

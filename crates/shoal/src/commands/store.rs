@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::status::best_informed;
 use crate::print::{self, Table};
 
-/// For brokers that have just started to find a controller, and each other's cards in the store.
+/// For brokers that have just started to find a controller, and each other's ownership records in the store.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 /// For them to say where their store is. A claim that came sooner would fail.
 const TIME_TO_REPORT: Duration = Duration::from_secs(1);

@@ -61,7 +61,7 @@ fn another_brokers_addresses_are_not_taken_even_while_it_is_down() {
         let floating = cluster.floating_address(other).ip().to_string();
         assert_refused(cluster, mistaken, &floating, &reason);
         cluster.stop(other);
-        cluster.await_heir(other, &cluster.all_but(&[mistaken]));
+        cluster.await_address_holder(other, &cluster.all_but(&[mistaken]));
         cluster.await_status(mistaken, &["retire-address"]);
         cluster.start(&[other]);
         wait_for("the owner is back", || (cluster.answer_at(other) == Answer::ServedBy(other)).then_some(()));
@@ -124,7 +124,7 @@ fn a_broker_that_cannot_get_its_address_back_loses_its_leaders_and_its_clients()
             cluster.harm_hook(owner, "exit 0");
             cluster.shell(Some(owner), &format!("ip address delete {ip}/32 dev tun0"));
         });
-        cluster.await_heir(owner, &others);
+        cluster.await_address_holder(owner, &others);
         assert!(cluster.run(others[0], "events").contains("its floating address has been gone"));
         cluster.await_log(owner, "the hook succeeded, but the address is not on this machine");
         cluster.harm_hook(owner, "");

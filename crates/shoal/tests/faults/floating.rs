@@ -1,4 +1,4 @@
-//! A dead broker's floating address goes to an heir that refuses connections, and comes back in good order.
+//! A dead broker's floating address goes to an address holder that refuses connections, and comes back in good order.
 
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
@@ -46,18 +46,19 @@ fn lose_a_rack(floating: Floating) {
             // If cutting the power was slow, a tickle has already drawn the reset, and the write reports it.
             let writes = Vec::from_iter(connections.iter_mut().map(|connection| connection.write_all(&[0])));
             for ((mut connection, written), &owner) in connections.into_iter().zip(writes).zip(rack) {
-                let has_heir = || !cluster.machines_with_address_of(owner).is_empty();
-                assert!(written.is_ok() || has_heir(), "no heir can have sent this: {written:?}");
+                let has_address_holder = || !cluster.machines_with_address_of(owner).is_empty();
+                assert!(written.is_ok() || has_address_holder(), "no heir can have sent this: {written:?}");
                 connection.set_read_timeout(Some(FAILOVER)).unwrap();
                 let outcome = written.and_then(|()| connection.read(&mut [0]));
                 assert_eq!(outcome.unwrap_err().kind(), ErrorKind::ConnectionReset);
             }
         });
-        let heirs: Vec<_> = rack.iter().map(|&owner| cluster.await_heir(owner, &others)).collect();
-        assert_ne!(heirs[0], heirs[1]);
+        let address_holders: Vec<_> =
+            rack.iter().map(|&owner| cluster.await_address_holder(owner, &others)).collect();
+        assert_ne!(address_holders[0], address_holders[1]);
         wait_for("the metrics show it", || {
             let metrics = ["shoal_floating_ips_held", "shoal_cluster_floating_ips_inherited"];
-            (metrics.map(|name| cluster.metric(heirs[0], name)) == [Some(2.0); 2]).then_some(())
+            (metrics.map(|name| cluster.metric(address_holders[0], name)) == [Some(2.0); 2]).then_some(())
         });
         let events = String::from_utf8(cluster.shoal(others[0], &["events"]).stdout).unwrap();
         assert!(events.contains("the floating address"), "{events}");
@@ -84,7 +85,7 @@ fn a_dead_racks_clients_are_reset_on_one_segment_with_ipv6() {
     lose_a_rack(Floating::SegmentIpv6);
 }
 
-/// Clients in the same rack lose power too. They answer no ARP, so the heir's kernel holds on to their tickles.
+/// Clients in the same rack lose power too. They answer no ARP, so the address holder's kernel holds on to their tickles.
 #[test]
 fn thousands_of_dead_clients_keep_no_live_one_from_its_tickle() {
     with_addresses(Floating::Segment, |cluster| {
@@ -128,7 +129,7 @@ fn an_owner_takes_connections_before_it_knows_that_it_is_advertised() {
     with_addresses(Floating::Routed, |cluster| {
         let (controller, owner) = (cluster.controller(), cluster.not_the_controller());
         cluster.kill(&[owner]);
-        cluster.await_heir(owner, &cluster.running());
+        cluster.await_address_holder(owner, &cluster.running());
         cluster.network.set_weather(Weather { delay: Duration::from_millis(100), ..Weather::default() });
         cluster.start(&[owner]);
         assert_reachable_once_advertised(cluster, owner, controller);
@@ -136,36 +137,36 @@ fn an_owner_takes_connections_before_it_knows_that_it_is_advertised() {
     });
 }
 
-/// Returns the owner, which has no power, and the heir, whose machine still has the address.
-fn kill_an_heir(cluster: &mut Cluster) -> (Broker, Broker) {
+/// Returns the owner, which has no power, and the address holder, whose machine still has the address.
+fn kill_an_address_holder(cluster: &mut Cluster) -> (Broker, Broker) {
     cluster.await_voters(5);
     let owner = cluster.not_the_controller();
     cluster.cut_power(&[owner]);
-    let heir = cluster.await_heir(owner, &cluster.running());
-    cluster.kill(&[heir]);
-    assert!(cluster.machines_with_address_of(owner).contains(&heir));
-    cluster.await_heir(owner, &cluster.running());
-    (owner, heir)
+    let address_holder = cluster.await_address_holder(owner, &cluster.running());
+    cluster.kill(&[address_holder]);
+    assert!(cluster.machines_with_address_of(owner).contains(&address_holder));
+    cluster.await_address_holder(owner, &cluster.running());
+    (owner, address_holder)
 }
 
 #[test]
-fn a_restarted_heir_removes_the_address_that_it_left_behind() {
+fn a_restarted_address_holder_removes_the_address_that_it_left_behind() {
     with_addresses(Floating::Routed, |cluster| {
-        let (owner, heir) = kill_an_heir(cluster);
+        let (owner, address_holder) = kill_an_address_holder(cluster);
         let witness = cluster.running()[0];
         cluster.start(&[owner]);
         assert_reachable_once_advertised(cluster, owner, witness);
-        cluster.start(&[heir]);
+        cluster.start(&[address_holder]);
     });
 }
 
 #[test]
-fn an_address_that_a_killed_heir_left_on_a_segment_goes_by_itself() {
+fn an_address_that_a_killed_address_holder_left_on_a_segment_goes_by_itself() {
     with_addresses(Floating::Segment, |cluster| {
-        let (owner, heir) = kill_an_heir(cluster);
+        let (owner, address_holder) = kill_an_address_holder(cluster);
         cluster.start(&[owner]);
         cluster.await_addresses_at_home();
-        cluster.start(&[heir]);
+        cluster.start(&[address_holder]);
     });
 }
 
@@ -178,7 +179,7 @@ fn fence_a_broker_that_still_runs(floating: Floating) {
             let owner = cluster.not_the_controller();
             let others = cluster.all_but(&[owner]);
             harm(cluster, &[owner]);
-            cluster.await_heir(owner, &others);
+            cluster.await_address_holder(owner, &others);
             cluster.await_writes(others[0]);
             undo(cluster, &[owner]);
             assert_reachable_once_advertised(cluster, owner, others[0]);
@@ -202,7 +203,7 @@ fn addresses_come_home_after_a_power_cut_of_every_machine() {
     with_addresses(Floating::Routed, |cluster| {
         let owner = cluster.not_the_controller();
         cluster.stop(owner);
-        cluster.await_heir(owner, &cluster.running());
+        cluster.await_address_holder(owner, &cluster.running());
         let everyone = cluster.everyone();
         cluster.cut_power(&cluster.running());
         cluster.start(&everyone);
@@ -210,26 +211,30 @@ fn addresses_come_home_after_a_power_cut_of_every_machine() {
 }
 
 #[test]
-fn an_owner_waits_for_an_heir_whose_add_is_late() {
+fn an_owner_waits_for_an_address_holder_whose_add_is_late() {
     with_addresses(Floating::Routed, |cluster| {
         let owner = cluster.not_the_controller();
         let others = cluster.all_but(&[owner]);
         others.iter().for_each(|&other| cluster.harm_hook(other, "[ $1 = remove ] || sleep 4"));
         cluster.cut_power(&[owner]);
-        let heir = wait_for("there is an heir", || cluster.heir_of(owner, others[0]));
+        let address_holder = wait_for("there is an heir", || cluster.address_holder_of(owner, others[0]));
         cluster.start(&[owner]);
         assert_reachable_once_advertised(cluster, owner, others[0]);
         // Until the late `add` has surely ended.
         let began = Instant::now();
         while began.elapsed() < Duration::from_secs(4) {
-            assert_eq!(cluster.machines_with_address_of(owner), [owner], "broker {heir} was the heir");
+            assert_eq!(
+                cluster.machines_with_address_of(owner),
+                [owner],
+                "broker {address_holder} was the heir"
+            );
         }
         others.iter().for_each(|&other| cluster.harm_hook(other, ""));
     });
 }
 
 #[test]
-fn an_heir_whose_hook_hangs_is_replaced_and_shown() {
+fn an_address_holder_whose_hook_hangs_is_replaced_and_shown() {
     with_addresses(Floating::Routed, |cluster| {
         let owner = cluster.not_the_controller();
         let others = cluster.all_but(&[owner]);
@@ -238,8 +243,8 @@ fn an_heir_whose_hook_hangs_is_replaced_and_shown() {
         let hang = format!("if [ $2 = {ip} ] && mkdir $HOOKS/hung; then echo no answer >&2; sleep 600; fi");
         others.iter().for_each(|&other| cluster.harm_hook(other, &hang));
         cluster.cut_power(&[owner]);
-        let first = wait_for("there is an heir", || cluster.heir_of(owner, others[0]));
-        cluster.await_heir(owner, &cluster.all_but(&[first]));
+        let first = wait_for("there is an heir", || cluster.address_holder_of(owner, others[0]));
+        cluster.await_address_holder(owner, &cluster.all_but(&[first]));
 
         assert!(cluster.await_log(first, "the hook was killed after 10 s").contains("no answer"));
         wait_for("status and metrics show it", || {
@@ -258,7 +263,7 @@ fn a_broker_that_cannot_add_its_address_is_not_advertised() {
         let owner = cluster.not_the_controller();
         let others = cluster.all_but(&[owner]);
         cluster.cut_power(&[owner]);
-        cluster.await_heir(owner, &others);
+        cluster.await_address_holder(owner, &others);
         cluster.harm_hook(owner, "echo over quota >&2; exit 3");
         cluster.start(&[owner]);
         wait_for("it says why it waits", || {
@@ -267,7 +272,7 @@ fn a_broker_that_cannot_add_its_address_is_not_advertised() {
             let findings = cluster.status_at(owner)?.findings;
             (has_retried && findings.iter().any(|it| it.what.contains("over quota"))).then_some(())
         });
-        cluster.await_heir(owner, &others);
+        cluster.await_address_holder(owner, &others);
         cluster.harm_hook(owner, "");
         assert_reachable_once_advertised(cluster, owner, others[0]);
     });

@@ -19,7 +19,7 @@ fn assert_resumes_after(cluster: &mut Cluster, at: Broker, remedy: impl FnOnce(&
     assert!(start.elapsed() <= FAILOVER, "writes resumed only after {:?}", start.elapsed());
 }
 
-/// No memo then helps the broker back in.
+/// No sync watermark then helps the broker back in.
 fn reboot_cleanly(cluster: &mut Cluster, broker: Broker) {
     cluster.stop(broker);
     cluster.disk(broker).clear_memory();

@@ -37,7 +37,7 @@ impl Folder {
 
 impl Drop for Folder {
     fn drop(&mut self) {
-        shoal_disk::remove_memos_under(self.0.path());
+        shoal_disk::remove_sync_watermarks_under(self.0.path());
         if panicking() {
             eprintln!("logs and data are kept in {}", self.0.path().display());
             self.0.disable_cleanup(true);

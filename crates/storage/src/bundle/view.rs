@@ -124,16 +124,16 @@ impl Disk for View<'_> {
         self.disk.for_writers(bytes, sync);
     }
 
-    fn memo(&self) -> Vec<u8> {
-        self.disk.memo()
+    fn sync_watermark(&self) -> Vec<u8> {
+        self.disk.sync_watermark()
     }
 
-    fn leave_memo(&self, bytes: &[u8]) {
-        self.disk.leave_memo(bytes);
+    fn leave_sync_watermark(&self, bytes: &[u8]) {
+        self.disk.leave_sync_watermark(bytes);
     }
 
-    fn discard_memo(&self) {
-        self.disk.discard_memo();
+    fn discard_sync_watermark(&self) {
+        self.disk.discard_sync_watermark();
     }
 }
 

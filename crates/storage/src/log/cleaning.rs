@@ -113,7 +113,7 @@ impl Log {
         if self.provenance().whole_from() == 0 {
             let mut gaps_before = self.state.cleaning.gaps_before;
             // A later format's gap may be a mirror's, in a tail that the next leader lacks.
-            if self.reign_at(gaps_before - 1).is_some_and(|it| it.writer.is_some()) {
+            if self.epoch_entry_at(gaps_before - 1).is_some_and(|it| it.writer.is_some()) {
                 gaps_before = gaps_before.min(self.committed());
             }
             self.raise_basis(self.compacted().clean_before().max(gaps_before));

@@ -11,25 +11,26 @@ use shoal_base::{Incarnation, LeaderEpoch, Offset, prefetch_value};
 
 use super::Log;
 
-/// So many reigns whose records have all been deleted are remembered, and more while a broker is away. Each takes about 20 bytes of every checkpoint.
+/// So many epoch entries whose records have all been deleted are remembered, and more while a broker is away. Each takes about 20
+/// bytes of every checkpoint.
 const DELETED_KEPT: usize = 1000;
 
 /// One epoch of one run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Reign {
+pub struct EpochEntry {
     pub epoch: LeaderEpoch,
     /// Format 8 and earlier did not note it.
     pub writer: Option<Incarnation>,
 }
 
-impl Reign {
+impl EpochEntry {
     /// Whether nothing tells the two apart.
     pub fn may_be(self, other: Self) -> bool {
         self.epoch == other.epoch && self.writer.zip(other.writer).is_none_or(|(one, other)| one == other)
     }
 }
 
-/// A log's reigns, from its first or from a later one on.
+/// A log's epoch entries, from its first or from a later one on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct History {
     beginnings: Vec<Beginning>,
@@ -48,9 +49,10 @@ pub struct Parting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
 struct Beginning {
-    reign: Reign,
+    #[serde(rename = "reign")]
+    epoch_entry: EpochEntry,
     from: Offset,
-    /// Later than `from` if the log was told of this reign only by a batch that followed a gap. It began between the two.
+    /// Later than `from` if the log was told of this epoch entry only by a batch that followed a gap. It began between the two.
     first_batch: Offset,
 }
 
@@ -58,7 +60,7 @@ struct Beginning {
 type Stored = (i32, Offset, i64);
 
 impl From<Beginning> for Stored {
-    fn from(Beginning { reign: Reign { epoch, writer }, from, first_batch }: Beginning) -> Self {
+    fn from(Beginning { epoch_entry: EpochEntry { epoch, writer }, from, first_batch }: Beginning) -> Self {
         writer.map_or((epoch.0, from, first_batch), |writer| (!epoch.0, from, writer.0.cast_signed()))
     }
 }
@@ -69,7 +71,7 @@ impl From<Stored> for Beginning {
             0.. => (epoch, None, last),
             ..0 => (!epoch, Some(Incarnation(last.cast_unsigned())), from),
         };
-        Self { reign: Reign { epoch: LeaderEpoch(epoch), writer }, from, first_batch }
+        Self { epoch_entry: EpochEntry { epoch: LeaderEpoch(epoch), writer }, from, first_batch }
     }
 }
 
@@ -78,17 +80,18 @@ impl From<Stored> for Beginning {
 pub(super) struct Epochs(Vec<Beginning>);
 
 impl Epochs {
-    /// Only a WAL of format 8 or earlier has batches whose reign is not expected.
+    /// Only a WAL of format 8 or earlier has batches whose epoch entry is not expected.
     pub fn note(&mut self, Range { start, end }: Range<Offset>, epoch: LeaderEpoch, batch: Range<Offset>) {
         let first_batch = batch.start.max(end);
         let covering = self.0.iter().rfind(|it| it.from <= first_batch);
-        if covering.is_none_or(|it| it.reign.epoch != epoch) {
+        if covering.is_none_or(|it| it.epoch_entry.epoch != epoch) {
             let expected = self.0.split_off(before(&self.0, end).len());
-            let unexpected = Beginning { reign: Reign { epoch, writer: None }, from: end, first_batch };
+            let unexpected =
+                Beginning { epoch_entry: EpochEntry { epoch, writer: None }, from: end, first_batch };
             // Only an emptied log can hold anything that this drops.
-            if self.0.last().is_some_and(|last| last.reign.epoch > epoch) {
+            if self.0.last().is_some_and(|last| last.epoch_entry.epoch > epoch) {
                 self.forget_deleted(start, 0);
-                self.0.retain(|it| it.reign.epoch < epoch);
+                self.0.retain(|it| it.epoch_entry.epoch < epoch);
             }
             self.extend(end, &[unexpected]);
             self.extend(batch.end, &expected);
@@ -106,11 +109,11 @@ impl Epochs {
 
     /// Adds those that are of later epochs.
     fn extend(&mut self, not_before: Offset, beginnings: &[Beginning]) {
-        for &Beginning { reign, from, first_batch } in beginnings {
-            if self.0.last().is_none_or(|last| last.reign.epoch < reign.epoch) {
+        for &Beginning { epoch_entry, from, first_batch } in beginnings {
+            if self.0.last().is_none_or(|last| last.epoch_entry.epoch < epoch_entry.epoch) {
                 let from = from.max(not_before);
                 self.truncate(from);
-                self.0.push(Beginning { reign, from, first_batch: first_batch.max(from) });
+                self.0.push(Beginning { epoch_entry, from, first_batch: first_batch.max(from) });
             }
         }
     }
@@ -129,26 +132,26 @@ fn before(beginnings: &[Beginning], end: Offset) -> &[Beginning] {
     &beginnings[..beginnings.partition_point(|it| it.from < end)]
 }
 
-/// The reign of the record just before `start` does not count, so that even an emptied log has an epoch.
+/// The epoch entry of the record just before `start` does not count, so that even an emptied log has an epoch.
 fn deleted(beginnings: &[Beginning], start: Offset) -> usize {
     before(beginnings, start).len().saturating_sub(1)
 }
 
-/// Those from this reign on.
-fn since(beginnings: &[Beginning], reign: Reign) -> Option<&[Beginning]> {
-    let at = beginnings.partition_point(|it| it.reign.epoch < reign.epoch);
-    beginnings.get(at).is_some_and(|it| it.reign == reign).then(|| &beginnings[at..])
+/// Those from this epoch entry on.
+fn since(beginnings: &[Beginning], epoch_entry: EpochEntry) -> Option<&[Beginning]> {
+    let at = beginnings.partition_point(|it| it.epoch_entry.epoch < epoch_entry.epoch);
+    beginnings.get(at).is_some_and(|it| it.epoch_entry == epoch_entry).then(|| &beginnings[at..])
 }
 
-fn end_of_reign(reached: &[Beginning], end: Offset, reign: Reign) -> Option<Offset> {
-    since(reached, reign).map(|it| it.get(1).map_or(end, |next| next.from))
+fn end_of_epoch_entry(reached: &[Beginning], end: Offset, epoch_entry: EpochEntry) -> Option<Offset> {
+    since(reached, epoch_entry).map(|it| it.get(1).map_or(end, |next| next.from))
 }
 
 impl History {
-    /// How far it is known to share the records that end at `end` with one of the reign `last`. Two logs agree as far as
-    /// both have the records of one reign.
-    pub fn agrees_until(&self, last: Reign, end: Offset) -> Offset {
-        end_of_reign(before(&self.beginnings, self.end), self.end, last).map_or(0, |ours| ours.min(end))
+    /// How far it is known to share the records that end at `end` with one of the epoch entry `last`. Two logs agree as far as
+    /// both have the records of one epoch entry.
+    pub fn agrees_until(&self, last: EpochEntry, end: Offset) -> Offset {
+        end_of_epoch_entry(before(&self.beginnings, self.end), self.end, last).map_or(0, |ours| ours.min(end))
     }
 
     /// Whether it says who wrote the record before this offset.
@@ -156,43 +159,46 @@ impl History {
         !before(&self.beginnings, end).is_empty()
     }
 
-    /// Adds a reign that is older than all it remembers, and whose records it shares up to `end`. Returns whether it did.
-    /// It then knows where its reigns end, but not where they begin, so no log may be given it.
-    pub fn recall(&mut self, reign: Reign, end: Offset) -> bool {
-        let is_later = |it: &&mut Beginning| reign.epoch < it.reign.epoch && end <= it.from;
+    /// Adds an epoch entry that is older than all it remembers, and whose records it shares up to `end`. Returns whether it did.
+    /// It then knows where its epoch entries end, but not where they begin, so no log may be given it.
+    pub fn recall(&mut self, epoch_entry: EpochEntry, end: Offset) -> bool {
+        let is_later = |it: &&mut Beginning| epoch_entry.epoch < it.epoch_entry.epoch && end <= it.from;
         let Some(first) = self.beginnings.first_mut().filter(is_later) else { return false };
         first.from = end;
-        self.beginnings.insert(0, Beginning { reign, from: end - 1, first_batch: end - 1 });
+        self.beginnings.insert(0, Beginning { epoch_entry, from: end - 1, first_batch: end - 1 });
         true
     }
 
-    /// [Recalls](Self::recall) the older reigns of another history of the same log. Returns whether there were any.
+    /// [Recalls](Self::recall) the older epoch entries of another history of the same log. Returns whether there were any.
     pub fn recall_all(&mut self, other: &Self) -> bool {
-        other.beginnings.windows(2).rfold(false, |any, pair| self.recall(pair[0].reign, pair[1].from) | any)
+        other
+            .beginnings
+            .windows(2)
+            .rfold(false, |any, pair| self.recall(pair[0].epoch_entry, pair[1].from) | any)
     }
 
-    /// Its last reigns up to `end`, and at most so many.
+    /// Its last epoch entries up to `end`, and at most so many.
     pub fn leading_up_to(&self, end: Offset, most: usize) -> Self {
         let reached = before(&self.beginnings, end);
         Self { beginnings: reached[reached.len().saturating_sub(most)..].to_vec(), end }
     }
 
-    /// Whether its log is known to lack some of the records that end at `end` with one of the reign `last`, however it grows.
-    pub fn excludes(&self, last: Reign, end: Offset) -> bool {
+    /// Whether its log is known to lack some of the records that end at `end` with one of the epoch entry `last`, however it grows.
+    pub fn excludes(&self, last: EpochEntry, end: Offset) -> bool {
         !before(&self.beginnings, end).is_empty()
-            && end_of_reign(&self.beginnings, Offset::MAX, last) < Some(end)
+            && end_of_epoch_entry(&self.beginnings, Offset::MAX, last) < Some(end)
     }
 
     /// What a log that ends here is to expect, once it leads.
     pub fn of_leader(epoch: LeaderEpoch, writer: Incarnation, end: Offset) -> Self {
-        let reign = Reign { epoch, writer: Some(writer) };
-        Self { beginnings: vec![Beginning { reign, from: end, first_batch: end }], end }
+        let epoch_entry = EpochEntry { epoch, writer: Some(writer) };
+        Self { beginnings: vec![Beginning { epoch_entry, from: end, first_batch: end }], end }
     }
 
     /// Of a log that ends here, and knows who wrote its records from each of these offsets on.
-    pub fn of(reigns: impl IntoIterator<Item = (Reign, Offset)>, end: Offset) -> Self {
-        let beginning = |(reign, from)| Beginning { reign, from, first_batch: from };
-        Self { beginnings: reigns.into_iter().map(beginning).collect(), end }
+    pub fn of(epoch_entries: impl IntoIterator<Item = (EpochEntry, Offset)>, end: Offset) -> Self {
+        let beginning = |(epoch_entry, from)| Beginning { epoch_entry, from, first_batch: from };
+        Self { beginnings: epoch_entries.into_iter().map(beginning).collect(), end }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -202,59 +208,59 @@ impl History {
 
 impl Log {
     pub fn last_epoch(&self) -> Option<LeaderEpoch> {
-        self.reached().last().map(|it| it.reign.epoch)
+        self.reached().last().map(|it| it.epoch_entry.epoch)
     }
 
     /// Known from the record just before the first that is kept, here or in an object store, to the last.
     pub fn epoch_at(&self, offset: Offset) -> Option<LeaderEpoch> {
-        let epoch = self.reign_at(offset)?.epoch;
-        (self.held().first()?.reign.epoch <= epoch).then_some(epoch)
+        let epoch = self.epoch_entry_at(offset)?.epoch;
+        (self.held().first()?.epoch_entry.epoch <= epoch).then_some(epoch)
     }
 
     /// Known of deleted records too.
-    pub fn reign_at(&self, offset: Offset) -> Option<Reign> {
-        Some(before(self.reached(), (offset < self.end()).then(|| offset + 1)?).last()?.reign)
+    pub fn epoch_entry_at(&self, offset: Offset) -> Option<EpochEntry> {
+        Some(before(self.reached(), (offset < self.end()).then(|| offset + 1)?).last()?.epoch_entry)
     }
 
     /// Those of these offsets and of the one before, each with its first offset.
-    pub fn reigns_within(&self, offsets: Range<Offset>) -> impl Iterator<Item = (Reign, Offset)> {
+    pub fn epoch_entries_within(&self, offsets: Range<Offset>) -> impl Iterator<Item = (EpochEntry, Offset)> {
         let reached = before(self.reached(), offsets.end);
-        reached[deleted(reached, offsets.start)..].iter().map(|it| (it.reign, it.from))
+        reached[deleted(reached, offsets.start)..].iter().map(|it| (it.epoch_entry, it.from))
     }
 
     /// The largest epoch up to `epoch` that has records, and where they end.
     pub fn end_of_epoch(&self, epoch: LeaderEpoch) -> Option<(LeaderEpoch, Offset)> {
         let held = self.held();
-        let (up_to, later) = held.split_at(held.partition_point(|it| it.reign.epoch <= epoch));
-        Some((up_to.last()?.reign.epoch, later.first().map_or(self.end(), |it| it.from)))
+        let (up_to, later) = held.split_at(held.partition_point(|it| it.epoch_entry.epoch <= epoch));
+        Some((up_to.last()?.epoch_entry.epoch, later.first().map_or(self.end(), |it| it.from)))
     }
 
     /// No record of this epoch, or of an earlier one, ever lay at or after this offset. It exceeds the
     /// [end of the epoch](Self::end_of_epoch) if that had to be guessed.
     pub fn first_batch_after(&self, epoch: LeaderEpoch) -> Offset {
-        self.held().iter().find(|it| it.reign.epoch > epoch).map_or(self.end(), |it| it.first_batch)
+        self.held().iter().find(|it| it.epoch_entry.epoch > epoch).map_or(self.end(), |it| it.first_batch)
     }
 
-    /// Whether it has, or has deleted, that reign's records up to `end`.
-    pub fn has_reign(&self, reign: Reign, end: Offset) -> bool {
-        self.end_of_reign(reign).is_some_and(|ours| end <= ours)
+    /// Whether it has, or has deleted, that epoch entry's records up to `end`.
+    pub fn has_epoch_entry(&self, epoch_entry: EpochEntry, end: Offset) -> bool {
+        self.end_of_epoch_entry(epoch_entry).is_some_and(|ours| end <= ours)
     }
 
-    pub fn end_of_reign(&self, reign: Reign) -> Option<Offset> {
-        end_of_reign(self.reached(), self.end(), reign)
+    pub fn end_of_epoch_entry(&self, epoch_entry: EpochEntry) -> Option<Offset> {
+        end_of_epoch_entry(self.reached(), self.end(), epoch_entry)
     }
 
-    /// What a log whose last record is of this reign needs to know, to be compared with this one or to continue it.
-    pub fn history_for(&self, last: Option<Reign>) -> History {
+    /// What a log whose last record is of this epoch entry needs to know, to be compared with this one or to continue it.
+    pub fn history_for(&self, last: Option<EpochEntry>) -> History {
         let known = last.and_then(|last| since(self.reached(), last));
         let skipped = known.map_or(0, |known| self.reached().len() - known.len());
         History { beginnings: self.state.epochs.0[skipped..].to_vec(), end: self.end() }
     }
 
-    /// Logs agree as far as both have the last reign that they share.
+    /// Logs agree as far as both have the last epoch entry that they share.
     pub fn parting_from(&self, other: &History) -> Parting {
         let (ours, theirs) = (self.reached(), before(&other.beginnings, other.end));
-        let after = |at: usize| Some((ours.get(at + 1), since(theirs, ours[at].reign)?.get(1)));
+        let after = |at: usize| Some((ours.get(at + 1), since(theirs, ours[at].epoch_entry)?.get(1)));
         let (earliest, our_next, their_next) = match (0..ours.len()).rev().find_map(after) {
             Some((our_next, their_next)) => {
                 let their_end = their_next.map_or(other.end, |it| it.from);
@@ -271,12 +277,12 @@ impl Log {
         }
     }
 
-    pub(crate) fn has_old_reigns(&self) -> bool {
+    pub(crate) fn has_old_epoch_entries(&self) -> bool {
         deleted(&self.state.epochs.0, self.kept_from().min(self.start())) > DELETED_KEPT
     }
 
     /// A replay of the WAL must not do this, since it cannot know what an object store still has.
-    pub(crate) fn forget_old_reigns(&mut self) {
+    pub(crate) fn forget_old_epoch_entries(&mut self) {
         self.state.epochs.forget_deleted(self.kept_from().min(self.start()), DELETED_KEPT);
     }
 

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use shoal_base::{Incarnation, Moment, Offset, Skip, crc32c, encode};
 
-use super::{Log, Reign};
+use super::{EpochEntry, Log};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Generation {
@@ -47,7 +47,8 @@ fn checksum(skips: &[Skip]) -> u32 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Basis {
     end: Offset,
-    reign: Reign,
+    #[serde(rename = "reign")]
+    epoch_entry: EpochEntry,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,7 +87,9 @@ impl Log {
 
     /// Whether this log's history has that basis, or has deleted all that it may have replaced.
     pub fn has_basis_of(&self, provenance: Provenance) -> bool {
-        provenance.basis.is_none_or(|it| it.end <= self.start() || self.has_reign(it.reign, it.end))
+        provenance
+            .basis
+            .is_none_or(|it| it.end <= self.start() || self.has_epoch_entry(it.epoch_entry, it.end))
     }
 
     /// For this log with the holes that it has, whether or not its basis is lost.
@@ -96,7 +99,10 @@ impl Log {
 
     fn compacted_by(&self, end: Offset) -> Provenance {
         let end = end.min(self.end());
-        Provenance { basis: self.reign_at(end - 1).map(|reign| Basis { end, reign }), ..self.provenance() }
+        Provenance {
+            basis: self.epoch_entry_at(end - 1).map(|epoch_entry| Basis { end, epoch_entry }),
+            ..self.provenance()
+        }
     }
 
     /// Records before this offset have replaced others. Like the segments that show it, only a checkpoint saves this.

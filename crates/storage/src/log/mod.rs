@@ -31,7 +31,7 @@ use self::cleaning::Cleaning;
 pub(crate) use self::cleaning::{Compacted, Need};
 use self::damage::Damage;
 use self::epochs::Epochs;
-pub use self::epochs::{History, Parting, Reign};
+pub use self::epochs::{EpochEntry, History, Parting};
 pub use self::fingerprint::Fingerprint;
 pub use self::generation::{Generation, Provenance};
 use self::producers::Producers;

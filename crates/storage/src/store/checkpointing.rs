@@ -376,7 +376,7 @@ impl Store {
             logs[0].unerased_since_ms = gathering.unerased_since_ms.or(self.erasures.since_ms_to_save());
             self.checkpoints.lead = Lead::Writing(border.covered);
             let gathered = Gathered { logs, unsynced, border, bundle: self.background.current_bundle() };
-            self.background.begin_checkpoint(gathered, self.seat.lock().memo.clone());
+            self.background.begin_checkpoint(gathered, self.seat.lock().sync_watermark.clone());
         }
         self.background.advance_checkpoint();
     }

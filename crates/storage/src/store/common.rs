@@ -18,7 +18,7 @@ use super::sharing::{Claims, Holdings, Majority};
 use super::timing::Timers;
 use crate::bundle::Table;
 use crate::log::TierBytes;
-use crate::memo::Memo;
+use crate::sync_watermark::SyncWatermark;
 use crate::wal::{SharedFile, Wal};
 
 pub(super) const KEEPER: usize = 0;
@@ -128,7 +128,7 @@ pub(super) struct Common {
 
 pub(super) struct State {
     pub wal: Wal,
-    pub memo: Memo,
+    pub sync_watermark: SyncWatermark,
     pub bundled: Table,
     pub measures: Measures,
     pub timers: Timers,
@@ -175,7 +175,7 @@ impl Common {
     pub fn new(wal: Wal, bundled: Table, measures: Measures, set_aside: Files) -> Arc<Self> {
         let state = State {
             wal,
-            memo: Memo::default(),
+            sync_watermark: SyncWatermark::default(),
             bundled,
             measures,
             timers: Timers::default(),

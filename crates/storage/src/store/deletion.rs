@@ -135,10 +135,10 @@ impl Store {
         }
     }
 
-    /// Forgets all but the latest reigns of deleted records, if there are so many and the caller says that no other log needs them.
-    pub fn forget_old_reigns(&mut self, id: PartitionId, may_forget: impl FnOnce() -> bool) {
-        if let Some(log) = self.logs.get_mut(&id).filter(|log| log.has_old_reigns() && may_forget()) {
-            log.forget_old_reigns();
+    /// Forgets all but the latest epoch entries of deleted records, if there are so many and the caller says that no other log needs them.
+    pub fn forget_old_epoch_entries(&mut self, id: PartitionId, may_forget: impl FnOnce() -> bool) {
+        if let Some(log) = self.logs.get_mut(&id).filter(|log| log.has_old_epoch_entries() && may_forget()) {
+            log.forget_old_epoch_entries();
         }
     }
 

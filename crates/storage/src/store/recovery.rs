@@ -39,10 +39,10 @@ use crate::identity::Identity;
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::lost::{self, LostFile};
-use crate::memo::Memo;
 use crate::seal::Preamble;
 use crate::segment::{FileId, Scan, ScanError, Segment, blames_the_file};
 use crate::set_aside::PARTIAL;
+use crate::sync_watermark::SyncWatermark;
 use crate::trouble::Trouble;
 use crate::wal::{Mark, Replay, SharedFile, Wal};
 
@@ -238,8 +238,8 @@ impl Store {
     /// Blocks. Returns the earlier runs of which the machine's memory shows that the disk has all that they synced.
     pub fn begin_run(&mut self, disk: &dyn Disk, run: Incarnation) -> io::Result<Vec<Incarnation>> {
         let is_sound = !self.logs.values().any(|log| log.is_damaged());
-        let (memo, earlier) = Memo::begin(disk, run, self.frames(), is_sound)?;
-        self.seat.lock().memo = memo;
+        let (sync_watermark, earlier) = SyncWatermark::begin(disk, run, self.frames(), is_sound)?;
+        self.seat.lock().sync_watermark = sync_watermark;
         Ok(earlier)
     }
 

@@ -25,7 +25,7 @@ const SAVE_AFTER: Duration = Duration::from_secs(1);
 /// Each takes the room of a segment.
 const MOST_REPAIRS: usize = 4;
 /// A repair that has had no patch for so long gives its place to another.
-const PATIENCE: Duration = Duration::from_secs(30);
+const PATCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Repairing {
@@ -309,7 +309,7 @@ impl Store {
     }
 
     pub(super) fn repairing_deadline(&self) -> Option<Moment> {
-        let gives_up = self.repairing.repairs.iter().map(|repair| repair.last_step + PATIENCE).min();
+        let gives_up = self.repairing.repairs.iter().map(|repair| repair.last_step + PATCH_TIMEOUT).min();
         let is_idle = !self.repairing.in_flight && !self.has_failed;
         earliest([self.repairing.test_at, gives_up.filter(|_| is_idle)])
     }
@@ -346,7 +346,7 @@ impl Store {
         log.segment(repair.input.file).is_some_and(|held| held.end == repair.input.end)
             && log.damage_in(repair.input.file).next().is_some()
             && !repair.is_called_off
-            && now < repair.last_step + PATIENCE
+            && now < repair.last_step + PATCH_TIMEOUT
             && self.has_room_to_copy(repair.input.bytes().saturating_sub(repair.output.bytes()))
     }
 

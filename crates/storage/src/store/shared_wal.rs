@@ -63,7 +63,7 @@ impl SharedWal {
         let state = self.0.lock();
         state.wal.note_reach(disk)?;
         // Until a run has registered, its folder may have to go back to a release that knows no seals.
-        let run = state.memo.run().filter(|_| state.wal.version() >= Version::V11);
+        let run = state.sync_watermark.run().filter(|_| state.wal.version() >= Version::V11);
         run.map_or(Ok(()), |run| Identity::seal(disk, run, state.wal.frames()))
     }
 }
@@ -82,7 +82,7 @@ impl State {
         if self.failed.is_some() {
             return None;
         }
-        let write = self.wal.poll(now, &self.memo)?;
+        let write = self.wal.poll(now, &self.sync_watermark)?;
         // A queued write is timed from the end of the one before it, so that a backlog does not pass for a slow disk.
         if !write.is_queued() {
             self.timers.begin(Lane::Wal, now);

@@ -51,7 +51,7 @@ use self::write::{Outcome, Report};
 use self::writer::{Cut, Writer};
 use crate::change::Change;
 use crate::limits::Limits;
-use crate::memo::Memo;
+use crate::sync_watermark::SyncWatermark;
 use crate::trouble::Trouble;
 
 const FILES: [&str; 2] = ["journal-0", "journal-1"];
@@ -412,7 +412,7 @@ impl Wal {
         if self.next.shared.position > 0 { self.next.in_next_shared_file() } else { self.next }
     }
 
-    pub fn poll(&mut self, now: Moment, memo: &Memo) -> Option<Box<Write>> {
+    pub fn poll(&mut self, now: Moment, sync_watermark: &SyncWatermark) -> Option<Box<Write>> {
         let is_queued = self.in_flight > 0;
         self.pace.review_rest(now);
         let is_resting = self.pace.rests_until.is_some();
@@ -454,7 +454,7 @@ impl Wal {
             blocks,
             is_encoded: false,
             reserve: self.reserve.clone(),
-            memo: memo.clone(),
+            sync_watermark: sync_watermark.clone(),
             must_measure,
             must_hint,
             cuts: self.cuts,

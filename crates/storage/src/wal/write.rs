@@ -7,7 +7,7 @@ use shoal_disk::{Blocks, Disk, Reserve};
 
 use super::writer::{Cut, Writer};
 use super::{Frame, frame};
-use crate::memo::Memo;
+use crate::sync_watermark::SyncWatermark;
 use crate::trouble::Trouble;
 
 pub(crate) struct Write {
@@ -18,7 +18,7 @@ pub(crate) struct Write {
     pub(super) blocks: Blocks,
     pub(super) is_encoded: bool,
     pub(super) reserve: Reserve,
-    pub(super) memo: Memo,
+    pub(super) sync_watermark: SyncWatermark,
     pub(super) must_measure: bool,
     pub(super) must_hint: bool,
     pub(super) cuts: [Cut; 2],

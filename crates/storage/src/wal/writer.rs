@@ -101,7 +101,7 @@ impl Writer {
         }
         write.report.reserve_bytes = has_taken_room.then(|| Reserve::size_on(disk));
         if outcome.is_ok() {
-            write.memo.note(disk, synced.0);
+            write.sync_watermark.note(disk, synced.0);
         }
         if write.must_hint && outcome.is_ok() {
             synced.hint(disk);

@@ -160,7 +160,7 @@ fn timestamps_that_are_far_apart_make_few_segments() {
 }
 
 #[test]
-fn a_log_forgets_no_reign_whose_records_are_in_the_object_store() {
+fn a_log_forgets_no_epoch_entry_whose_records_are_in_the_object_store() {
     let mut rig = Rig::new(keep_all());
     for epoch in 0..1100 {
         let batch = NewBatch::wrap(b"record", 1, 0, None).place(epoch.into(), LeaderEpoch(epoch));
@@ -169,17 +169,17 @@ fn a_log_forgets_no_reign_whose_records_are_in_the_object_store() {
     rig.commit_all();
     rig.store.set_remote(P, Some(0..1100));
     rig.store.raise_start(P, 1090);
-    rig.store.forget_old_reigns(P, || true);
+    rig.store.forget_old_epoch_entries(P, || true);
     rig.store.append(rig.now, P, NewBatch::wrap(b"record", 1, 0, None).place(1100, LeaderEpoch(1099)));
     rig.settle();
     let restarted = rig.after_power_cut(0);
-    assert!(restarted.log().start() == 1090 && restarted.log().reign_at(0).is_some());
+    assert!(restarted.log().start() == 1090 && restarted.log().epoch_entry_at(0).is_some());
     assert_eq!(rig.log().epoch_at(0), Some(LeaderEpoch(0)));
 
     rig.store.set_remote(P, Some(1090..1100));
     rig.store.raise_start(P, 1100);
-    rig.store.forget_old_reigns(P, || true);
-    assert_eq!(rig.log().reign_at(0), None);
+    rig.store.forget_old_epoch_entries(P, || true);
+    assert_eq!(rig.log().epoch_entry_at(0), None);
 }
 
 /// `journal/bugs/quiet-topic-outstays-segment-ms.md`

@@ -92,9 +92,9 @@ impl Disk for Noting<MemoryDisk> {
     fn remove(&self, name: &str) -> io::Result<()> { self.inner.remove(name) }
     fn sync_names(&self) -> io::Result<()> { self.call(Wait::Sync); self.inner.sync_names() }
     fn free_bytes(&self) -> io::Result<u64> { Ok(1 << 40) }
-    fn memo(&self) -> Vec<u8> { Vec::new() }
-    fn leave_memo(&self, _: &[u8]) {}
-    fn discard_memo(&self) {}
+    fn sync_watermark(&self) -> Vec<u8> { Vec::new() }
+    fn leave_sync_watermark(&self, _: &[u8]) {}
+    fn discard_sync_watermark(&self) {}
 }
 
 #[rustfmt::skip]

@@ -24,8 +24,6 @@ mod folder;
 mod many_keys;
 #[path = "../store/marks.rs"]
 mod marks;
-#[path = "../store/memos.rs"]
-mod memos;
 #[path = "../store/pipeline.rs"]
 mod pipeline;
 #[path = "../store/producer_budget.rs"]
@@ -50,6 +48,8 @@ mod set_aside;
 mod sharing;
 #[path = "../store/starts.rs"]
 mod starts;
+#[path = "../store/sync_watermarks.rs"]
+mod sync_watermarks;
 #[path = "../store/transactions.rs"]
 mod transactions;
 #[path = "../store/transfers.rs"]

@@ -265,7 +265,7 @@ impl Led {
             return false;
         };
         mark!("tier: records expire before they are uploaded", if self.wanted.end < start);
-        let last = log.reign_at(start - 1).map(|it| (it.epoch, it.writer));
+        let last = log.epoch_entry_at(start - 1).map(|it| (it.epoch, it.writer));
         self.wanted = self.wanted.merged(Tier { start, end: start, last, ..Tier::default() });
         true
     }

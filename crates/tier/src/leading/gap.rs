@@ -8,7 +8,7 @@
 
 use shoal_base::{Offset, PartitionId, mark};
 use shoal_metadata::{BadObject, LEAP, Tier, Tiers};
-use shoal_storage::{Certainty, History, Log, PastProducers, Reign, Store};
+use shoal_storage::{Certainty, EpochEntry, History, Log, PastProducers, Store};
 
 use super::Led;
 use super::uploads::tier_up_to;
@@ -35,7 +35,7 @@ impl Led {
                 mark!("tier: an object that the metadata has forgotten is found again");
                 // It may not have been checked, so no more local copies may go for it.
                 let (name, end) = (holder.name, holder.until.min(local_start));
-                let last = if end == name.end { name.last } else { log.reign_at(end - 1) };
+                let last = if end == name.end { name.last } else { log.epoch_entry_at(end - 1) };
                 self.extend(log, tier_up_to(&Name { end, last, ..name }));
             } else if is_garbled || is_deleted && listing.having(offset).all(is_foreign) {
                 mark!("tier: a tier begins behind what was deleted earlier");
@@ -57,7 +57,7 @@ pub fn recorded_history(tiers: &Tiers, id: PartitionId) -> History {
     let Tier { end, last, .. } = tiers.get(id).unwrap_or_default();
     let last = Vec::from_iter(last.map(|(epoch, writer)| (epoch, writer, end - 1)));
     let epochs = tiers.epochs_of(id).map_or(&last[..], |it| it);
-    History::of(epochs.iter().map(|&(epoch, writer, from)| (Reign { epoch, writer }, from)), end)
+    History::of(epochs.iter().map(|&(epoch, writer, from)| (EpochEntry { epoch, writer }, from)), end)
 }
 
 /// A log that lacks the last record of its tier.
@@ -70,8 +70,8 @@ pub struct Shortfall {
 impl Shortfall {
     pub fn of(log: &Log, tiers: &Tiers, id: PartitionId) -> Option<Self> {
         let tier = tiers.get(id)?;
-        let last = tier.last.map(|(epoch, writer)| Reign { epoch, writer });
-        let is_of_last = |offset| last.zip(log.reign_at(offset)).map(|(last, ours)| last.may_be(ours));
+        let last = tier.last.map(|(epoch, writer)| EpochEntry { epoch, writer });
+        let is_of_last = |offset| last.zip(log.epoch_entry_at(offset)).map(|(last, ours)| last.may_be(ours));
         let doubt = if log.end() < tier.end {
             (is_of_last(log.end() - 1) != Some(true)).then_some(Certainty::Unconfirmed)
         } else if log.start() <= tier.end && is_of_last(tier.end - 1) == Some(false) {

@@ -66,7 +66,7 @@ pub struct Led {
     held: Option<u64>,
     /// It is queued for a step of the scrub, or that is under way.
     is_scrubbing: bool,
-    /// What objects have shown of the reigns that the log has forgotten.
+    /// What objects have shown of the epoch entries that the log has forgotten.
     traced: Option<Box<History>>,
 }
 
@@ -476,8 +476,8 @@ impl Leading {
             let Some((led, log)) = self.led.get(&partition).zip(store.log(partition)) else {
                 return false;
             };
-            let reigns = log.reigns_within(led.wanted.offsets());
-            let epochs = TierEpochs::from_iter(reigns.map(|(it, from)| (it.epoch, it.writer, from)));
+            let epoch_entries = log.epoch_entries_within(led.wanted.offsets());
+            let epochs = TierEpochs::from_iter(epoch_entries.map(|(it, from)| (it.epoch, it.writer, from)));
             let has_epochs = epochs.last().map(|it| (it.0, it.1)) == led.wanted.last;
             let is_shown = led.recorded.merged(led.wanted) == led.recorded
                 && led.to_report() == image.tiers.bad_objects_of(partition)

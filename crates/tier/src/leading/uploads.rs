@@ -29,8 +29,8 @@ const LONGEST_WAIT: Duration = Duration::from_hours(1);
 pub const MOST: usize = 16;
 /// Of all uploads together. Each is in memory twice while it is checked.
 const MOST_BYTES: u64 = 128 << 20;
-/// So many reigns an object of cluster version 11 names. It so proves the objects before it even if all of the other reigns' are lost.
-const REIGNS_TOLD: usize = 32;
+/// So many epoch entries an object of cluster version 11 names. It so proves the objects before it even if all of the other epoch entries' are lost.
+const EPOCH_ENTRIES_TOLD: usize = 32;
 const MOST_PARKED: usize = 1024;
 const MOST_GATHERING: usize = 2;
 const BYTES_A_TURN: usize = 512 << 10;
@@ -309,7 +309,7 @@ impl Uploads {
             base,
             end,
             upload: (led.epoch, lanes.next_number()),
-            last: log.reign_at(end - 1),
+            last: log.epoch_entry_at(end - 1),
             bytes,
             index_bytes: 0,
             index_checksum: 0,
@@ -327,7 +327,7 @@ impl Uploads {
         let unmarked = unmarked::after_upload(before, base..end, &gathered.pieces, log);
         let aborted = log.aborted_within(base..end).copied().collect();
         let history = log.history_for(None);
-        let past = (image.version < Version::V12).then(|| history.leading_up_to(end, REIGNS_TOLD));
+        let past = (image.version < Version::V12).then(|| history.leading_up_to(end, EPOCH_ENTRIES_TOLD));
         let contents = Contents { pieces: gathered.pieces, aborted, past };
         let announced = if image.version < Version::V12 { Offset::MAX } else { led.announced_until() };
         let upload =

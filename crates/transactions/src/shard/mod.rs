@@ -11,7 +11,7 @@ use shoal_base::{
     About, BrokerId, LeaderEpoch, Marker, Moment, Now, PartitionId, ProducerEpoch, Query, Ruling, Threshold,
     TopicId, TransactionMessage, decode, earliest, encode, mark, threshold,
 };
-use shoal_coordinator::{Doubt, Sender, Term, Tick, Ticket, Turn, read_key};
+use shoal_coordinator::{PresenceCheck, Sender, Term, Tick, Ticket, Turn, read_key};
 use shoal_metadata::{Image, Topic};
 use shoal_partitions::{Owner, ReplicaHandle};
 use shoal_status::Standstill;
@@ -196,7 +196,7 @@ impl Shard {
         ))
     }
 
-    pub fn doubt(&self, name: &str, starts: bool, sender: Sender) -> Option<Doubt> {
+    pub fn doubt(&self, name: &str, starts: bool, sender: Sender) -> Option<PresenceCheck> {
         let entry = self.entries.get(name).filter(|it| !starts || it.starter != Some(sender.opened))?;
         sender.doubt_if_opened_before(if starts { entry.started } else { entry.inherited })
     }

@@ -1,6 +1,6 @@
 //! What a broker does, as leader or follower, on the metadata it has applied.
 
-use super::state::{Delegation, Leading, Reign, Report, Set, Stamped, State, brokers};
+use super::state::{Delegation, EpochEntry, Leading, Report, Set, Stamped, State, brokers};
 use super::{Replicas, Rule};
 
 const SETS_OF_TWO_OR_MORE: [Set; 4] =
@@ -31,8 +31,8 @@ impl Replicas {
         }
         if let Some(leading) = &me.leading {
             self.leader_steps(state, broker, leading, &mut offer);
-        } else if let Some(reign) = self.followed_by(state, broker) {
-            offer(Step::Follow(next_write(me.written, &state.reigns[reign])));
+        } else if let Some(epoch_entry) = self.followed_by(state, broker) {
+            offer(Step::Follow(next_write(me.written, &state.epoch_entries[epoch_entry])));
         }
         if !self.keeps(Rule::ReportsAreOfTheEpoch) && state.may_report(broker) {
             offer(Step::ReportUnasked);
@@ -41,7 +41,7 @@ impl Replicas {
 
     fn leader_steps(&self, state: &State, leader: usize, leading: &Leading, offer: &mut impl FnMut(Step)) {
         let view = state.view_of(leader);
-        let reign = state.reigns[state.reign_of(leader).expect("a leader has a reign")];
+        let epoch_entry = state.epoch_entries[state.epoch_entry_of(leader).expect("a leader has a reign")];
         if state.used.writes < self.writes {
             offer(Step::Write);
         }
@@ -57,11 +57,11 @@ impl Replicas {
                     && self.keeps(Rule::WatermarkAwaitsProposed)
         };
         let awaited = brokers().filter(is_awaited);
-        for end in reign.watermark + 1..=reign.log.end() {
+        for end in epoch_entry.watermark + 1..=epoch_entry.log.end() {
             let is_held = awaited.clone().count() >= 2
                 && awaited.clone().all(|b| holds(b, end, Rule::WatermarkAwaitsStamps));
             // It may also hear of a commit from the follower that made it.
-            if is_held || end <= reign.committed_early {
+            if is_held || end <= epoch_entry.committed_early {
                 offer(Step::RaiseWatermark(end));
             }
         }
@@ -72,9 +72,12 @@ impl Replicas {
         if leading.proposed.is_some() {
             offer(Step::HearRefusal);
         } else if state.used.set_changes < self.set_changes {
-            let bar = if self.keeps(Rule::JoiningNeedsTheWatermark) { reign.watermark } else { 0 };
-            let bar =
-                if self.keeps(Rule::JoiningNeedsWhatIsDelegated) { bar.max(reign.delegated()) } else { bar };
+            let bar = if self.keeps(Rule::JoiningNeedsTheWatermark) { epoch_entry.watermark } else { 0 };
+            let bar = if self.keeps(Rule::JoiningNeedsWhatIsDelegated) {
+                bar.max(epoch_entry.delegated())
+            } else {
+                bar
+            };
             let is_sound = |b: usize| {
                 leading.progress[b].is_none_or(|it| !it.damaged) || !self.keeps(Rule::VouchingAwaitsTheCut)
             };
@@ -91,36 +94,37 @@ impl Replicas {
         }
     }
 
-    /// The reign whose appends `broker` takes.
+    /// The epoch entry whose appends `broker` takes.
     pub(super) fn followed_by(&self, state: &State, broker: usize) -> Option<usize> {
         let may_follow = state.is_registered(broker) || !self.keeps(Rule::FollowingAwaitsRegistration);
         let (me, view) = (&state.brokers[broker], state.view_of(broker));
         let carries_on = view.damages[broker] == me.damages && view.is_member(broker);
         let is_follower = (!me.damaged || carries_on) && !view.is_led_by(broker);
-        state.reign_of(broker).filter(|_| may_follow && is_follower)
+        state.epoch_entry_of(broker).filter(|_| may_follow && is_follower)
     }
 
     pub(super) fn broker_takes(&self, state: &mut State, broker: usize, step: Step) {
-        let (view, latest, reign) = (state.view_of(broker), state.latest(), state.reign_of(broker));
+        let (view, latest, epoch_entry) =
+            (state.view_of(broker), state.latest(), state.epoch_entry_of(broker));
         let me = &mut state.brokers[broker];
-        match (step, &mut me.leading, reign) {
+        match (step, &mut me.leading, epoch_entry) {
             (Step::ApplyMetadata, ..) => self.apply_next_view(state, broker),
             (Step::Sync, ..) => me.synced = me.written,
             (Step::Follow(written), ..) => me.written = written,
             (Step::ReportUnasked, ..) => self.report(state, broker),
-            (Step::Write, _, Some(reign)) => {
+            (Step::Write, _, Some(epoch_entry)) => {
                 me.written.log.push(view.epoch);
-                state.reigns[reign].log = me.written.log;
+                state.epoch_entries[epoch_entry].log = me.written.log;
                 state.used.writes += 1;
             }
-            (Step::RaiseWatermark(end), _, Some(reign)) => {
-                state.reigns[reign].watermark = end;
+            (Step::RaiseWatermark(end), _, Some(epoch_entry)) => {
+                state.epoch_entries[epoch_entry].watermark = end;
                 if self.keeps(Rule::WinnersHoldTheWatermark) {
                     me.needed = me.needed.max(Some((view.epoch, end)));
                 }
             }
-            (Step::Delegate(delegation), _, Some(reign)) => {
-                state.reigns[reign].delegations.push(delegation);
+            (Step::Delegate(delegation), _, Some(epoch_entry)) => {
+                state.epoch_entries[epoch_entry].delegations.push(delegation);
                 if self.keeps(Rule::WinnersHoldWhatIsDelegated) {
                     me.needed = Some((view.epoch, delegation.end));
                 }
@@ -175,21 +179,26 @@ impl Replicas {
             });
             me.written.stamp = new.epoch;
             let log = me.written.log;
-            state.reigns.push(Reign { epoch: new.epoch, start: log.end(), log, ..Reign::default() });
-            state.reigns.sort_by_key(|reign| reign.epoch);
+            state.epoch_entries.push(EpochEntry {
+                epoch: new.epoch,
+                start: log.end(),
+                log,
+                ..EpochEntry::default()
+            });
+            state.epoch_entries.sort_by_key(|epoch_entry| epoch_entry.epoch);
         }
     }
 }
 
-/// The next thing that a follower of `reign` writes; nothing new if it is level.
-fn next_write(mut mine: Stamped, reign: &Reign) -> Stamped {
-    let agreed = mine.log.agreement(&reign.log);
+/// The next thing that a follower of `epoch_entry` writes; nothing new if it is level.
+fn next_write(mut mine: Stamped, epoch_entry: &EpochEntry) -> Stamped {
+    let agreed = mine.log.agreement(&epoch_entry.log);
     if agreed < mine.log.end() {
         mine.log = mine.log.prefix(agreed);
-    } else if agreed >= reign.start && mine.stamp != reign.epoch {
-        mine.stamp = reign.epoch;
+    } else if agreed >= epoch_entry.start && mine.stamp != epoch_entry.epoch {
+        mine.stamp = epoch_entry.epoch;
     } else {
-        mine.log = reign.log.prefix(agreed + 1);
+        mine.log = epoch_entry.log.prefix(agreed + 1);
     }
     mine
 }

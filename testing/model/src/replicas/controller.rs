@@ -82,9 +82,10 @@ impl Replicas {
                 state.reports[broker].take_if(|_| self.keeps(Rule::ReportsAreOfAnIncarnation));
                 new.gone[broker] = false;
                 let whole_since = state.brokers[broker].whole_since;
-                let is_heir = whole_since <= old.incarnations[broker]
-                    || whole_since < new.incarnations[broker] && !self.keeps(Rule::HeirsContinueTheRecord);
-                if !is_heir && self.keeps(Rule::EveryStartIsSuspect) {
+                let is_verified_restart = whole_since <= old.incarnations[broker]
+                    || whole_since < new.incarnations[broker]
+                        && !self.keeps(Rule::VerifiedRestartsContinueTheRecord);
+                if !is_verified_restart && self.keeps(Rule::EveryStartIsSuspect) {
                     new.suspect(broker);
                 }
                 if old.is_led_by(broker) && self.keeps(Rule::RestartEndsTheEpoch) {

@@ -41,20 +41,21 @@ impl Replicas {
     /// Every leader learns at once what it and those who follow it have synced.
     fn deliver_acks(&self, state: &mut State) {
         for leader in brokers() {
-            let (Some(mut leading), Some(place)) = (state.brokers[leader].leading, state.reign_of(leader))
+            let (Some(mut leading), Some(place)) =
+                (state.brokers[leader].leading, state.epoch_entry_of(leader))
             else {
                 continue;
             };
-            let (view, reign) = (state.view_of(leader), &state.reigns[place]);
+            let (view, epoch_entry) = (state.view_of(leader), &state.epoch_entries[place]);
             for (broker, it) in state.brokers[..self.live].iter().enumerate() {
                 let is_known = view.incarnations[broker] == it.incarnation;
                 let follows = self.followed_by(state, broker) == Some(place)
                     && (is_known || !self.keeps(Rule::FollowingAwaitsRegistration))
-                    && reign.log.starts_with(&it.written.log);
+                    && epoch_entry.log.starts_with(&it.written.log);
                 if broker == leader || follows {
                     let held = if self.keeps(Rule::AcksAwaitTheSync) { it.synced } else { it.written };
                     let end = held.log.agreement(&it.written.log);
-                    let ack = Progress { end, stamped: held.stamp == reign.epoch, damaged: it.damaged };
+                    let ack = Progress { end, stamped: held.stamp == epoch_entry.epoch, damaged: it.damaged };
                     // After a cut, the follower opens a new session.
                     let earlier = leading.progress[broker].filter(|earlier| earlier.damaged == ack.damaged);
                     leading.progress[broker] = earlier.max(Some(ack));

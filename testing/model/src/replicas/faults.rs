@@ -86,7 +86,7 @@ impl Replicas {
         }
         me.written = me.synced;
         let is_in_doubt = match step {
-            Step::RollBack(_) => self.keeps(Rule::MemosAreCompared),
+            Step::RollBack(_) => self.keeps(Rule::SyncWatermarksAreCompared),
             step => matches!(step, Step::Crash | Step::ReplaceDisk),
         };
         if is_in_doubt {
@@ -123,11 +123,12 @@ impl Replicas {
 /// Every disk that a replica could have had up to `epoch`, whether or not this one did: part of some leader's
 /// log, with no stamp, or with an earlier leader's and as much of that one's start as no truncation took.
 fn earlier_disks(state: &State, epoch: u8, mut offer: impl FnMut(Stamped)) {
-    let reigns = &state.reigns[..state.reigns.partition_point(|reign| reign.epoch <= epoch)];
-    for (place, first) in reigns.iter().enumerate() {
+    let epoch_entries =
+        &state.epoch_entries[..state.epoch_entries.partition_point(|epoch_entry| epoch_entry.epoch <= epoch)];
+    for (place, first) in epoch_entries.iter().enumerate() {
         (0..=first.log.end()).for_each(|end| offer(Stamped { stamp: 0, log: first.log.prefix(end) }));
         let mut kept = first.start;
-        for later in &reigns[place..] {
+        for later in &epoch_entries[place..] {
             kept = kept.min(first.log.agreement(&later.log));
             for end in kept..=later.log.end() {
                 offer(Stamped { stamp: first.epoch, log: later.log.prefix(end) });

@@ -3,7 +3,7 @@
 //!
 //! The metadata log is one list of views, and each broker stands anywhere in it. Fencing is left out, since
 //! the failure detector may be wrong: the controller may at any time do whatever some verdict would allow.
-//! There is no bag of messages. A reign stays in the state for good, so its appends can arrive however late.
+//! There is no bag of messages. An epoch entry stays in the state for good, so its appends can arrive however late.
 //! Acknowledgements, reports and proposals arrive at once and are acted on at any later time, or never.
 
 mod broker;
@@ -21,12 +21,12 @@ use state::State;
 /// A rule that can be switched off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// A registration turns Trusted into Suspect, unless the run is an heir.
+    /// A registration turns Trusted into Suspect, unless the run is a verified restart.
     EveryStartIsSuspect,
-    /// A run is an heir only if its disk has all that the machine's memo names...
-    MemosAreCompared,
+    /// A run is a verified restart only if its disk has all that the machine's sync watermark names...
+    SyncWatermarksAreCompared,
     /// ...and has been whole ever since the run that is on record.
-    HeirsContinueTheRecord,
+    VerifiedRestartsContinueTheRecord,
     /// A leader's registration ends its epoch.
     RestartEndsTheEpoch,
     /// A started broker follows nobody until it has applied its registration.

@@ -54,7 +54,7 @@ pub struct Stamped {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Broker {
     pub incarnation: u8,
-    /// Its disk has lost nothing since this incarnation, by the machine's memo.
+    /// Its disk has lost nothing since this incarnation, by the machine's sync watermark.
     pub whole_since: u8,
     pub disk: u8,
     /// Its place in `State::views`.
@@ -90,7 +90,7 @@ pub struct Progress {
 
 /// All that one leader has written and committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Reign {
+pub struct EpochEntry {
     pub epoch: u8,
     pub start: u8,
     pub log: Log,
@@ -110,7 +110,7 @@ pub struct Delegation {
     pub runs: [Option<u8>; 3],
 }
 
-impl Reign {
+impl EpochEntry {
     pub fn delegated(&self) -> u8 {
         self.delegations.last().map_or(0, |it| it.end)
     }
@@ -142,7 +142,7 @@ pub struct State {
     pub brokers: [Broker; 3],
     /// From the oldest that a broker stands at to the controller's own.
     pub views: List<View, 12>,
-    pub reigns: List<Reign, 6>,
+    pub epoch_entries: List<EpochEntry, 6>,
     /// A proposal on its way that the controller would accept.
     pub proposal: Option<Set>,
     pub reports: [Option<Report>; 3],
@@ -169,7 +169,7 @@ impl State {
         let replica_states =
             array::from_fn(|b| if b < members { ReplicaState::Trusted } else { ReplicaState::Behind });
         state.views.push(View { epoch: 1, leader: Some(0), replica_states, ..View::default() });
-        state.reigns.push(Reign { epoch: 1, ..Reign::default() });
+        state.epoch_entries.push(EpochEntry { epoch: 1, ..EpochEntry::default() });
         for broker in &mut state.brokers {
             (broker.written.stamp, broker.synced.stamp) = (1, 1);
         }
@@ -208,9 +208,9 @@ impl State {
         })
     }
 
-    /// The place in `reigns` of the epoch that `broker` is at, once its leader has begun.
-    pub fn reign_of(&self, broker: usize) -> Option<usize> {
-        self.reigns.iter().position(|reign| reign.epoch == self.view_of(broker).epoch)
+    /// The place in `epoch_entries` of the epoch that `broker` is at, once its leader has begun.
+    pub fn epoch_entry_of(&self, broker: usize) -> Option<usize> {
+        self.epoch_entries.iter().position(|epoch_entry| epoch_entry.epoch == self.view_of(broker).epoch)
     }
 
     /// The assumption. It does not bind a single disk, nor new disks alone, which the controller can see.
@@ -221,13 +221,13 @@ impl State {
     }
 
     pub fn has_one_leader_an_epoch(&self) -> bool {
-        self.reigns.windows(2).all(|pair| pair[0].epoch != pair[1].epoch)
+        self.epoch_entries.windows(2).all(|pair| pair[0].epoch != pair[1].epoch)
     }
 
     pub fn leaders_hold_what_was_committed(&self) -> bool {
-        self.reigns.iter().enumerate().all(|(place, old)| {
+        self.epoch_entries.iter().enumerate().all(|(place, old)| {
             let committed = old.log.prefix(old.watermark.max(old.committed_early));
-            self.reigns[place + 1..].iter().all(|new| new.log.starts_with(&committed))
+            self.epoch_entries[place + 1..].iter().all(|new| new.log.starts_with(&committed))
         })
     }
 }

@@ -1,17 +1,17 @@
 //! Raft among voters of which any number may come back with old or empty disks.
 //!
-//! There is no bag of messages. A campaign, and the reign it may become, stays in the state for good, so its
+//! There is no bag of messages. A campaign, and the epoch entry it may become, stays in the state for good, so its
 //! requests can arrive at any time, in any order, twice or never, even after their sender has restarted. A
 //! reply counts as soon as it is sent and is never taken back while its campaign runs, which is the worst that a delay can do.
 //! A voter syncs before it replies, so a write lost in a crash is a request that never arrived; a leader
 //! sends entries before it syncs them, so it appends to its own disk as it does to any other.
 
 mod anchors;
-mod heirs;
 mod muster;
 mod recovery;
 mod state;
 mod steps;
+mod verified_restarts;
 
 use stateright::{Model, Property};
 
@@ -60,12 +60,12 @@ pub enum Rule {
     AnchorsAreRequiredLast,
     /// A voter that stores a proposal stores with it that all earlier entries are committed.
     ProposalsCarryTheCommit,
-    /// A memo vouches only for a disk that has all that it names.
-    MemosAreCompared,
-    /// An heir does not count where the log registers a run that came between it and its memo...
-    HeirsAreLookedUp,
+    /// A sync watermark vouches only for a disk that has all that it names.
+    SyncWatermarksAreCompared,
+    /// A verified restart does not count where the log registers a run that came between it and its sync watermark...
+    VerifiedRestartsAreLookedUp,
     /// ...whether or not that entry is known to be committed.
-    HeirsAreLookedUpToTheEnd,
+    VerifiedRestartsAreLookedUpToTheEnd,
     /// Where a suspect is needed, votes add up only among runs that were all alive at one moment before them...
     VotesNeedAMuster,
     /// ...and so do acknowledgements.
@@ -74,8 +74,8 @@ pub enum Rule {
     AMajorityRemains,
     /// The assumption: of those who took part in an election or stored a decision, one still remembers it.
     SomebodyRemembers,
-    /// The other assumption: no majority goes back at once together with its memos.
-    FewMemosGoBack,
+    /// The other assumption: no majority goes back at once together with its sync watermarks.
+    FewSyncWatermarksGoBack,
 }
 
 /// The model, and how far to explore it. It begins with voter 0 elected in term 1 by a bare majority.
@@ -91,7 +91,7 @@ pub struct Voters {
     pub rollbacks: u8,
     /// No disk rolls back while the last that did is still suspect. That leaves room to explore more of the rest.
     pub one_at_a_time: bool,
-    /// Restarts that leave a disk and its memo behind, to which the voter may return.
+    /// Restarts that leave a disk and its sync watermark behind, to which the voter may return.
     pub moves: u8,
     /// How many voters an operator may say are gone: any of them, at any time, and whether or not they are.
     pub gone: usize,
@@ -151,12 +151,12 @@ impl Model for Voters {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let forgets = matches!(step, Step::RollBack { .. } | Step::Return { .. });
         let next = self.take(*state, step);
-        let old_memos = next.voters.iter().filter(|voter| voter.has_old_memo).count();
+        let old_sync_watermarks = next.voters.iter().filter(|voter| voter.has_old_sync_watermark).count();
         // What a minority can forget for good was never safely decided.
         let is_majority = usize::from(next.rollbacks + next.returns) >= self.majority();
         let is_ruled_out =
             self.keeps(Rule::SomebodyRemembers) && forgets && is_majority && !next.is_remembered()
-                || self.keeps(Rule::FewMemosGoBack) && old_memos >= self.majority();
+                || self.keeps(Rule::FewSyncWatermarksGoBack) && old_sync_watermarks >= self.majority();
         (!is_ruled_out).then_some(next)
     }
 
@@ -173,7 +173,7 @@ impl Model for Voters {
                 !model.tries_recovery || model.can_recover(state)
             }),
             Property::always("a majority that has forgotten nothing can recover", |model: &Self, state| {
-                !model.tries_recovery || model.heirs_can_recover(state)
+                !model.tries_recovery || model.verified_restarts_can_recover(state)
             }),
             Property::always("sufficient anchors can recover", |model: &Self, state| {
                 !model.tries_recovery || model.anchors_can_recover(state)

@@ -1,5 +1,5 @@
 //! No state is a dead end: once the faults stop, all who are not gone can elect a leader and become trusted.
-//! So can sufficient anchors, with only as many others as make a majority. And so can a bare majority of heirs.
+//! So can sufficient anchors, with only as many others as make a majority. And so can a bare majority of verified restarts.
 
 use super::Voters;
 use super::anchors::Anchoring;
@@ -11,10 +11,10 @@ impl Voters {
         self.sets_of(self.everybody()).all(|live| self.recovers_with(*state, &live))
     }
 
-    pub(super) fn heirs_can_recover(&self, state: &State) -> bool {
+    pub(super) fn verified_restarts_can_recover(&self, state: &State) -> bool {
         let counts = |&voter: &usize| {
             let me = &state.voters[voter];
-            me.trusted || me.is_heir && me.successor.is_none()
+            me.trusted || me.is_verified_restart && me.successor.is_none()
         };
         let mut sets = self.sets_of(self.majority()).filter(|live| live.iter().all(counts));
         self.anchors > 0 || self.moves == 0 || sets.all(|live| self.recovers_with(*state, &live))

@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use super::anchors::Anchoring;
-use super::heirs::Parked;
+use super::verified_restarts::Parked;
 use super::{Rule, Voters};
 use crate::list::List;
 
@@ -30,10 +30,10 @@ pub struct Voter {
     /// How many restarts had happened once it had started.
     pub incarnation: u8,
     pub trusted: bool,
-    /// Its run began on a disk for which a memo vouches.
-    pub is_heir: bool,
-    /// Its memo went back with its disk, and it has not been trusted since. No rule may read this.
-    pub has_old_memo: bool,
+    /// Its run began on a disk for which a sync watermark vouches.
+    pub is_verified_restart: bool,
+    /// Its sync watermark went back with its disk, and it has not been trusted since. No rule may read this.
+    pub has_old_sync_watermark: bool,
     /// What it has left behind on another machine.
     pub parked: Option<Parked>,
     /// The registration of the first run that was trusted since then, with its place.
@@ -121,14 +121,14 @@ impl State {
         self.crashes + self.rollbacks + self.moves + self.returns
     }
 
-    pub fn reigns(&self) -> impl Iterator<Item = (usize, &Campaign)> {
+    pub fn epoch_entries(&self) -> impl Iterator<Item = (usize, &Campaign)> {
         self.campaigns.iter().enumerate().filter(|(_, campaign)| campaign.won)
     }
 
     /// What leaders of terms up to `term` have committed.
     pub fn committed_by(&self, term: u8) -> Log {
-        let reigns = self.reigns().filter(|(_, reign)| reign.term <= term);
-        let logs = reigns.map(|(_, reign)| reign.log.prefix(reign.committed));
+        let epoch_entries = self.epoch_entries().filter(|(_, epoch_entry)| epoch_entry.term <= term);
+        let logs = epoch_entries.map(|(_, epoch_entry)| epoch_entry.log.prefix(epoch_entry.committed));
         logs.max_by_key(Log::end).unwrap_or_default()
     }
 
@@ -146,32 +146,32 @@ impl State {
 
     /// Whether the last election and the last decision have left a trace on some disk.
     pub fn is_remembered(&self) -> bool {
-        let last = self.reigns().map(|(_, reign)| reign.term).max().unwrap_or(0);
-        let mut latest = self.reigns().filter(|(_, reign)| reign.term == last);
+        let last = self.epoch_entries().map(|(_, epoch_entry)| epoch_entry.term).max().unwrap_or(0);
+        let mut latest = self.epoch_entries().filter(|(_, epoch_entry)| epoch_entry.term == last);
         let committed = self.committed_by(last);
         latest.any(|(campaign, _)| self.count(campaign, |part| part.remembers) > 0)
             && self.voters.iter().any(|voter| voter.log.starts_with(&committed))
     }
 
     pub fn has_one_leader_a_term(&self) -> bool {
-        self.reigns().all(|(i, a)| self.reigns().all(|(j, b)| i == j || a.term != b.term))
+        self.epoch_entries().all(|(i, a)| self.epoch_entries().all(|(j, b)| i == j || a.term != b.term))
     }
 
     pub fn leaders_hold_what_was_committed(&self) -> bool {
-        self.reigns().all(|(_, old)| {
+        self.epoch_entries().all(|(_, old)| {
             let committed = old.log.prefix(old.committed);
-            self.reigns().all(|(_, new)| new.term <= old.term || new.log.starts_with(&committed))
+            self.epoch_entries().all(|(_, new)| new.term <= old.term || new.log.starts_with(&committed))
         })
     }
 
     /// A heartbeat tells a voter to commit its own log, unchecked, as far as the leader thinks it matches.
     pub fn heartbeats_are_true(&self, model: &Voters) -> bool {
-        self.reigns().all(|(campaign, reign)| {
-            self.voters.iter().filter(|voter| voter.term <= reign.term).all(|voter| {
+        self.epoch_entries().all(|(campaign, epoch_entry)| {
+            self.voters.iter().filter(|voter| voter.term <= epoch_entry.term).all(|voter| {
                 let part = voter.parts[campaign];
                 let held =
                     if model.keeps(Rule::ProgressIsOfAnIncarnation) { part.matched } else { part.acked };
-                voter.log.starts_with(&reign.log.prefix(held.min(reign.committed)))
+                voter.log.starts_with(&epoch_entry.log.prefix(held.min(epoch_entry.committed)))
             })
         })
     }

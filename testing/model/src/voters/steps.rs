@@ -48,8 +48,10 @@ impl Voters {
                 state.voters.iter().enumerate().any(|(other, it)| other != voter && it.bars_rollbacks);
             if state.rollbacks < self.rollbacks && !is_barred {
                 // Any log that it could ever have held, whether or not it did.
-                for (_, reign) in state.reigns().filter(|(_, reign)| reign.term <= me.term) {
-                    let logs = (0..=reign.log.end()).map(|end| reign.log.prefix(end));
+                for (_, epoch_entry) in
+                    state.epoch_entries().filter(|(_, epoch_entry)| epoch_entry.term <= me.term)
+                {
+                    let logs = (0..=epoch_entry.log.end()).map(|end| epoch_entry.log.prefix(end));
                     steps.extend(logs.map(|log| Step::RollBack { voter, log }));
                 }
             }
@@ -58,14 +60,14 @@ impl Voters {
 
     /// Only the anchors' rules need a leader to propose one entry at a time, so the others do without.
     fn possible_writes(&self, state: &State, campaign: usize, steps: &mut Vec<Step>) {
-        let reign = &state.campaigns[campaign];
-        let has_written = reign.log.last().map_or(1, |entry| entry.term) == reign.term;
-        let may_propose = has_written && reign.committed == reign.log.end();
+        let epoch_entry = &state.campaigns[campaign];
+        let has_written = epoch_entry.log.last().map_or(1, |entry| entry.term) == epoch_entry.term;
+        let may_propose = has_written && epoch_entry.committed == epoch_entry.log.end();
         if state.entries < self.entries && (may_propose || !has_written || self.anchors == 0) {
             steps.push(Step::Write { campaign });
         }
         if state.anchorings < self.anchorings && may_propose {
-            let next = self.next_anchorings(reign.anchoring).iter();
+            let next = self.next_anchorings(epoch_entry.anchoring).iter();
             steps.extend(next.map(|&anchoring| Step::Anchor { campaign, anchoring }));
         }
     }
@@ -112,7 +114,7 @@ impl Voters {
                 me.bars_rollbacks = self.one_at_a_time;
                 state.rollbacks += 1;
                 self.restart(&mut state, voter);
-                state.voters[voter].is_heir = !self.keeps(Rule::MemosAreCompared);
+                state.voters[voter].is_verified_restart = !self.keeps(Rule::SyncWatermarksAreCompared);
             }
             Step::Leave { voter, registers_from } => self.leave(&mut state, voter, registers_from),
             Step::Return { voter } => self.come_back(&mut state, voter),
@@ -165,16 +167,16 @@ impl Voters {
     }
 
     fn append(&self, state: &mut State, voter: usize, campaign: usize, end: u8) {
-        let (reign, counts_in_full) =
+        let (epoch_entry, counts_in_full) =
             (state.campaigns[campaign], self.counts_in_full(state, voter, campaign));
         let me = &mut state.voters[voter];
-        me.hear_of(reign.term);
+        me.hear_of(epoch_entry.term);
         me.runs = me.runs.filter(|&mine| mine as usize == campaign);
-        if !me.log.starts_with(&reign.log.prefix(end)) {
-            me.log = reign.log.prefix(end);
+        if !me.log.starts_with(&epoch_entry.log.prefix(end)) {
+            me.log = epoch_entry.log.prefix(end);
         }
         let part = &mut me.parts[campaign];
-        part.remembers |= reign.log[end as usize - 1].term == reign.term;
+        part.remembers |= epoch_entry.log[end as usize - 1].term == epoch_entry.term;
         part.matched = part.matched.max(end);
         part.acked = part.acked.max(end);
         if counts_in_full || !self.keeps(Rule::SuspectAcksCountLess) {
@@ -185,10 +187,13 @@ impl Voters {
             return;
         }
         self.note_answer(state, voter, campaign, end);
-        for end in (reign.committed + 1..=end).filter(|&end| reign.log[end as usize - 1].term == reign.term) {
+        for end in (epoch_entry.committed + 1..=end)
+            .filter(|&end| epoch_entry.log[end as usize - 1].term == epoch_entry.term)
+        {
             if self.has_acks(state, campaign, end) {
-                let reign = &mut state.campaigns[campaign];
-                (reign.committed, reign.anchoring) = (end, anchoring_of(&reign.log.prefix(end)));
+                let epoch_entry = &mut state.campaigns[campaign];
+                (epoch_entry.committed, epoch_entry.anchoring) =
+                    (end, anchoring_of(&epoch_entry.log.prefix(end)));
             }
         }
     }
@@ -197,7 +202,7 @@ impl Voters {
         let restarts = state.restarts();
         self.miss_musters(state, voter);
         let me = &mut state.voters[voter];
-        (me.trusted, me.is_heir, me.runs, me.registers_from) = (false, false, None, 0);
+        (me.trusted, me.is_verified_restart, me.runs, me.registers_from) = (false, false, None, 0);
         me.parts.iter_mut().for_each(|part| part.matched = 0);
         if self.keeps(Rule::IncarnationsNeverRepeat) {
             me.incarnation = restarts;
@@ -220,7 +225,7 @@ impl Voters {
             me.trusted = trusted;
             if trusted {
                 me.successor = me.parked.and(me.successor.or(registration));
-                (me.is_heir, me.has_old_memo, me.registers_from) = (false, false, 0);
+                (me.is_verified_restart, me.has_old_sync_watermark, me.registers_from) = (false, false, 0);
                 me.bars_rollbacks = false;
             }
         }
@@ -233,7 +238,9 @@ impl Voters {
         }
         for campaign in 0..state.campaigns.len() {
             let is_run = state.is_run(campaign);
-            let is_last = state.reigns().all(|(_, reign)| reign.term <= state.campaigns[campaign].term);
+            let is_last = state
+                .epoch_entries()
+                .all(|(_, epoch_entry)| epoch_entry.term <= state.campaigns[campaign].term);
             let it = &mut state.campaigns[campaign];
             if is_run && !it.won {
                 continue;

@@ -318,7 +318,7 @@ impl Application {
             producer.writer.record_bytes = dice.scale(8, 1000) as usize;
             if flow == Flow::Explicit {
                 // KafkaJS's offsets name no member.
-                let of_outsider = if application.is_member { Habit::None } else { Habit::WindsBack };
+                let of_outsider = if application.is_member { Habit::None } else { Habit::SequenceReset };
                 producer.writer.habit = dice.pick(&[Habit::None, Habit::InfersSuccess, of_outsider]);
             }
             producer.set_network(dice.pick(&[ms(300), secs(1), secs(3)]), application.lateness);
@@ -403,7 +403,8 @@ impl Run {
     async fn transact(&mut self, position: Position) -> Result<Position, End> {
         let (id, mut next) = (self.producer.begin(), position);
         let written = self.write().await?;
-        let (mut is_whole, winds_back) = (written.is_ok(), self.producer.writer.habit == Habit::WindsBack);
+        let (mut is_whole, winds_back) =
+            (written.is_ok(), self.producer.writer.habit == Habit::SequenceReset);
         let keeps_epoch = written.is_err_and(|trouble| winds_back || matches!(trouble, Trouble::Lost(_)));
         if is_whole && self.dice.chance(0.1) {
             if self.dice.chance(0.2) && self.application.moves_coordinators.get() {
@@ -468,7 +469,7 @@ impl Run {
                 if dice.chance(impatience) { dice.span(ms(1), ms(50)) } else { secs(6) };
             let lingers = writer.habit == Habit::InfersSuccess && dice.chance(0.5);
             writer.linger = if lingers { dice.span(ms(1), secs(3)) } else { Duration::ZERO };
-            self.undone[at].is_spoilt = writer.habit == Habit::WindsBack && dice.chance(0.1);
+            self.undone[at].is_spoilt = writer.habit == Habit::SequenceReset && dice.chance(0.1);
             let written = self.producer.write(&mut self.undone[at]).await;
             self.step().await?;
             if written.is_err() {

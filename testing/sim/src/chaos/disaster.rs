@@ -254,9 +254,9 @@ impl Disaster<'_> {
                 sim.timeout(secs(2), sim.excuse_absent_voters()).await;
                 sim.sleep(secs(2)).await;
             }
-            let heir = NewTopic { name: "heir".to_owned(), ..self.topic.clone() };
-            sim.timeout(secs(2), sim.create_topic(&heir)).await;
-            sim.waive(&heir.name);
+            let successor = NewTopic { name: "heir".to_owned(), ..self.topic.clone() };
+            sim.timeout(secs(2), sim.create_topic(&successor)).await;
+            sim.waive(&successor.name);
         }
         for partition in &self.partitions {
             sim.scribble(partition, self.dice.scale(1, 200) as usize).await;

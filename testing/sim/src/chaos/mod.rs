@@ -160,7 +160,7 @@ async fn storm(sim: Sim, plan: Plan) {
             .for_each(|it| sim.leave_room(it, sim.roll(|dice| dice.scale(64 << 10, 1 << 20))));
     }
     if sim.roll(|dice| dice.chance(0.6)) {
-        sim.keep_memos_of_logs();
+        sim.keep_sync_watermarks_of_logs();
     }
     sim.brokers().into_iter().for_each(|broker| sim.start(broker));
     if sim.roll(|dice| dice.chance(0.1)) {

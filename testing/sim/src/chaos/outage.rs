@@ -55,7 +55,7 @@ pub async fn endure(sim: &Sim) {
     let survivors: Vec<_> = backups.iter().filter(|backup| !dead.contains(&backup.broker)).collect();
     for _ in 0..dice.between(1, 3) {
         let backup = dice.pick(&survivors);
-        // A silent voter may be alive. Only a clean stop, or a memo, shows that we have decided nothing with it.
+        // A silent voter may be alive. Only a clean stop, or a sync watermark, shows that we have decided nothing with it.
         if are_silent || dice.chance(0.2) {
             stop(sim, backup.broker).await;
         } else {
@@ -72,9 +72,9 @@ pub async fn endure(sim: &Sim) {
         sim.expect_progress().await;
     }
     if dice.chance(0.5) {
-        // The first memo after a reboot takes a sync.
+        // The first sync watermark after a reboot takes a sync.
         sim.sleep(secs(1)).await;
-        sim.keep_memos_of_logs();
+        sim.keep_sync_watermarks_of_logs();
         let count = dice.between(1, survivors.len() as u64) as usize;
         let crashing = dice.several(count, survivors);
         mark!("fault: processes crash beside silent voters", if are_silent);

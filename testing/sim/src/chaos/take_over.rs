@@ -31,7 +31,7 @@ async fn unfold(sim: &Sim) {
 
     let voters = sim.voters();
     let mut lost = dice.several(voters.len() / 2 + 2, voters);
-    let heir = lost.pop().expect("there are voters");
+    let successor = lost.pop().expect("there are voters");
     let left = sim.all_but(&lost);
     if dice.chance(0.6) {
         sim.cut(&lost, &left);
@@ -51,7 +51,7 @@ async fn unfold(sim: &Sim) {
     // It also declines if a survivor knows of a later term than it is given, and their last message may have begun one.
     let term = |broker| sim.belief_of(broker).quorum.term;
     let knows_the_term =
-        || sim.voters().into_iter().filter(|it| left.contains(it)).all(|it| term(it) <= term(heir));
+        || sim.voters().into_iter().filter(|it| left.contains(it)).all(|it| term(it) <= term(successor));
     sim.expect(secs(5), "the heir learns of the last term", knows_the_term).await;
 
     let best = left.iter().filter_map(|&broker| sim.image_of(broker)).max_by_key(|image| image.index);
@@ -72,19 +72,20 @@ async fn unfold(sim: &Sim) {
     }
 
     let has_its_address = |&&voter: &&BrokerId| {
-        let address = best.broker(heir).and_then(|it| best.floating_ip(it.registration.floating_ip?));
+        let address = best.broker(successor).and_then(|it| best.floating_ip(it.registration.floating_ip?));
         address.is_some_and(|it| it.holder.iter().chain(&it.former_holders).any(|&(id, _)| id == voter))
     };
     let keepers = Vec::from_iter(lost.iter().filter(has_its_address).copied());
-    sim.restart_with_take_over(heir);
-    let has_taken_over = || sim.controller() == Some(heir) && take_overs(&sim.image()) == 1;
+    sim.restart_with_take_over(successor);
+    let has_taken_over = || sim.controller() == Some(successor) && take_overs(&sim.image()) == 1;
     sim.expect(secs(5), "the survivor takes over, with an alarm", has_taken_over).await;
     sim.world().tally.add("operator: take-overs", 1);
     // It must not take its address from a broker that may still be adding it.
-    let is_free = || sim.belief_of(heir).is_trusted || !keepers.iter().any(|&it| sim.image().is_live(it));
+    let is_free =
+        || sim.belief_of(successor).is_trusted || !keepers.iter().any(|&it| sim.image().is_live(it));
     sim.expect(secs(10), "the lost voter that had its floating address is fenced", is_free).await;
-    sim.expect(secs(5), "it registers", || sim.belief_of(heir).is_trusted).await;
-    check_take_over(&last, &best, &sim.image(), heir);
+    sim.expect(secs(5), "it registers", || sim.belief_of(successor).is_trusted).await;
+    check_take_over(&last, &best, &sim.image(), successor);
     // Two that returned together could elect each other, which is why the documents say that they must stay off.
     for broker in lost {
         sim.start(broker);
@@ -100,15 +101,15 @@ async fn unfold(sim: &Sim) {
 
     // The flag has been left in place, and the broker restarts where it hears of no controller.
     sim.settle().await;
-    sim.isolate(&[heir]);
-    sim.crash(heir);
-    sim.start(heir);
+    sim.isolate(&[successor]);
+    sim.crash(successor);
+    sim.start(successor);
     sim.sleep(secs(4)).await;
     sim.heal();
     sim.settle().await;
     crowd.disperse(sim);
     if take_overs(&sim.image()) != 1 {
-        broken!(OneOrder, "broker {heir} has taken over twice with one --take-over");
+        broken!(OneOrder, "broker {successor} has taken over twice with one --take-over");
     }
     sim.audit().await;
     mark!("operator: takes over, and nothing is lost");

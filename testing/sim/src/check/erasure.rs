@@ -56,7 +56,9 @@ impl World {
                 .filter(|&id| sent_to.is_none_or(|partition| self.id_of(partition) == Some(id)));
             owners.filter(|_| has_damage).filter_map(|id| store.log(id)).any(|log| {
                 log.damage_at(header.base_offset()).is_some()
-                    && log.reign_at(header.base_offset()).is_some_and(|it| it.epoch == header.leader_epoch())
+                    && log
+                        .epoch_entry_at(header.base_offset())
+                        .is_some_and(|it| it.epoch == header.leader_epoch())
             })
         };
         // Without peers nothing is repaired, so a harmed file stays, and so do the shared files that it points into.

@@ -108,8 +108,8 @@ impl World {
     pub fn check_owner_of(&self, key: &str, deleter: Option<Era>) {
         let Some(era) = deleter else { broken!(Ownership, "{key} is deleted before cluster version 12") };
         if let Some((cluster, _)) = key.split_once("/owner/") {
-            let cards = format!("{cluster}/owner/");
-            if !self.bucket.objects.keys().any(|it| it.starts_with(&cards)) {
+            let ownership_records = format!("{cluster}/owner/");
+            if !self.bucket.objects.keys().any(|it| it.starts_with(&ownership_records)) {
                 broken!(Ownership, "{key} was the last card, so a clone that runs 0.4.0 would own the store");
             }
         } else if self.bucket.eras.get(key) != Some(&era) && !self.bucket.claimed_in.contains(&era) {

@@ -7,8 +7,8 @@ use shoal_metadata::{Event, Image};
 use crate::promise::broken;
 use crate::world::World;
 
-/// `last` is the furthest that the cluster had got, and `best` the furthest that a survivor had. The heir has registered.
-pub fn check_take_over(last: &Image, best: &Image, after: &Image, heir: BrokerId) {
+/// `last` is the furthest that the cluster had got, and `best` the furthest that a survivor had. The successor has registered.
+pub fn check_take_over(last: &Image, best: &Image, after: &Image, successor: BrokerId) {
     let is_replaced = |(number, event): &(u64, &Event)| {
         after.numbered_events().any(|it| it.0 == *number && it.1.text != event.text)
     };
@@ -25,7 +25,7 @@ pub fn check_take_over(last: &Image, best: &Image, after: &Image, heir: BrokerId
             );
         }
     }
-    let ordinal = after.broker(heir).expect("it has registered").ordinal;
+    let ordinal = after.broker(successor).expect("it has registered").ordinal;
     if after.index <= last.index || last.brokers().any(|it| it.ordinal >= ordinal) {
         broken!(OneOrder, "the take-over gives out index {} or registration {ordinal} again", after.index);
     }

@@ -97,7 +97,7 @@ pub struct Backup {
     /// The metadata by which its data thread went, if it ran.
     pub(crate) image: Option<shoal_metadata::Image>,
     /// What the machine remembered of each. Only a snapshot of its memory brings that back.
-    pub(crate) memos: [Vec<u8>; 2],
+    pub(crate) sync_watermarks: [Vec<u8>; 2],
 }
 
 pub enum Work {

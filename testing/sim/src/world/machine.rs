@@ -47,7 +47,7 @@ pub struct Machine {
     pub twin_of: Option<BrokerId>,
     /// The run that goes on as if from a snapshot of its memory, until it ends, and the index that it had applied then.
     pub reverts_to: Option<(Incarnation, u64)>,
-    pub keeps_memo_of_logs: bool,
+    pub keeps_sync_watermark_of_logs: bool,
     pub loses_request: fn(&shoal_metadata::Request) -> bool,
     pub(super) jobs: Vec<Job>,
     pub(super) jobs_given: u64,
@@ -92,7 +92,7 @@ impl Machine {
             take_over: None,
             twin_of: None,
             reverts_to: None,
-            keeps_memo_of_logs: false,
+            keeps_sync_watermark_of_logs: false,
             loses_request: |_| false,
             jobs: Vec::new(),
             jobs_given: 0,
@@ -100,8 +100,8 @@ impl Machine {
         }
     }
 
-    pub fn discard_memos(&self) {
-        self.devices.iter().for_each(|device| device.disk.discard_memo());
+    pub fn discard_sync_watermarks(&self) {
+        self.devices.iter().for_each(|device| device.disk.discard_sync_watermark());
     }
 
     pub fn device(&self, drive: Drive) -> &Device {
@@ -133,8 +133,8 @@ impl World {
         info!("starts");
         machine.clock.restart(now);
         let [metadata, logs] = &machine.devices;
-        if !machine.keeps_memo_of_logs {
-            logs.disk.discard_memo();
+        if !machine.keeps_sync_watermark_of_logs {
+            logs.disk.discard_sync_watermark();
         }
         let saw_failing_disk = metadata.failing || logs.failing;
         let control = ControlPlane::recover(&config, &metadata.disk, machine.clock.read(now));
@@ -282,11 +282,11 @@ impl World {
             return;
         };
         info!("exits: {outcome:?}");
-        // A real memo that is discarded takes no further write, so the jobs that still end must come first.
+        // A real sync watermark that is discarded takes no further write, so the jobs that still end must come first.
         let kill = |world: &mut Self| {
             world.kill(broker);
             if outcome.is_err() {
-                world.machine(broker).discard_memos();
+                world.machine(broker).discard_sync_watermarks();
             }
         };
         let says = |words| outcome.as_ref().is_err_and(|why| why.contains(words));

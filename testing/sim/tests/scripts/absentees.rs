@@ -69,7 +69,7 @@ fn two_old_disks_do_not_outvote_a_copy_that_went_down_just_before_them() {
 fn a_process_that_crashes_counts_at_once_beside_machines_that_never_return() {
     for survivor in [A, B] {
         apart(async move |sim| {
-            sim.keep_memos_of_logs();
+            sim.keep_sync_watermarks_of_logs();
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
             let last = producer.write().await;
             sim.crash(survivor);
@@ -91,10 +91,10 @@ fn a_process_that_crashes_counts_at_once_beside_machines_that_never_return() {
 
 /// The metadata has yet to hear of the write. A second restart finds the disk as the first has left it.
 #[test]
-fn a_disk_that_lacks_only_the_last_write_is_no_heir_however_often_it_starts() {
+fn a_disk_that_lacks_only_the_last_write_is_no_verified_restart_however_often_it_starts() {
     for registers_in_between in [false, true] {
         apart(async move |sim| {
-            sim.keep_memos_of_logs();
+            sim.keep_sync_watermarks_of_logs();
             let (partition, mut producer) = written(sim, "t", &[B, A]).await;
             let old = sim.copy_disks(A);
             producer.write().await;

@@ -107,7 +107,7 @@ fn no_reader_of_a_follower_gets_ahead_of_the_leader() {
 fn a_lone_follower_serves_its_early_commit_also_after_checkpoints_and_a_restart() {
     for restarts in [false, true] {
         apart(async move |sim| {
-            sim.keep_memos_of_logs();
+            sim.keep_sync_watermarks_of_logs();
             let (_, mut elsewhere) = written(sim, "u", &[B, C]).await;
             let (partition, mut producer) = written(sim, "t", &[A, B]).await;
             let end = commit_unheard(sim, &partition, &mut producer, &[B]).await;

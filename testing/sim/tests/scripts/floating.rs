@@ -1,4 +1,4 @@
-//! Floating addresses, with heirs that die and hooks that are late. Every admission of a broker is checked
+//! Floating addresses, with address holders that die and hooks that are late. Every admission of a broker is checked
 //! against the routes, and at the end each address must be with its owner alone.
 
 use shoal_base::BrokerId;
@@ -18,12 +18,17 @@ fn holder_for(sim: &Sim, owner: BrokerId) -> Option<BrokerId> {
     address.holder.map(|(holder, _)| holder)
 }
 
-/// Cuts the power of a broker that is not the controller. Returns it and the heir that is named.
+/// Cuts the power of a broker that is not the controller. Returns it and the address holder that is named.
 async fn bequeath(sim: &Sim) -> (BrokerId, BrokerId) {
     let owner = sim.all_but(&[sim.controller().unwrap()])[0];
     sim.cut_power(owner);
     sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(owner)).await;
-    (owner, holder_for(sim, owner).filter(|&heir| heir != owner).expect("the fence names an heir"))
+    (
+        owner,
+        holder_for(sim, owner)
+            .filter(|&address_holder| address_holder != owner)
+            .expect("the fence names an heir"),
+    )
 }
 
 #[test]
@@ -34,18 +39,24 @@ fn the_entry_that_fences_a_large_rack_spreads_its_addresses_over_the_others() {
         let rack = sim.rack_of(sim.controller().unwrap());
         rack.iter().for_each(|&broker| sim.cut_power(broker));
         sim.expect(FAILOVER, "the rack is fenced", || rack.iter().all(|&it| !sim.image().is_live(it))).await;
-        let mut heirs: Vec<_> = rack.iter().map(|&owner| holder_for(sim, owner).unwrap()).collect();
-        let are_reached =
-            || rack.iter().zip(&heirs).all(|(&owner, &heir)| sim.reached_at(owner) == Some(heir));
+        let mut address_holders: Vec<_> = rack.iter().map(|&owner| holder_for(sim, owner).unwrap()).collect();
+        let are_reached = || {
+            rack.iter()
+                .zip(&address_holders)
+                .all(|(&owner, &address_holder)| sim.reached_at(owner) == Some(address_holder))
+        };
         sim.expect(ms(100), "the heirs have the addresses", are_reached).await;
-        heirs.sort();
-        heirs.dedup();
-        assert!(heirs.len() == rack.len() && heirs.iter().all(|&heir| sim.is_up(heir)));
+        address_holders.sort();
+        address_holders.dedup();
+        assert!(
+            address_holders.len() == rack.len()
+                && address_holders.iter().all(|&address_holder| sim.is_up(address_holder))
+        );
     });
 }
 
 #[test]
-fn each_heir_tickles_the_clients_of_a_dead_rack_and_nobody_those_of_a_live_broker() {
+fn each_address_holder_tickles_the_clients_of_a_dead_rack_and_nobody_those_of_a_live_broker() {
     script(floating(9, Floating::Hook), async |sim| {
         voters::<3>(sim).await;
         let rack = sim.rack_of(sim.controller().unwrap());
@@ -55,13 +66,14 @@ fn each_heir_tickles_the_clients_of_a_dead_rack_and_nobody_those_of_a_live_broke
         rack.iter().for_each(|&broker| sim.cut_power(broker));
         sim.expect(secs(1), "the first tickles", || !sim.tickles_for(owner).is_empty()).await;
         sim.sleep(secs(30)).await;
-        let heir = holder_for(sim, owner).unwrap();
-        assert_eq!(sim.tickles_for(owner), [(heir, 3); 5]);
+        let address_holder = holder_for(sim, owner).unwrap();
+        assert_eq!(sim.tickles_for(owner), [(address_holder, 3); 5]);
         assert_eq!(sim.tickles_for(bystander), []);
 
-        sim.cut_power(heir);
-        let by_the_next =
-            || sim.tickles_for(owner).last().is_some_and(|&(by, clients)| by != heir && clients == 3);
+        sim.cut_power(address_holder);
+        let by_the_next = || {
+            sim.tickles_for(owner).last().is_some_and(|&(by, clients)| by != address_holder && clients == 3)
+        };
         sim.expect(FAILOVER, "the next heir tickles too", by_the_next).await;
     });
 }
@@ -81,7 +93,7 @@ fn a_client_that_has_only_just_connected_is_tickled_too() {
 }
 
 #[test]
-fn an_owner_is_not_advertised_before_its_heirs_slow_add_has_ended() {
+fn an_owner_is_not_advertised_before_its_address_holders_slow_add_has_ended() {
     script(floating(5, Floating::Hook), async |sim| {
         sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Slow(secs(5)))));
         let (owner, _) = bequeath(sim).await;
@@ -93,18 +105,20 @@ fn an_owner_is_not_advertised_before_its_heirs_slow_add_has_ended() {
 }
 
 #[test]
-fn an_add_that_outlives_its_heir_is_undone() {
+fn an_add_that_outlives_its_address_holder_is_undone() {
     script(floating(5, Floating::Hook), async |sim| {
         voters::<5>(sim).await;
         sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Slow(secs(9)))));
-        let (owner, heir) = bequeath(sim).await;
+        let (owner, address_holder) = bequeath(sim).await;
         sim.sleep(ms(100)).await;
         sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, None));
-        sim.crash(heir);
+        sim.crash(address_holder);
         sim.start(owner);
         sim.expect(secs(8), "it is advertised", || sim.image().is_live(owner)).await;
-        sim.expect(secs(10), "the dead heir's hook takes the route", || sim.reached_at(owner) == Some(heir))
-            .await;
+        sim.expect(secs(10), "the dead heir's hook takes the route", || {
+            sim.reached_at(owner) == Some(address_holder)
+        })
+        .await;
         sim.expect(secs(10), "the owner takes it back", || sim.reached_at(owner) == Some(owner)).await;
     });
 }
@@ -114,11 +128,11 @@ fn an_add_that_lands_after_the_next_runs_remove_is_removed_again() {
     script(floating(5, Floating::Hook), async |sim| {
         voters::<5>(sim).await;
         sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Slow(secs(9)))));
-        let (owner, heir) = bequeath(sim).await;
+        let (owner, address_holder) = bequeath(sim).await;
         sim.sleep(ms(100)).await;
         sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, None));
-        sim.crash(heir);
-        sim.start(heir);
+        sim.crash(address_holder);
+        sim.start(address_holder);
         sim.start(owner);
         sim.sleep(secs(10)).await;
         sim.expect_addresses_in_place().await;
@@ -130,33 +144,37 @@ fn an_add_that_outlives_two_runs_is_removed_by_the_third() {
     script(floating(5, Floating::Hook), async |sim| {
         voters::<5>(sim).await;
         sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, Some(HookFault::Slow(secs(9)))));
-        let (owner, heir) = bequeath(sim).await;
+        let (owner, address_holder) = bequeath(sim).await;
         sim.sleep(ms(100)).await;
         sim.brokers().into_iter().for_each(|it| sim.set_hook_fault(it, None));
         sim.start(owner);
         for _ in 0..2 {
-            sim.crash(heir);
-            sim.start(heir);
+            sim.crash(address_holder);
+            sim.start(address_holder);
             sim.sleep(secs(3)).await;
         }
-        sim.expect(secs(5), "the first run's hook takes the route", || sim.reached_at(owner) == Some(heir))
-            .await;
+        sim.expect(secs(5), "the first run's hook takes the route", || {
+            sim.reached_at(owner) == Some(address_holder)
+        })
+        .await;
         sim.expect_addresses_in_place().await;
     });
 }
 
 #[test]
-fn an_address_follows_one_heir_after_another() {
+fn an_address_follows_one_address_holder_after_another() {
     for how in [Floating::Hook, Floating::Leased] {
         script(floating(9, how), async |sim| {
             voters::<5>(sim).await;
-            let (owner, mut heir) = bequeath(sim).await;
+            let (owner, mut address_holder) = bequeath(sim).await;
             for end in [Sim::crash, Sim::cut_power, Sim::terminate] {
                 sim.sleep(secs(20)).await;
-                end(sim, heir);
-                sim.expect(FAILOVER, "the heir is out of service", || !sim.image().is_live(heir)).await;
-                heir =
-                    holder_for(sim, owner).filter(|&next| next != heir).expect("that entry names the next");
+                end(sim, address_holder);
+                sim.expect(FAILOVER, "the heir is out of service", || !sim.image().is_live(address_holder))
+                    .await;
+                address_holder = holder_for(sim, owner)
+                    .filter(|&next| next != address_holder)
+                    .expect("that entry names the next");
                 sim.expect_addresses_in_place().await;
             }
         });
@@ -164,22 +182,22 @@ fn an_address_follows_one_heir_after_another() {
 }
 
 #[test]
-fn a_restarted_heir_leaves_the_route_with_the_owner() {
+fn a_restarted_address_holder_leaves_the_route_with_the_owner() {
     script(floating(5, Floating::Hook), async |sim| {
         voters::<5>(sim).await;
-        let (owner, heir) = bequeath(sim).await;
+        let (owner, address_holder) = bequeath(sim).await;
         sim.sleep(secs(3)).await;
-        sim.crash(heir);
+        sim.crash(address_holder);
         sim.start(owner);
         sim.expect(FAILOVER, "it is advertised", || sim.image().is_live(owner)).await;
-        sim.delay_metadata(heir, secs(2));
-        sim.start(heir);
+        sim.delay_metadata(address_holder, secs(2));
+        sim.start(address_holder);
         sim.expect_throughout(secs(10), "clients reach it", || sim.reached_at(owner) == Some(owner)).await;
     });
 }
 
 #[test]
-fn a_broker_that_is_cut_off_does_not_fight_its_heir() {
+fn a_broker_that_is_cut_off_does_not_fight_its_address_holder() {
     for how in [Floating::Hook, Floating::Leased] {
         script(floating(3, how), async |sim| {
             let owner = sim.all_but(&[sim.controller().unwrap()])[0];
@@ -202,14 +220,14 @@ fn a_leased_address_stays_while_there_is_no_controller() {
 }
 
 #[test]
-fn an_heir_that_cannot_remove_an_address_delays_its_owner_only_for_a_while() {
+fn an_address_holder_that_cannot_remove_an_address_delays_its_owner_only_for_a_while() {
     script(floating(3, Floating::Hook), async |sim| {
-        let (owner, heir) = bequeath(sim).await;
+        let (owner, address_holder) = bequeath(sim).await;
         sim.sleep(secs(1)).await;
-        sim.set_hook_fault(heir, Some(HookFault::Hangs));
+        sim.set_hook_fault(address_holder, Some(HookFault::Hangs));
         sim.start(owner);
         sim.expect(FAILOVER, "it is advertised", || sim.image().is_live(owner)).await;
-        assert!(sim.image().broker(heir).unwrap().hook_fails);
+        assert!(sim.image().broker(address_holder).unwrap().hook_fails);
     });
 }
 
@@ -257,7 +275,7 @@ fn an_address_that_is_in_use_is_never_taken() {
 }
 
 #[test]
-fn a_retired_address_leaves_its_heir_and_its_fenced_owner_must_start_again() {
+fn a_retired_address_leaves_its_address_holder_and_its_fenced_owner_must_start_again() {
     script(floating(3, Floating::Hook), async |sim| {
         let owner = sim.all_but(&[sim.controller().unwrap()])[0];
         assert!(sim.retire_address(owner).await.is_err());
@@ -295,7 +313,7 @@ fn a_broker_puts_a_lost_address_back_and_is_fenced_only_if_it_cannot() {
 }
 
 #[test]
-fn a_lost_address_needs_no_majority_of_witnesses() {
+fn a_lost_address_needs_no_majority_of_monitors() {
     for is_the_controller in [false, true] {
         script(floating(3, Floating::Hook), async move |sim| {
             voters::<3>(sim).await;
@@ -343,7 +361,7 @@ fn a_controller_that_restarted_and_cannot_add_its_address_does_not_keep_its_lead
 
 /// Seed 20018693 of 419010f. The owner is in service again without having been admitted, since its fence is forgotten.
 #[test]
-fn an_address_comes_back_from_its_heir_after_a_take_over_that_lost_the_fence() {
+fn an_address_comes_back_from_its_address_holder_after_a_take_over_that_lost_the_fence() {
     script(floating(8, Floating::Hook), async |sim| {
         let voters = voters::<5>(sim).await;
         let taker = voters[4];
@@ -351,15 +369,16 @@ fn an_address_comes_back_from_its_heir_after_a_take_over_that_lost_the_fence() {
         sim.sleep(secs(5)).await;
         sim.isolate(&[A]);
         sim.expect(FAILOVER, "an heir has the address", || sim.reached_at(A).is_some_and(|it| it != A)).await;
-        let heir = sim.reached_at(A).unwrap();
-        let lost = Vec::from_iter(voters.into_iter().filter(|voter| ![taker, heir].contains(voter)));
+        let address_holder = sim.reached_at(A).unwrap();
+        let lost =
+            Vec::from_iter(voters.into_iter().filter(|voter| ![taker, address_holder].contains(voter)));
         lost.iter().for_each(|&broker| sim.cut_power(broker));
         lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
         sim.sleep(secs(5)).await;
         sim.waive_lost_decisions();
         sim.restart_with_take_over(taker);
         sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(taker)).await;
-        assert!(sim.belief_of(taker).image.is_live(A) && sim.reached_at(A) == Some(heir));
+        assert!(sim.belief_of(taker).image.is_live(A) && sim.reached_at(A) == Some(address_holder));
         sim.repair(&[taker, A], &sim.brokers());
         sim.sleep(secs(5)).await;
         sim.heal();
@@ -399,18 +418,18 @@ fn a_late_request_to_return_does_not_admit_a_broker_whose_address_is_retired() {
 }
 
 #[test]
-fn an_heir_that_receives_no_metadata_does_not_keep_the_owner_from_an_election() {
+fn an_address_holder_that_receives_no_metadata_does_not_keep_the_owner_from_an_election() {
     for way in Way::BOTH {
         apart_on(floating(8, Floating::Hook), async move |sim| {
             way.prepare(sim).await;
             sim.isolate(&[B]);
             sim.expect(FAILOVER, "an heir has its address", || sim.reached_at(B).is_some_and(|it| it != B))
                 .await;
-            let heir = sim.reached_at(B).unwrap();
+            let address_holder = sim.reached_at(B).unwrap();
             sim.heal();
             sim.settle().await;
-            let (partition, _) = written(sim, "t", &[heir, A, B]).await;
-            sim.delay_metadata(heir, secs(300));
+            let (partition, _) = written(sim, "t", &[address_holder, A, B]).await;
+            sim.delay_metadata(address_holder, secs(300));
             [A, B].into_iter().for_each(|broker| sim.crash(broker));
             [A, B].into_iter().for_each(|broker| sim.start(broker));
             let has_restarted = |it| replica_state(sim, &partition, it) == ReplicaState::Suspect;
@@ -419,14 +438,15 @@ fn an_heir_that_receives_no_metadata_does_not_keep_the_owner_from_an_election() 
             sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(B)).await;
             sim.repair(&[B], &sim.brokers());
             let what = "two restarted replicas elect a leader beside a useless heir";
-            sim.expect(FAILOVER, what, || sim.leader_of(&partition).is_some_and(|it| it != heir)).await;
+            sim.expect(FAILOVER, what, || sim.leader_of(&partition).is_some_and(|it| it != address_holder))
+                .await;
         });
     }
 }
 
 /// Seed 98021578 of d6bdc8e. After a take-over every survivor needs a snapshot, and all ask the one voter.
 #[test]
-fn a_voter_that_takes_over_answers_the_heir_of_its_address_before_the_other_survivors() {
+fn a_voter_that_takes_over_answers_the_address_holder_of_its_address_before_the_other_survivors() {
     let lowered = [("quorum: bytes of answers to pulls, a second", 1)].into();
     script(Setup { lowered, ..floating(14, Floating::Hook) }, async |sim| {
         let voters = voters::<5>(sim).await;
@@ -438,9 +458,9 @@ fn a_voter_that_takes_over_answers_the_heir_of_its_address_before_the_other_surv
         let owner = voters[1];
         sim.cut_power(owner);
         sim.expect(FAILOVER, "it is fenced", || !sim.image().is_live(owner)).await;
-        let heir = holder_for(sim, owner).expect("the fence names an heir");
+        let address_holder = holder_for(sim, owner).expect("the fence names an heir");
         sim.sleep(ms(500)).await;
-        let lost = Vec::from_iter(voters.into_iter().filter(|&it| it != owner && it != heir));
+        let lost = Vec::from_iter(voters.into_iter().filter(|&it| it != owner && it != address_holder));
         lost.iter().for_each(|&broker| sim.cut_power(broker));
         sim.sleep(secs(5)).await;
         sim.start(owner);

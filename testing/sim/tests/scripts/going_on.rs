@@ -6,7 +6,7 @@ use shoal_sim::{Drive, Producer, Setup, Sim, TopicPartition, ms, script, secs};
 
 use crate::cast::*;
 
-/// For a reboot, so that no memo helps it back in.
+/// For a reboot, so that no sync watermark helps it back in.
 async fn stop(sim: &Sim, broker: BrokerId) {
     sim.terminate(broker);
     sim.expect(FAILOVER, "it exits", || !sim.is_up(broker)).await;

@@ -130,7 +130,7 @@ fn a_partition_that_is_added_again_after_a_restore_is_told_from_the_lost_one() {
 #[test]
 fn a_log_whose_epochs_the_leader_never_had_raises_no_alarm_after_a_take_over() {
     apart(async |sim| {
-        let [lost @ .., heir] = voters::<5>(sim).await;
+        let [lost @ .., successor] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[C, A]).await;
         let move_to = async |replicas: &[BrokerId]| {
             sim.reassign_at(A, &partition, Some(replicas)).await.unwrap();
@@ -141,7 +141,7 @@ fn a_log_whose_epochs_the_leader_never_had_raises_no_alarm_after_a_take_over() {
         let last = producer.write().await;
         while sim.delete_records(A, &partition, last + 1).await.is_err() {}
         move_to(&[B]).await;
-        take_over(sim, heir, &lost).await;
+        take_over(sim, successor, &lost).await;
         sim.start(C);
         sim.sleep(FOR_GOOD).await;
         assert_eq!(sim.records_on_disk(C, &partition), 0);

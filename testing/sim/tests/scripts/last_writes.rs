@@ -56,7 +56,7 @@ fn the_survivor_of_three_serves_the_last_write() {
 fn a_lone_replica_that_has_restarted_serves_the_last_write() {
     for survivor in [A, B] {
         apart(async move |sim| {
-            sim.keep_memos_of_logs();
+            sim.keep_sync_watermarks_of_logs();
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
             let last = producer.write().await;
             sim.crash(survivor);

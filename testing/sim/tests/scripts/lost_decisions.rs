@@ -247,9 +247,9 @@ fn one_dead_machine_is_not_waited_for_and_sets_aside_what_all_others_have_forgot
 
 /// `journal/bugs/very-old-log-raises-a-false-alarm.md`
 #[test]
-fn a_log_that_has_missed_a_take_over_and_1100_deleted_reigns_raises_no_alarm() {
+fn a_log_that_has_missed_a_take_over_and_1100_deleted_epoch_entries_raises_no_alarm() {
     apart(async |sim| {
-        let [lost @ .., heir] = voters::<5>(sim).await;
+        let [lost @ .., successor] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         drop_follower(sim, &partition, C).await;
         for order in [[B, A, C], [A, B, C]].iter().cycle().take(1100) {
@@ -265,8 +265,8 @@ fn a_log_that_has_missed_a_take_over_and_1100_deleted_reigns_raises_no_alarm() {
         sim.waive_all();
         sim.waive_lost_decisions();
         sim.sleep(secs(5)).await;
-        sim.restart_with_take_over(heir);
-        sim.expect(secs(30), "it takes over", || sim.controller() == Some(heir)).await;
+        sim.restart_with_take_over(successor);
+        sim.expect(secs(30), "it takes over", || sim.controller() == Some(successor)).await;
         start_all_but(sim, &[C]);
         sim.sleep(FOR_GOOD).await;
         let end = sim.within(FAILOVER, "writes resume", producer.write()).await + 1;

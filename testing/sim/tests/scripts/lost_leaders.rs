@@ -1,4 +1,4 @@
-//! A leader that its followers cannot work with is replaced, whatever is cut, and whatever the witnesses say.
+//! A leader that its followers cannot work with is replaced, whatever is cut, and whatever the monitors say.
 
 use shoal_base::BrokerId;
 use shoal_metadata::ReplicaState;
@@ -92,7 +92,7 @@ fn writes_go_on_when_everything_is_cut() {
 }
 
 #[test]
-fn a_leader_that_crashes_while_no_witness_can_see_is_replaced() {
+fn a_leader_that_crashes_while_no_monitor_can_see_is_replaced() {
     script(Setup::of(3), async |sim| {
         let [controller, leader, follower] = voters::<3>(sim).await;
         let (_, mut producer) = written(sim, "t", &[leader, follower, controller]).await;
@@ -104,7 +104,7 @@ fn a_leader_that_crashes_while_no_witness_can_see_is_replaced() {
 }
 
 #[test]
-fn a_leader_whose_wal_hangs_while_no_witness_can_see_is_replaced() {
+fn a_leader_whose_wal_hangs_while_no_monitor_can_see_is_replaced() {
     apart(async |sim| {
         let (_, mut producer) = written(sim, "t", &[A, B, C]).await;
         sim.filter(&sim.brokers(), &sim.brokers(), Cut::Udp);
@@ -114,7 +114,7 @@ fn a_leader_whose_wal_hangs_while_no_witness_can_see_is_replaced() {
     });
 }
 
-/// The witnesses excuse it and its links answer, so only its own word can move it.
+/// The monitors excuse it and its links answer, so only its own word can move it.
 #[test]
 fn a_leader_whose_wal_hangs_while_those_of_the_voters_crawl_resigns() {
     apart(async |sim| {
@@ -280,7 +280,7 @@ fn the_word_of_one_restarted_follower_does_not_make_it_the_leader() {
 }
 
 #[test]
-fn a_blind_witness_does_not_keep_a_dead_broker_from_being_fenced() {
+fn a_blind_monitor_does_not_keep_a_dead_broker_from_being_fenced() {
     apart(async |sim| {
         let [controller, blind, others @ ..] = voters::<5>(sim).await;
         written(sim, "t", &[A, B, C]).await;

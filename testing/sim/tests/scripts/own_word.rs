@@ -98,14 +98,14 @@ fn a_newcomer_does_not_take_the_id_of_a_live_broker_that_it_cannot_reach() {
     });
 }
 
-/// The lost voters had dropped A and C from the in-sync set. By the heir's metadata they are still trusted, and the
+/// The lost voters had dropped A and C from the in-sync set. By the successor's metadata they are still trusted, and the
 /// record that they lack was read so late that B does not know it to be committed.
 #[test]
 fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
     apart(async |sim| {
-        let [lost @ .., heir] = voters::<5>(sim).await;
+        let [lost @ .., successor] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[lost[1], B, A, C]).await;
-        sim.isolate(&[heir, A, C]);
+        sim.isolate(&[successor, A, C]);
         let is_dropped = |&broker: &BrokerId| replica_state(sim, &partition, broker) == ReplicaState::Behind;
         sim.expect(FAILOVER, "they are dropped", || [A, C].iter().all(is_dropped)).await;
         committed_unbeknown(sim, &partition, &mut producer, &[B]).await;
@@ -115,8 +115,8 @@ fn what_a_leader_lacks_after_a_take_over_is_set_aside() {
         sim.waive_all();
         sim.waive_lost_decisions();
         sim.sleep(secs(5)).await;
-        sim.restart_with_take_over(heir);
-        sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(heir)).await;
+        sim.restart_with_take_over(successor);
+        sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(successor)).await;
         let is_outvoted = || sim.leader_of(&partition).is_some_and(|leader| [A, C].contains(&leader));
         sim.expect(FAILOVER, "a copy that lacks the record leads", is_outvoted).await;
 
@@ -476,7 +476,7 @@ fn two_old_disks_do_not_outvote_a_copy_that_is_up_and_out_of_sync() {
 #[test]
 fn nor_do_they_after_a_take_over() {
     apart(async |sim| {
-        let [lost @ .., heir, outsider] = voters::<5>(sim).await;
+        let [lost @ .., successor, outsider] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[C, A, B, outsider]).await;
         let copies = [A, B].map(|broker| sim.copy_disks(broker));
         let last = producer.write().await;
@@ -486,8 +486,8 @@ fn nor_do_they_after_a_take_over() {
         copies.iter().for_each(|copy| sim.restore(copy, Drive::BOTH));
         [outsider, A, B].into_iter().for_each(|broker| sim.start(broker));
         sim.sleep(secs(5)).await;
-        sim.restart_with_take_over(heir);
-        sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(heir)).await;
+        sim.restart_with_take_over(successor);
+        sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(successor)).await;
         sim.expect(FAILOVER, "the election begins", || sim.leader_of(&partition).is_none()).await;
         sim.expect_throughout(FOR_GOOD, "nobody leads", || sim.leader_of(&partition).is_none()).await;
 
@@ -537,7 +537,7 @@ fn a_copy_that_missed_an_override_raises_no_alarm_for_what_the_winner_had() {
 #[test]
 fn a_copy_that_was_removed_before_a_take_over_raises_no_alarm() {
     apart(async |sim| {
-        let [lost @ .., heir] = voters::<5>(sim).await;
+        let [lost @ .., successor] = voters::<5>(sim).await;
         let (partition, _) = written(sim, "t", &[A, B, C]).await;
         sim.reassign(&partition, Some(&[A, B])).await.unwrap();
         sim.expect(FAILOVER, "C is removed", || sim.state_of(&partition).unwrap().replica(C).is_none()).await;
@@ -545,8 +545,8 @@ fn a_copy_that_was_removed_before_a_take_over_raises_no_alarm() {
         sim.crash(C);
         lost.iter().for_each(|&broker| sim.cut_power(broker));
         sim.sleep(secs(5)).await;
-        sim.restart_with_take_over(heir);
-        sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(heir)).await;
+        sim.restart_with_take_over(successor);
+        sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(successor)).await;
         sim.start(C);
         sim.sleep(FOR_GOOD).await;
         assert_eq!(sim.image().losses().raised, 1, "only the take-over raises an alarm");
@@ -632,24 +632,24 @@ async fn delete_past(sim: &Sim, partition: &TopicPartition, producer: &mut shoal
     }
 }
 
-pub async fn take_over(sim: &Sim, heir: BrokerId, lost: &[BrokerId]) {
+pub async fn take_over(sim: &Sim, successor: BrokerId, lost: &[BrokerId]) {
     lost.iter().for_each(|&broker| sim.cut_power(broker));
     sim.sleep(secs(5)).await;
-    sim.restart_with_take_over(heir);
-    sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(heir)).await;
-    sim.expect(FAILOVER, "it serves", || sim.belief_of(heir).is_trusted).await;
+    sim.restart_with_take_over(successor);
+    sim.expect(FAILOVER, "it takes over", || sim.controller() == Some(successor)).await;
+    sim.expect(FAILOVER, "it serves", || sim.belief_of(successor).is_trusted).await;
     sim.sleep(secs(1)).await;
 }
 
 fn away_through_a_take_over(is_replaced: bool) {
     apart(async move |sim| {
-        let [lost @ .., heir] = voters::<5>(sim).await;
+        let [lost @ .., successor] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
         drop_follower(sim, &partition, C).await;
         delete_past(sim, &partition, &mut producer).await;
-        take_over(sim, heir, &lost).await;
+        take_over(sim, successor, &lost).await;
         if is_replaced {
-            sim.reassign_at(heir, &partition, Some(&[A, B])).await.unwrap();
+            sim.reassign_at(successor, &partition, Some(&[A, B])).await.unwrap();
             sim.expect(FAILOVER, "C is removed", || sim.state_of(&partition).unwrap().replica(C).is_none())
                 .await;
         }
@@ -675,9 +675,9 @@ fn a_copy_that_missed_a_take_over_and_was_replaced_raises_no_alarm() {
 #[test]
 fn nor_does_one_whose_last_epoch_was_forgotten_by_the_take_over_and_deleted_by_the_leader() {
     apart_going_on(async |sim| {
-        let [lost @ .., heir] = voters::<5>(sim).await;
+        let [lost @ .., successor] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
-        sim.isolate(&[heir]);
+        sim.isolate(&[successor]);
         for (leader, order) in [(B, [B, A, C]), (A, [A, B, C])] {
             sim.reassign_at(lost[0], &partition, Some(&order)).await.unwrap();
             while sim.leader_of(&partition) != Some(leader) {
@@ -695,8 +695,8 @@ fn nor_does_one_whose_last_epoch_was_forgotten_by_the_take_over_and_deleted_by_t
         lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
         sim.waive_all();
         sim.waive_lost_decisions();
-        take_over(sim, heir, &lost).await;
-        sim.repair(&[heir], &sim.brokers());
+        take_over(sim, successor, &lost).await;
+        sim.repair(&[successor], &sim.brokers());
         [A, B].into_iter().for_each(|broker| sim.start(broker));
         producer.write().await;
         let alarms = sim.image().losses().raised;
@@ -711,9 +711,9 @@ fn nor_does_one_whose_last_epoch_was_forgotten_by_the_take_over_and_deleted_by_t
 #[test]
 fn a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks() {
     apart(async |sim| {
-        let [lost @ .., heir] = voters::<5>(sim).await;
+        let [lost @ .., successor] = voters::<5>(sim).await;
         let (partition, mut producer) = written(sim, "t", &[lost[1], B, A, C]).await;
-        sim.isolate(&[heir, A, C]);
+        sim.isolate(&[successor, A, C]);
         let is_dropped = |&broker: &BrokerId| replica_state(sim, &partition, broker) == ReplicaState::Behind;
         sim.expect(FAILOVER, "they are dropped", || [A, C].iter().all(is_dropped)).await;
         producer.write().await;
@@ -721,8 +721,8 @@ fn a_copy_that_missed_a_take_over_raises_an_alarm_for_what_the_leader_lacks() {
         lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
         sim.waive_all();
         sim.waive_lost_decisions();
-        take_over(sim, heir, &lost).await;
-        sim.reassign_at(heir, &partition, Some(&[A, C])).await.unwrap();
+        take_over(sim, successor, &lost).await;
+        sim.reassign_at(successor, &partition, Some(&[A, C])).await.unwrap();
         sim.expect(FOR_GOOD, "B is removed", || sim.state_of(&partition).unwrap().replica(B).is_none()).await;
 
         sim.heal();

@@ -127,20 +127,20 @@ fn so_is_the_controller_of_three_brokers() {
     }
 }
 
-/// A witness whose own work was late makes up its mind later than the other, and both must vote.
+/// A monitor whose own work was late makes up its mind later than the other, and both must vote.
 #[test]
-fn a_useless_controller_is_replaced_however_far_apart_its_witnesses_find_it_so() {
+fn a_useless_controller_is_replaced_however_far_apart_its_monitors_find_it_so() {
     for later_ms in (0..500).step_by(25) {
         script(Setup::of(3), async move |sim| {
             let (_, mut producer) = written(sim, "t", &sim.brokers()).await;
             let controller = sim.controller().unwrap();
-            let witness = sim.brokers().into_iter().find(|&broker| broker != controller).unwrap();
+            let monitor = sim.brokers().into_iter().find(|&broker| broker != controller).unwrap();
             sim.delay_jobs(controller, JobKind::Wal, HANG);
-            sim.delay_jobs(witness, JobKind::Wal, ms(520 + later_ms));
+            sim.delay_jobs(monitor, JobKind::Wal, ms(520 + later_ms));
             producer.enqueue(1).await;
             let _writer = sim.spawn(async move |_| producer.flush().await);
             sim.sleep(secs(4)).await;
-            sim.delay_jobs(witness, JobKind::Wal, Duration::ZERO);
+            sim.delay_jobs(monitor, JobKind::Wal, Duration::ZERO);
             sim.expect(secs(6), "it is demoted", || broker_state(sim, controller).is_demoted()).await;
         });
     }

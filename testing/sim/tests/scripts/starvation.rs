@@ -266,7 +266,7 @@ fn keep_writing(sim: &Sim, mut producer: Producer) -> Task {
 
 /// A late sync now and then says nothing of why another broker's has not ended for seconds.
 #[test]
-fn a_hung_disk_is_found_in_six_seconds_by_witnesses_whose_own_syncs_are_late_now_and_then() {
+fn a_hung_disk_is_found_in_six_seconds_by_monitors_whose_own_syncs_are_late_now_and_then() {
     apart(async |sim| {
         let (partition, producer) = written(sim, "t", &[A, B, C]).await;
         let mut tasks = vec![keep_writing(sim, producer)];

@@ -337,7 +337,7 @@ fn more_markers_are_repeated_than_a_log_remembers() {
 /// Begins a transaction with one request, which only its last partition refuses. All its sequences will be used again.
 async fn fail_in_part(producer: &mut TransactionalProducer, partitions: &[TopicPartition]) -> Work {
     let mut work = Work::new(partitions, &[(0, false)]);
-    (producer.writer.habit, work.is_spoilt) = (Habit::WindsBack, true);
+    (producer.writer.habit, work.is_spoilt) = (Habit::SequenceReset, true);
     producer.begin();
     producer.write(&mut work).await.unwrap_err();
     work.is_spoilt = false;

@@ -145,17 +145,17 @@ fn a_cluster_that_only_one_founder_had_stored_is_adopted_by_the_others() {
 }
 
 /// All brokers but one decide without it, and are then gone for good. It takes over, and they return empty.
-async fn take_over_after(sim: &Sim, heir: BrokerId, unheard: impl AsyncFnOnce(&[BrokerId])) {
-    let lost = sim.all_but(&[heir]);
-    sim.isolate(&[heir]);
+async fn take_over_after(sim: &Sim, successor: BrokerId, unheard: impl AsyncFnOnce(&[BrokerId])) {
+    let lost = sim.all_but(&[successor]);
+    sim.isolate(&[successor]);
     sim.sleep(secs(10)).await;
     unheard(&lost).await;
     lost.iter().for_each(|&broker| sim.cut_power(broker));
     lost.iter().for_each(|&broker| sim.wipe(broker, Drive::BOTH));
     sim.waive_all();
     sim.waive_lost_decisions();
-    sim.restart_with_take_over(heir);
-    sim.expect(secs(15), "it takes over", || sim.controller() == Some(heir)).await;
+    sim.restart_with_take_over(successor);
+    sim.expect(secs(15), "it takes over", || sim.controller() == Some(successor)).await;
     sim.heal();
     sim.sleep(secs(6)).await;
 }

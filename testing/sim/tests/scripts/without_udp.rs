@@ -1,4 +1,4 @@
-//! Where a firewall drops UDP between brokers, the witnesses do by TCP all that they did before.
+//! Where a firewall drops UDP between brokers, the monitors do by TCP all that they did before.
 
 use shoal_base::BrokerId;
 use shoal_metadata::BrokerState;

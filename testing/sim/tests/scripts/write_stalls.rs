@@ -95,7 +95,7 @@ fn so_is_one_whose_links_only_trickle() {
     });
 }
 
-/// The witnesses excuse it, and nobody compares it with its peers.
+/// The monitors excuse it, and nobody compares it with its peers.
 #[test]
 fn so_is_one_whose_disk_crawls_beside_voters_whose_disks_do() {
     apart(async |sim| {

@@ -40,7 +40,7 @@ pub fn run(args: Args) -> Result<()> {
         first_address: private_address(BROKERS),
     };
     let outcome = perform(&args, layout, &interrupt);
-    shoal_disk::remove_memos_under(folder.path());
+    shoal_disk::remove_sync_watermarks_under(folder.path());
     ensure!(!interrupt.happened(), "interrupted");
     // An error may point to a broker's log.
     folder.disable_cleanup(outcome.is_err());

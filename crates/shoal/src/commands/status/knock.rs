@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 /// Long enough for a lost packet to be sent again.
-const PATIENCE: Duration = Duration::from_millis(2500);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Well within the usual limit on open files.
 const AT_ONCE: usize = 200;
 
@@ -70,10 +70,10 @@ pub async fn try_brokers(client: &Client, status: &mut Status) {
 /// Gives the broker's own status, if that is current and not Healthy.
 /// A broker that is slow to answer is the cluster's to judge, and one that refuses this password may take others.
 async fn knock(client: &Client, id: i32, address: &str) -> Result<Option<Status>, Obstacle> {
-    if !matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_))) {
+    if !matches!(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_))) {
         return Err(Obstacle::Closed);
     }
-    match timeout(PATIENCE, client.status_at(address)).await.unwrap_or(Err(Error::TimedOut)) {
+    match timeout(CONNECT_TIMEOUT, client.status_at(address)).await.unwrap_or(Err(Error::TimedOut)) {
         Ok(status) if status.seen_by != id => Err(Obstacle::AnotherBroker(status.seen_by)),
         Ok(status) => Ok(Some(status).filter(|it| it.is_current() && it.health != Health::Healthy)),
         Err(Error::Tls(why)) => Err(Obstacle::Tls(why.to_string())),

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use crate::print::Table;
 
 const SECONDS: u64 = 5;
-const PATIENCE: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize)]
 pub struct BrokerLoad {
@@ -43,9 +43,9 @@ pub async fn ask(client: &Client, status: &Status) -> Vec<BrokerLoad> {
         let (client, question) = (client.clone(), question.clone());
         asking.spawn(async move {
             let answer = client.ask_once::<Vec<Second>>(Target::Broker(BrokerId(id)), &question);
-            let seconds = timeout(PATIENCE, answer).await.ok().and_then(Result::ok);
+            let seconds = timeout(ANSWER_TIMEOUT, answer).await.ok().and_then(Result::ok);
             let answer = client.ask_once(Target::Broker(BrokerId(id)), &Question::Greedy);
-            let greedy = timeout(PATIENCE, answer).await.ok().and_then(Result::ok).unwrap_or_default();
+            let greedy = timeout(ANSWER_TIMEOUT, answer).await.ok().and_then(Result::ok).unwrap_or_default();
             BrokerLoad { id, leaders, per_second: seconds.map(|seconds| rates(&seconds, now)), greedy }
         });
     }

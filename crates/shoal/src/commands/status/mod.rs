@@ -199,13 +199,14 @@ fn brokers(status: &Status) -> Table {
             true => Some("controller"),
             false => status.voters.contains(id).then_some("voter"),
         };
-        let heir = address_held_by.map(|heir| format!("address held by broker {heir}"));
+        let address_holder =
+            address_held_by.map(|address_holder| format!("address held by broker {address_holder}"));
         let held_down = (broker.hold_down_s > 0).then(|| format!("held down for {} s", broker.hold_down_s));
         let notes = [
             role,
             draining.then_some("draining"),
             broker.in_maintenance.then_some("in maintenance"),
-            heir.as_deref(),
+            address_holder.as_deref(),
             held_down.as_deref(),
             broker.cause.as_deref(),
         ];

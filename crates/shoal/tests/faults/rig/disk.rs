@@ -59,9 +59,9 @@ impl Disk {
         self.mount();
     }
 
-    /// What a reboot does to the broker's memos.
+    /// What a reboot does to the broker's sync watermarks.
     pub fn clear_memory(&self) {
-        shoal_disk::remove_memos_under(&self.data());
+        shoal_disk::remove_sync_watermarks_under(&self.data());
     }
 
     /// Takes every free byte.

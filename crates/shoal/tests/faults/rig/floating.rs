@@ -124,16 +124,18 @@ impl Cluster {
     }
 
     /// As this witness has it on record.
-    pub fn heir_of(&self, owner: Broker, witness: Broker) -> Option<Broker> {
+    pub fn address_holder_of(&self, owner: Broker, witness: Broker) -> Option<Broker> {
         self.status_at(witness)?.brokers.iter().find(|broker| broker.id == owner)?.address_held_by
     }
 
-    /// Waits until one of the `others` is named as the heir, has the address, and refuses connections there.
-    pub fn await_heir(&self, owner: Broker, others: &[Broker]) -> Broker {
+    /// Waits until one of the `others` is named as the address holder, has the address, and refuses connections there.
+    pub fn await_address_holder(&self, owner: Broker, others: &[Broker]) -> Broker {
         wait_for(&format!("one of {others:?} refuses connections for {owner}"), || {
-            let heir = self.heir_of(owner, others[0]).filter(|heir| others.contains(heir))?;
-            let has_it = self.machines_with_address_of(owner).contains(&heir);
-            (has_it && self.answer_at(owner) == Answer::Refused).then_some(heir)
+            let address_holder = self
+                .address_holder_of(owner, others[0])
+                .filter(|address_holder| others.contains(address_holder))?;
+            let has_it = self.machines_with_address_of(owner).contains(&address_holder);
+            (has_it && self.answer_at(owner) == Answer::Refused).then_some(address_holder)
         })
     }
 

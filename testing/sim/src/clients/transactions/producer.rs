@@ -289,7 +289,7 @@ impl TransactionalProducer {
     fn version_of_offsets(&self) -> i16 {
         match self.flow {
             Flow::Implicit => 5,
-            Flow::Explicit if self.writer.habit == Habit::WindsBack => 1,
+            Flow::Explicit if self.writer.habit == Habit::SequenceReset => 1,
             Flow::Explicit => 3,
         }
     }

@@ -25,7 +25,7 @@ pub enum Habit {
     InfersSuccess,
     /// As KafkaJS, it has one request in flight. If that fails, it uses all its sequences again, even those that were
     /// acknowledged, and keeps its epoch.
-    WindsBack,
+    SequenceReset,
 }
 
 /// A record of each key for each partition.
@@ -101,7 +101,7 @@ impl Writer {
         work: &mut Work,
     ) -> Result<(), Trouble> {
         let rounds = Vec::from_iter(0..work.keys.len());
-        for rounds in rounds.chunks(if self.habit == Habit::WindsBack { 1 } else { rounds.len() }) {
+        for rounds in rounds.chunks(if self.habit == Habit::SequenceReset { 1 } else { rounds.len() }) {
             let (before, mut unacknowledged) = (self.sequences.clone(), Vec::new());
             for &round in rounds {
                 unacknowledged.extend(
@@ -109,7 +109,7 @@ impl Writer {
                 );
             }
             let Err(trouble) = self.deliver(&mut unacknowledged).await else { continue };
-            if self.habit == Habit::WindsBack {
+            if self.habit == Habit::SequenceReset {
                 self.sequences = before;
             } else if matches!(trouble, Trouble::Lost(_)) {
                 unacknowledged
@@ -169,7 +169,7 @@ impl Writer {
                 Some(Err(_)) => None,
                 None => Some(Lost::TimedOut.into()),
             };
-            if self.habit != Habit::WindsBack || !matches!(trouble, Some(Trouble::Refused(_))) {
+            if self.habit != Habit::SequenceReset || !matches!(trouble, Some(Trouble::Refused(_))) {
                 self.hang_up(&via);
             }
             trouble.map_or(Ok(()), Err)?;

@@ -1,8 +1,8 @@
 //! A restarted voter counts in full if it has forgotten nothing since its last trusted run.
 //!
-//! Its machine can say so only of the runs that it has seen (`store/memo.rs`). The same broker may since have run
-//! elsewhere, or without a memo, and have promised more. But such a run was trusted only once its registration had
-//! committed, and every later leader holds that entry. So whoever counts an heir looks in its own log, to the very end.
+//! Its machine can say so only of the runs that it has seen (`store/sync_watermark.rs`). The same broker may since have run
+//! elsewhere, or without a sync watermark, and have promised more. But such a run was trusted only once its registration had
+//! committed, and every later leader holds that entry. So whoever counts a verified restart looks in its own log, to the very end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use super::Consensus;
 use crate::state::State;
 use crate::store::{LONGEST_LINE, Past};
 
-/// An heir that has been silent for this long is no reason to read the end of the log twice.
+/// A verified restart that has been silent for this long is no reason to read the end of the log twice.
 const GONE: Duration = Duration::from_secs(3);
 
 /// The last few runs of each voter that a log registers, the newest last.
@@ -51,8 +51,9 @@ impl Runs {
 
     /// Whether the first of the line has registered, and since then no run but the others of the line.
     fn is_unbroken(&self, id: BrokerId, line: &[Incarnation]) -> bool {
-        let Some((trusted, heirs)) = line.split_first() else { return false };
-        self.0.get(&id).and_then(|runs| runs.iter().rfind(|run| !heirs.contains(run))) == Some(trusted)
+        let Some((trusted, verified_restarts)) = line.split_first() else { return false };
+        self.0.get(&id).and_then(|runs| runs.iter().rfind(|run| !verified_restarts.contains(run)))
+            == Some(trusted)
     }
 }
 
@@ -61,7 +62,7 @@ impl Consensus {
         if id == self.me.id { Some(&self.past) } else { self.peers.get(&id).map(|peer| &peer.past) }
     }
 
-    pub(super) fn is_heir(&self, id: BrokerId) -> bool {
+    pub(super) fn is_verified_restart(&self, id: BrokerId) -> bool {
         let runs = self.runs_at_end.as_ref().filter(|(end, _)| *end == self.log().end());
         self.past_of(id)
             .zip(runs)
@@ -89,7 +90,7 @@ impl Consensus {
         }
     }
 
-    /// Reads the entries that are not applied yet, for as long as there is an heir to count.
+    /// Reads the entries that are not applied yet, for as long as there is a verified restart to count.
     pub(super) fn review_runs(&mut self, now: Moment, state: &State) {
         let end = self.log().end();
         let is_needed = self.past.line.len() > 1
@@ -109,7 +110,7 @@ impl Consensus {
         self.runs_at_end = Some((end, runs));
     }
 
-    /// A run that is trusted begins a line of its own, and has that put in a memo. A newcomer does so with the
+    /// A run that is trusted begins a line of its own, and has that put in a sync watermark. A newcomer does so with the
     /// very write that makes it trusted, since the quorum may need it from its first moment.
     pub(super) fn begin_line(&mut self) {
         let is_invited =

@@ -1,7 +1,7 @@
 //! What the machine remembers of its disk of logs, so that the restart of a process need not cast doubt on it.
 //!
 //! Each run puts its name on the disk. After each sync, and before the store hears of it, the count of frames goes into
-//! a memo in the machine's memory. A run that finds both that name and that many frames has lost nothing, and is an *heir*.
+//! a sync watermark in the machine's memory. A run that finds both that name and that many frames has lost nothing, and is a *verified restart*.
 //! The count alone would not do, since another run may have reached it on another copy of the folder.
 
 use std::io;
@@ -13,7 +13,7 @@ use shoal_disk::Disk;
 
 use crate::identity::Identity;
 
-/// Beyond it each heir takes the place of the last. The line begins anew with every run that writes a frame.
+/// Beyond it each verified restart takes the place of the last. The line begins anew with every run that writes a frame.
 const LONGEST_LINE: usize = 32;
 
 #[derive(Serialize, Deserialize)]
@@ -25,10 +25,10 @@ struct Note<Line> {
 
 /// The WAL and the checkpoints share it. Until a run has begun, it notes nothing.
 #[derive(Clone, Default)]
-pub(crate) struct Memo(Option<(Incarnation, Arc<Mutex<u64>>)>);
+pub(crate) struct SyncWatermark(Option<(Incarnation, Arc<Mutex<u64>>)>);
 
-impl Memo {
-    /// Also returns the earlier runs whose heir this one is.
+impl SyncWatermark {
+    /// Also returns the earlier runs whose verified restart this one is.
     pub fn begin(
         disk: &dyn Disk,
         me: Incarnation,
@@ -39,10 +39,11 @@ impl Memo {
         let is_honoured = |it: &Note<Vec<_>>| {
             is_sound && last.is_some_and(|run| it.line.contains(&run)) && it.frames <= frames
         };
-        let earlier = decode(&disk.memo()).ok().filter(is_honoured).map_or(Vec::new(), |note| note.line);
+        let earlier =
+            decode(&disk.sync_watermark()).ok().filter(is_honoured).map_or(Vec::new(), |note| note.line);
         let line = Vec::from_iter(earlier.iter().take(LONGEST_LINE - 1).chain([&me]));
-        // The memo names both runs before the folder changes from one to the other.
-        disk.leave_memo(&encode(&Note { line, frames }));
+        // The sync watermark names both runs before the folder changes from one to the other.
+        disk.leave_sync_watermark(&encode(&Note { line, frames }));
         Identity::replace_run(disk, last, me)?;
         Ok((Self(Some((me, Arc::new(Mutex::new(frames))))), earlier))
     }
@@ -57,7 +58,7 @@ impl Memo {
         let mut noted = noted.lock().expect("a panic ends the process");
         if *noted < frames {
             *noted = frames;
-            disk.leave_memo(&encode(&Note { line: [me].as_slice(), frames }));
+            disk.leave_sync_watermark(&encode(&Note { line: [me].as_slice(), frames }));
         }
     }
 }

@@ -1,14 +1,14 @@
-//! Heirs: restarted voters whose machines vouch that their disks have lost nothing since a trusted run.
+//! Verified restarts: restarted voters whose machines vouch that their disks have lost nothing since a trusted run.
 //!
-//! A voter *leaves* a machine, which keeps its disk and its memo, and goes on elsewhere from a copy as a suspect. It
+//! A voter *leaves* a machine, which keeps its disk and its sync watermark, and goes on elsewhere from a copy as a suspect. It
 //! may *return* at any time. If it does so at once, that is a crash of its process. If it has promised anything
-//! meanwhile, that is a rollback of which the memo knows nothing.
+//! meanwhile, that is a rollback of which the sync watermark knows nothing.
 
 use super::state::{Entry, Log, State, Voter};
 use super::steps::Step;
 use super::{Rule, Voters};
 
-/// A disk for which a memo vouches.
+/// A disk for which a sync watermark vouches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Parked {
     term: u8,
@@ -48,23 +48,23 @@ impl Voters {
         let parked = me.parked.take().expect("it has left a machine");
         if parked != Parked::of(me) {
             me.forget();
-            me.has_old_memo = true;
+            me.has_old_sync_watermark = true;
         }
         (me.term, me.vote, me.log) = (parked.term, parked.vote, parked.log);
         state.returns += 1;
         self.restart(state, voter);
-        state.voters[voter].is_heir = true;
+        state.voters[voter].is_verified_restart = true;
     }
 
     /// Whether the candidate or leader of a campaign takes this voter's word as that of a trusted one.
     pub(super) fn counts_in_full(&self, state: &State, voter: usize, campaign: usize) -> bool {
         let (me, it) = (&state.voters[voter], &state.campaigns[campaign]);
         let seen = match self.without {
-            Some(Rule::HeirsAreLookedUp) => Log::default(),
-            Some(Rule::HeirsAreLookedUpToTheEnd) => it.log.prefix(it.log.end().saturating_sub(1)),
+            Some(Rule::VerifiedRestartsAreLookedUp) => Log::default(),
+            Some(Rule::VerifiedRestartsAreLookedUpToTheEnd) => it.log.prefix(it.log.end().saturating_sub(1)),
             _ => it.log,
         };
         let is_seen = |(place, entry): (u8, Entry)| seen.get(place as usize) == Some(&entry);
-        me.trusted || me.is_heir && !me.successor.is_some_and(is_seen)
+        me.trusted || me.is_verified_restart && !me.successor.is_some_and(is_seen)
     }
 }

@@ -1,20 +1,20 @@
 //! Whether a run is still there, when a process at another address claims its id.
 //!
 //! The claimant's own word is worth nothing, since a firewall may lie between the two. A verdict is not needed either:
-//! when all brokers have moved, the old addresses are silent and no witness hears the others' reports.
+//! when all brokers have moved, the old addresses are silent and no monitor hears the others' reports.
 
 use std::time::Duration;
 
 use shoal_base::{BrokerId, Moment};
 
-use super::Witness;
+use super::FailureMonitor;
 use crate::Presence;
 use crate::message::{Grade, Report};
 use crate::timing::ms;
 
 /// Longer than a claimant waits before it asks again, which has the run pinged again.
 const LATELY: Duration = ms(500);
-/// A witness that hears no other voter counts no silence, so the search has a clock of its own.
+/// A monitor that hears no other voter counts no silence, so the search has a clock of its own.
 const SEARCH: Duration = ms(5000);
 
 /// Since when a run has been looked for without a break or an answer, and when it last was.
@@ -24,7 +24,7 @@ pub struct Search {
     last: Moment,
 }
 
-impl Witness {
+impl FailureMonitor {
     pub fn look_for(&mut self, now: Moment, id: BrokerId) -> Presence {
         self.handle_hint(now, id);
         let round_trip = self.round_trip(id);

@@ -12,7 +12,7 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 
-pub struct Standby<T> {
+pub struct SyncWatchdog<T> {
     place: Mutex<Place<T>>,
     given_back: Condvar,
     timer: OwnedFd,
@@ -27,7 +27,7 @@ enum Place<T> {
     GivenBack(T),
 }
 
-impl<T> Standby<T> {
+impl<T> SyncWatchdog<T> {
     pub fn new() -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         Ok(Self { place: Mutex::new(Place::Taken), given_back: Condvar::new(), timer })
@@ -93,7 +93,7 @@ mod tests {
 
     #[test]
     fn it_takes_over_only_from_a_sync_that_is_late_and_only_until_that_ends() {
-        let (standby, both) = (Standby::new().unwrap(), Barrier::new(2));
+        let (standby, both) = (SyncWatchdog::new().unwrap(), Barrier::new(2));
         thread::scope(|scope| {
             scope.spawn(|| {
                 let number: u32 = standby.take_over();

@@ -1,4 +1,4 @@
-//! A run is an heir only if its disk has all that the last one had been told was synced.
+//! A run is a verified restart only if its disk has all that the last one had been told was synced.
 
 use std::time::Duration;
 
@@ -14,31 +14,31 @@ fn first_run() -> Rig {
     rig
 }
 
-/// A start on this disk, in the machine of the last run. Also returns the runs whose heir it is.
+/// A start on this disk, in the machine of the last run. Also returns the runs whose verified restart it is.
 fn start(last: &Rig, disk: MemoryDisk, run: u64) -> (Rig, Vec<u64>) {
-    disk.leave_memo(&last.disk.memo());
+    disk.leave_sync_watermark(&last.disk.sync_watermark());
     let mut rig = Rig::on(disk);
-    let heir_of = rig.store.begin_run(&rig.disk, Incarnation(run)).unwrap();
+    let verified_restart_of = rig.store.begin_run(&rig.disk, Incarnation(run)).unwrap();
     rig.lead(P, keep_all());
-    (rig, heir_of.iter().map(|it| it.0).collect())
+    (rig, verified_restart_of.iter().map(|it| it.0).collect())
 }
 
 #[test]
-fn a_line_of_heirs_goes_back_to_the_last_run_that_wrote() {
+fn a_line_of_verified_restarts_goes_back_to_the_last_run_that_wrote() {
     let mut last = first_run();
     for (run, writes, expected) in [(2, 0, &[1][..]), (3, 1, &[1, 2]), (4, 0, &[3])] {
-        let heir_of;
-        (last, heir_of) = start(&last, last.disk.copy(), run);
-        assert_eq!(heir_of, expected);
+        let verified_restart_of;
+        (last, verified_restart_of) = start(&last, last.disk.copy(), run);
+        assert_eq!(verified_restart_of, expected);
         last.fill(writes);
     }
-    last.disk.discard_memo();
+    last.disk.discard_sync_watermark();
     assert!(start(&last, last.disk.copy(), 5).1.is_empty());
 }
 
 /// Only one lane works, so a change is synced by its frame, or by a checkpoint that overtakes that.
 #[test]
-fn a_disk_that_lacks_anything_synced_is_no_heir() {
+fn a_disk_that_lacks_anything_synced_is_no_verified_restart() {
     for lane in &LANES[..2] {
         let mut rig = first_run();
         let (old, synced) = (rig.disk.copy(), rig.store.synced());
@@ -58,7 +58,7 @@ fn a_disk_that_lacks_anything_synced_is_no_heir() {
 }
 
 #[test]
-fn more_frames_of_another_history_make_no_heir() {
+fn more_frames_of_another_history_make_no_verified_restart() {
     let mut first = first_run();
     let snapshot = first.disk.copy();
     first.fill(10);
@@ -68,11 +68,11 @@ fn more_frames_of_another_history_make_no_heir() {
 }
 
 #[test]
-fn a_run_that_dies_at_any_step_of_its_start_leaves_an_heir() {
+fn a_run_that_dies_at_any_step_of_its_start_leaves_a_verified_restart() {
     let first = first_run();
     for step in 0.. {
         let mut second = Rig::on(first.disk.copy());
-        second.disk.leave_memo(&first.disk.memo());
+        second.disk.leave_sync_watermark(&first.disk.sync_watermark());
         second.disk.fail_calls(second.disk.calls() + step..u64::MAX);
         let has_begun = second.store.begin_run(&second.disk, Incarnation(2)).is_ok();
         second.disk.fail_calls(0..0);

@@ -10,7 +10,7 @@ use crate::world::{Event, World, id, ms};
 /// The leader comes first.
 fn formed<const N: usize>() -> (World, [usize; N]) {
     let mut world = World::formed(1, N, N);
-    world.has_memos = true;
+    world.has_sync_watermarks = true;
     let roles = std::array::from_fn(|n| (world.leader().unwrap() + n) % N);
     (world, roles)
 }
@@ -36,7 +36,7 @@ fn a_bare_majority_survives_crashes_at_any_moment() {
 fn a_crash_at_any_moment_of_a_change_of_voters_is_survived() {
     for (moment, leaver) in (0..180).flat_map(|moment| [(moment, 1), (moment, 2)]) {
         let mut world = World::formed(1, 4, 3);
-        world.has_memos = true;
+        world.has_sync_watermarks = true;
         let roles @ [leader, other, silent] = [0, 1, 2].map(|n| (world.leader().unwrap() + n) % 3);
         world.cut_power(silent);
         let wanted = [leader, roles[3 - leaver], 3].map(id).into();
@@ -51,7 +51,7 @@ fn a_crash_at_any_moment_of_a_change_of_voters_is_survived() {
 }
 
 #[test]
-fn a_memo_does_not_vouch_for_a_disk_that_lacks_a_decision() {
+fn a_sync_watermark_does_not_vouch_for_a_disk_that_lacks_a_decision() {
     let (mut world, [leader, forgetful, lagging]) = formed();
     let copy = world.machines[forgetful].disk.copy();
     world.isolate(&[lagging]);
@@ -62,10 +62,10 @@ fn a_memo_does_not_vouch_for_a_disk_that_lacks_a_decision() {
     assert_waits_for(&mut world, decision);
 }
 
-/// The broker is moved to another machine, and later started on the first again, whose disk and memo still agree.
+/// The broker is moved to another machine, and later started on the first again, whose disk and sync watermark still agree.
 /// The voter that has seen its registration does not know that this has committed.
 #[test]
-fn a_memo_does_not_vouch_for_a_broker_that_has_since_run_elsewhere() {
+fn a_sync_watermark_does_not_vouch_for_a_broker_that_has_since_run_elsewhere() {
     let mut has_tried_the_tail = false;
     for moment in 0..40 {
         let (mut world, [leader, moved, lagging, far, other]) = formed();
@@ -95,14 +95,14 @@ fn a_memo_does_not_vouch_for_a_broker_that_has_since_run_elsewhere() {
 }
 
 #[test]
-fn a_memo_does_not_vouch_for_a_run_that_was_a_suspect() {
+fn a_sync_watermark_does_not_vouch_for_a_run_that_was_a_suspect() {
     let (mut world, [leader, forgetful, lagging]) = formed();
     let copy: MemoryDisk = world.machines[forgetful].disk.copy();
     world.isolate(&[lagging]);
     let decision = world.commit(vec![]);
     world.cuts.clear();
     world.isolate(&[leader]);
-    world.machines[forgetful].disk.discard_memo();
+    world.machines[forgetful].disk.discard_sync_watermark();
     world.restart_with(forgetful, copy);
     world.run(ms(2000));
     world.start(forgetful);
@@ -120,7 +120,7 @@ fn assert_waits_for(world: &mut World, decision: i64) {
 
 /// As a supervisor does to a broker that is not ready for want of a controller.
 #[test]
-fn a_voter_stays_an_heir_however_often_it_is_restarted_alone() {
+fn a_voter_stays_a_verified_restart_however_often_it_is_restarted_alone() {
     let (mut world, [first, second, silent]) = formed();
     world.cut_power(silent);
     world.crash(second);
@@ -132,7 +132,7 @@ fn a_voter_stays_an_heir_however_often_it_is_restarted_alone() {
     world.settle();
 }
 
-/// Of a process that dies between its next write and the memo that follows that.
+/// Of a process that dies between its next write and the sync watermark that follows that.
 struct Dying {
     disk: MemoryDisk,
     calls_before: u64,
@@ -160,22 +160,22 @@ impl Disk for Dying {
     fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes()
     }
-    fn memo(&self) -> Vec<u8> {
-        self.disk.memo()
+    fn sync_watermark(&self) -> Vec<u8> {
+        self.disk.sync_watermark()
     }
-    fn leave_memo(&self, bytes: &[u8]) {
+    fn leave_sync_watermark(&self, bytes: &[u8]) {
         if self.disk.calls() == self.calls_before {
-            self.disk.leave_memo(bytes);
+            self.disk.leave_sync_watermark(bytes);
         }
     }
-    fn discard_memo(&self) {
-        self.disk.discard_memo()
+    fn discard_sync_watermark(&self) {
+        self.disk.discard_sync_watermark()
     }
 }
 
 /// If it has missed many decisions, it is sent a snapshot.
 #[test]
-fn a_voter_that_dies_just_as_it_cuts_or_rewrites_its_log_is_an_heir() {
+fn a_voter_that_dies_just_as_it_cuts_or_rewrites_its_log_is_a_verified_restart() {
     for (missed, earlier_jobs) in [0, 1100].into_iter().flat_map(|missed| (0..2).map(move |it| (missed, it)))
     {
         let (mut world, [deposed, ..]) = formed::<3>();

@@ -11,31 +11,31 @@ const FOLDER: &str = "/dev/shm";
 const LARGEST: usize = 512;
 const LONGEST_NAME: usize = 200;
 
-pub struct Memo {
+pub struct SyncWatermark {
     path: PathBuf,
     file: File,
 }
 
-/// Where the memo of the folder with this absolute path is. If two folders share it, only one has it at a time.
-fn memo_path(folder: &Path) -> PathBuf {
+/// Where the sync watermark of the folder with this absolute path is. If two folders share it, only one has it at a time.
+fn sync_watermark_path(folder: &Path) -> PathBuf {
     let name = folder.to_string_lossy().replace(|it: char| !it.is_ascii_alphanumeric(), "-");
     format!("{FOLDER}/shoal{}", &name[name.len().saturating_sub(LONGEST_NAME)..]).into()
 }
 
-/// For whoever deletes the folders under this absolute path. Nothing else removes a memo before the next reboot.
-pub fn remove_memos_under(folder: &Path) {
-    let prefix = memo_path(&folder.join(""));
-    for memo in fs::read_dir(FOLDER).into_iter().flatten().flatten().map(|it| it.path()) {
-        if memo.to_string_lossy().starts_with(&*prefix.to_string_lossy()) {
-            _ = fs::remove_file(memo);
+/// For whoever deletes the folders under this absolute path. Nothing else removes a sync watermark before the next reboot.
+pub fn remove_sync_watermarks_under(folder: &Path) {
+    let prefix = sync_watermark_path(&folder.join(""));
+    for sync_watermark in fs::read_dir(FOLDER).into_iter().flatten().flatten().map(|it| it.path()) {
+        if sync_watermark.to_string_lossy().starts_with(&*prefix.to_string_lossy()) {
+            _ = fs::remove_file(sync_watermark);
         }
     }
 }
 
-impl Memo {
+impl SyncWatermark {
     /// Anybody may make a file there, so one that is not ours alone is refused.
     pub fn open(folder: &Path) -> io::Result<Self> {
-        let path = memo_path(folder);
+        let path = sync_watermark_path(folder);
         let mut options = File::options();
         options.read(true).write(true).create(true).mode(0o600).custom_flags(libc::O_NOFOLLOW);
         let file = options.open(&path)?;
@@ -88,22 +88,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_memo_outlives_its_writer_unless_it_was_discarded_or_others_could_write_it() {
+    fn a_sync_watermark_outlives_its_writer_unless_it_was_discarded_or_others_could_write_it() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Memo::open(&folder.path().join("metadata"));
+        let open = || SyncWatermark::open(&folder.path().join("metadata"));
         open().unwrap().write(b"kept");
-        let memo = open().unwrap();
-        assert!(memo.read().starts_with(b"kept") && open().is_err());
+        let sync_watermark = open().unwrap();
+        assert!(sync_watermark.read().starts_with(b"kept") && open().is_err());
 
-        memo.discard();
-        memo.write(b"late");
-        let memo = open().unwrap();
-        assert_eq!(memo.read(), [0; LARGEST]);
+        sync_watermark.discard();
+        sync_watermark.write(b"late");
+        let sync_watermark = open().unwrap();
+        assert_eq!(sync_watermark.read(), [0; LARGEST]);
 
-        memo.file.set_permissions(fs::Permissions::from_mode(0o666)).unwrap();
-        memo.file.unlock().unwrap();
+        sync_watermark.file.set_permissions(fs::Permissions::from_mode(0o666)).unwrap();
+        sync_watermark.file.unlock().unwrap();
         assert!(open().is_err());
-        remove_memos_under(folder.path());
-        assert!(!memo.path.exists());
+        remove_sync_watermarks_under(folder.path());
+        assert!(!sync_watermark.path.exists());
     }
 }

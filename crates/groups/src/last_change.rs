@@ -4,10 +4,10 @@
 //! request waits until its client is shown to be there. Order is told by [`Tick`]s, and lives in memory only, since
 //! connections do not outlast their broker's run. Each member has a fence too, for its place and its subscription.
 
-use crate::{Doubt, Sender, Tick};
+use crate::{PresenceCheck, Sender, Tick};
 
 #[derive(Clone, Copy, Default)]
-pub struct Fence {
+pub struct LastChange {
     /// When the last change arrived. For one that was read from the log, when the reading began.
     changed: Tick,
     /// The only connection that it does not fence, if any.
@@ -18,7 +18,7 @@ pub struct Fence {
     moved: Tick,
 }
 
-impl Fence {
+impl LastChange {
     /// For a change whose author is not known.
     pub fn against_all(changed: Tick, moved: Tick) -> Self {
         Self { changed, moved, ..Self::default() }
@@ -35,10 +35,10 @@ impl Fence {
     }
 
     /// For a request that would change the offset. `goes_back` says that it would lower or delete it.
-    pub fn doubt(&self, sender: Sender, goes_back: bool) -> Option<Doubt> {
+    pub fn doubt(&self, sender: Sender, goes_back: bool) -> Option<PresenceCheck> {
         let undoes_outsider = goes_back && !self.is_by_member && self.changed > sender.quiet_since;
         let looks_late = undoes_outsider || self.moved > sender.quiet_since && !self.is_by_member;
-        self.holds_against(sender).then_some(Doubt { changed: self.changed, looks_late })
+        self.holds_against(sender).then_some(PresenceCheck { changed: self.changed, looks_late })
     }
 
     /// A member uses one connection at a time. This one has been silent since before the commits moved, so it was left.

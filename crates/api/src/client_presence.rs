@@ -19,7 +19,7 @@
 use std::time::Duration;
 
 use shoal_base::{Moment, crc32c, mark};
-use shoal_groups::{Doubt, Sender, Tick};
+use shoal_groups::{PresenceCheck, Sender, Tick};
 use shoal_kafka_codec::messages::ApiKey;
 use shoal_metadata::Fenced;
 
@@ -53,7 +53,7 @@ pub(crate) struct Probe {
 }
 
 /// Writes pass it by, and count neither as requests nor as answers here.
-pub(crate) struct Fence {
+pub(crate) struct ClientPresence {
     pub opened: Point,
     pub present: Point,
     /// When the last request went in, and the one before it.
@@ -81,7 +81,7 @@ pub(crate) struct Fence {
     has_spent_byte: bool,
 }
 
-impl Fence {
+impl ClientPresence {
     pub fn new(now: Point) -> Self {
         let never = Point { index: 0, tick: Tick::default(), ..now };
         Self {
@@ -173,7 +173,7 @@ impl Fence {
     }
 
     /// Whether a commit or deletion of offsets may have been stuck in the network while they changed.
-    pub fn may_have_been_stuck(&self, doubt: Doubt) -> bool {
+    pub fn may_have_been_stuck(&self, doubt: PresenceCheck) -> bool {
         self.recent_outage().is_some_and(|began| began.tick < doubt.changed)
     }
 
@@ -196,7 +196,7 @@ impl Fence {
         Some(self.probe(needs_new_byte.then_some(shows), CHANGE_AWAITS_CLOSE * u32::from(looks_late)))
     }
 
-    pub fn probe_for_offsets(&self, doubt: Doubt) -> Probe {
+    pub fn probe_for_offsets(&self, doubt: PresenceCheck) -> Probe {
         let needs_new_byte = self.previous.tick < doubt.changed;
         self.probe(needs_new_byte.then_some(self.last), COMMIT_AWAITS_CLOSE * u32::from(doubt.looks_late))
     }

@@ -1,9 +1,9 @@
-//! A voter's work as a witness: ask, listen, and tell the other voters.
+//! A voter's work as a monitor: ask, listen, and tell the other voters.
 //!
-//! A witness counts only the time in which it could have heard an answer. While it is stalled itself, or
+//! A monitor counts only the time in which it could have heard an answer. While it is stalled itself, or
 //! out of touch with a majority of the voters, its clocks stand still.
 //!
-//! A witness that is starved of CPU is stalled nearly all the time. So it has a second, slower clock, which runs only as
+//! A monitor that is starved of CPU is stalled nearly all the time. So it has a second, slower clock, which runs only as
 //! far as a majority of the voters have answered its pings: a broker that was asked as early could have answered too.
 
 mod findings;
@@ -17,9 +17,9 @@ use std::time::Duration;
 use shoal_base::{BrokerId, Moment, Sender, Stall};
 use shoal_metadata::{BrokerState, Image};
 
-use crate::jury::Testimony;
 use crate::machines::Machines;
 use crate::message::{Body, Grade, Outbox, Reading, Report};
+use crate::monitor_quorum::Testimony;
 use crate::rack::Rack;
 use crate::timing::{BEAT, LATE_WORD_LASTS, ms};
 use crate::watch::{Pace, Watch};
@@ -34,7 +34,7 @@ const LONG_BLINDNESS: Duration = ms(500);
 /// The most that one round of the voters' answers adds to the slower clock. A longer gap was a pause or a cut.
 const LONGEST_ROUND: Duration = ms(1500);
 
-pub struct Witness {
+pub struct FailureMonitor {
     me: Sender,
     seed: u64,
     image: Image,
@@ -65,7 +65,7 @@ pub struct Witness {
     pub is_stalled: bool,
 }
 
-impl Witness {
+impl FailureMonitor {
     pub fn new(me: Sender, seed: u64, now: Moment) -> Self {
         Self {
             me,
@@ -124,7 +124,7 @@ impl Witness {
             watch.set_broker_state(broker.health.broker_state);
             watch.is_voter = voters.contains(&broker.id());
             if broker.is_live() {
-                // Witnesses start their rounds at different brokers, so that together they find a failure sooner.
+                // Monitors start their rounds at different brokers, so that together they find a failure sooner.
                 let fresh = || Rack::starting_at(self.seed as usize >> 1);
                 self.racks.entry(broker.rack().to_owned()).or_insert_with(fresh).members.push(broker.id());
             }

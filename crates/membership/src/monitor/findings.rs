@@ -1,4 +1,4 @@
-//! What a witness concludes, in rising order of proof: a report for the other voters, a lost voter for
+//! What a monitor concludes, in rising order of proof: a report for the other voters, a lost voter for
 //! the election, and at the controller a verdict.
 
 use std::collections::BTreeMap;
@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use shoal_base::{BrokerId, Incarnation, Moment, Verdict, mark};
 
-use super::{Witness, rack_of};
+use super::{FailureMonitor, rack_of};
 use crate::Output;
-use crate::jury::Jury;
 use crate::message::{Body, Grade, Ordinal, Outbox, RackGrade, Report};
+use crate::monitor_quorum::MonitorQuorum;
 use crate::timing::{DARK_MACHINE, FENCE_OVERDUE, LONG_WAIT, TIME_TO_REGISTER, is_due, ms};
 use crate::watch::Watch;
 
@@ -20,7 +20,7 @@ const VOTER_STALLED: Duration = ms(1000);
 const NOT_REGISTERED: &str = "restarted, and has not registered";
 const LOST_REPEAT: Duration = ms(500);
 /// A controller that still sends heartbeats wins a voter back with each, and is unseated only if a majority is
-/// free of it at the same moment. So each witness frees its own voter again almost at once.
+/// free of it at the same moment. So each monitor frees its own voter again almost at once.
 const LOST_REPEAT_IF_ANSWERING: Duration = ms(40);
 const VERDICT_REPEAT: Duration = ms(100);
 
@@ -33,11 +33,11 @@ pub struct Announced {
     lost: BTreeMap<BrokerId, Moment>,
     dead: Vec<(BrokerId, Incarnation)>,
     verdict: Option<Moment>,
-    /// A live broker that our own jury has found dead ever since then.
+    /// A live broker that our own monitor quorum has found dead ever since then.
     unfenced: Option<(Ordinal, Moment)>,
 }
 
-impl Witness {
+impl FailureMonitor {
     /// Rewrites our report, and sends it at once if it could tip a verdict.
     pub(super) fn testify(&mut self, now: Moment, outbox: &mut Outbox) {
         let is_starting = self.sighted_for < TIME_TO_START;
@@ -79,12 +79,13 @@ impl Witness {
     }
 
     /// A controller that is short of CPU may send its heartbeats, and yet find every report stale when it reads it.
-    /// Voters that are as short have no jury either, so only those that could do better hold this against it.
+    /// Voters that are as short have no monitor quorum either, so only those that could do better hold this against it.
     fn is_fence_overdue(&mut self, now: Moment) -> bool {
         let accused = self.report.brokers.iter().filter(|(_, it)| it.condemns());
-        let mut jury = None;
-        let is_dead =
-            |&ordinal: &Ordinal| jury.get_or_insert_with(|| self.jury(now)).condemns_broker(ordinal);
+        let mut monitor_quorum = None;
+        let is_dead = |&ordinal: &Ordinal| {
+            monitor_quorum.get_or_insert_with(|| self.monitor_quorum(now)).condemns_broker(ordinal)
+        };
         let dead = accused.map(|&(ordinal, _)| ordinal).find(is_dead);
         let earlier = self.announced.unfenced.filter(|&(ordinal, _)| Some(ordinal) == dead);
         self.announced.unfenced = earlier.or(dead.map(|ordinal| (ordinal, now)));
@@ -149,26 +150,32 @@ impl Witness {
         }
     }
 
-    /// How many witnesses condemn the broker, if they are enough.
-    fn conviction(&self, now: Moment, jury: &Jury, id: BrokerId, ordinal: Ordinal) -> Option<usize> {
-        if jury.condemns_broker(ordinal) {
-            return Some(jury.witnesses_against(ordinal));
+    /// How many monitors condemn the broker, if they are enough.
+    fn conviction(
+        &self,
+        now: Moment,
+        monitor_quorum: &MonitorQuorum,
+        id: BrokerId,
+        ordinal: Ordinal,
+    ) -> Option<usize> {
+        if monitor_quorum.condemns_broker(ordinal) {
+            return Some(monitor_quorum.monitors_against(ordinal));
         }
         self.report.grade(ordinal).filter(|grade| grade.keeps())?;
-        let witnesses = 1 + self.testimony.unopposed_against(now, id, ordinal)?;
-        (witnesses >= self.majority()).then_some(witnesses)
+        let monitors = 1 + self.testimony.unopposed_against(now, id, ordinal)?;
+        (monitors >= self.majority()).then_some(monitors)
     }
 
-    fn jury(&self, now: Moment) -> Jury<'_> {
+    fn monitor_quorum(&self, now: Moment) -> MonitorQuorum<'_> {
         let reports = self.testimony.fresh(now).chain([(self.me.id, self.me.incarnation, &self.report)]);
-        let reports = reports.map(|(witness, _, report)| (rack_of(&self.image, witness), report)).collect();
-        let disowned = self.testimony.fresh(now).filter_map(|(witness, run, _)| {
-            self.watches.get(&witness).filter(|it| it.broker.incarnation != run).map(|it| it.ordinal)
+        let reports = reports.map(|(monitor, _, report)| (rack_of(&self.image, monitor), report)).collect();
+        let disowned = self.testimony.fresh(now).filter_map(|(monitor, run, _)| {
+            self.watches.get(&monitor).filter(|it| it.broker.incarnation != run).map(|it| it.ordinal)
         });
-        Jury { reports, admitted: disowned.collect(), majority: self.majority() }
+        MonitorQuorum { reports, admitted: disowned.collect(), majority: self.majority() }
     }
 
-    /// Our own broker's last run, if this one cannot register. No witness watches itself.
+    /// Our own broker's last run, if this one cannot register. No monitor watches itself.
     fn own_last_run(&self, now: Moment) -> Option<(BrokerId, Incarnation)> {
         let run = self.image.broker(self.me.id).filter(|it| it.is_live())?.incarnation();
         (run != self.me.incarnation && now - self.controller_since >= TIME_TO_REGISTER)
@@ -180,7 +187,7 @@ impl Witness {
         if dead.is_empty() && self.report.brokers.is_empty() && self.report.racks.is_empty() {
             return None;
         }
-        let jury = self.jury(now);
+        let monitor_quorum = self.monitor_quorum(now);
 
         let mut evidence = Vec::from_iter(dead.iter().map(|_| (NOT_REGISTERED.to_owned(), 1)));
         // Two dark racks are more likely our own trouble than theirs.
@@ -188,12 +195,12 @@ impl Witness {
         if let (Some(&(member, _)), None) = (dark.next(), dark.next()) {
             let name = rack_of(&self.image, member);
             let members = &self.racks[name].members;
-            if jury.condemns_rack(name, members) {
+            if monitor_quorum.condemns_rack(name, members) {
                 dead.extend(members.iter().map(|id| (*id, self.watches[id].broker.incarnation)));
                 let silence =
                     members.iter().map(|id| self.watches[id].silence(now)).min().unwrap_or_default();
                 let reason = format!("rack {name} was silent for {} ms, even to TCP", silence.as_millis());
-                evidence.push((reason, jury.witnesses_against_rack(members)));
+                evidence.push((reason, monitor_quorum.monitors_against_rack(members)));
             }
         }
         for watch in self.watches.values() {
@@ -207,19 +214,19 @@ impl Witness {
                 Some(Grade::Silent) => "no answer for 3 s",
                 Some(Grade::Well | Grade::Doubted) | None => continue,
             };
-            if let Some(witnesses) = self.conviction(now, &jury, watch.broker.id, watch.ordinal) {
+            if let Some(monitors) = self.conviction(now, &monitor_quorum, watch.broker.id, watch.ordinal) {
                 mark!("membership: a machine gets the short wait", if self.report.grade(watch.ordinal) == Some(Grade::Dark) && watch.silence(now) < DARK_MACHINE);
                 dead.push((watch.broker.id, watch.broker.incarnation));
                 if !evidence.iter().any(|(given, _)| given == reason) {
-                    evidence.push((reason.to_owned(), witnesses));
+                    evidence.push((reason.to_owned(), monitors));
                 }
             }
         }
         dead.sort_unstable();
         dead.dedup();
-        let evidence = evidence.iter().map(|(reason, witnesses)| match witnesses {
+        let evidence = evidence.iter().map(|(reason, monitors)| match monitors {
             1 => format!("{reason}, says 1 witness"),
-            _ => format!("{reason}, say {witnesses} witnesses"),
+            _ => format!("{reason}, say {monitors} witnesses"),
         });
         (!dead.is_empty()).then(|| (dead, evidence.collect::<Vec<_>>().join("; ")))
     }
