@@ -11,7 +11,7 @@ use quote::ToTokens;
 use syn::{Attribute, Fields, Item, ItemStruct};
 
 /// The others encode only JSON, in which fields have names.
-const CRATES: [&str; 11] = [
+const CRATES: [&str; 12] = [
     "auth",
     "base",
     "groups",
@@ -20,6 +20,7 @@ const CRATES: [&str; 11] = [
     "node",
     "quorum",
     "replication",
+    "shares",
     "storage",
     "tier",
     "transactions",
