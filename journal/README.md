@@ -154,6 +154,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [lost-leaders](lost-leaders.md): replacing a leader on its followers' word.
 - [named-metrics](named-metrics.md): lag and topics in the metrics, and the pages of the dashboard.
 - [house](house.md): moving and renaming, with a table from the old words to the new.
+- [names-of-0.5.0](names-of-0.5.0.md): the second renaming, and the words that stay.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [fence-by-opening](fence-by-opening.md): a change that destroys or grants is refused over a connection that is older than the last decision.
