@@ -94,7 +94,7 @@ itself under another name, and an old beacon might still be on its way. An older
 
 The price is that a true lone voter waits for a dead broker that it knows of, until `--take-over`. That is a second take-over, if it restarts before anybody
 has joined it after the first. The second of listening stays, for later voters that it has never heard of. A broker with no join list and no peer still
-starts at once, since every restart of a cluster of one would otherwise pay that second. [The guarantees](../docs/guarantees.md#a-disk-of-the-only-voter) say what is left.
+starts at once, since every restart of a cluster of one would otherwise pay that second. [The guarantees](../docs/limits.md#rollbacks-and-damage) say what is left.
 The argument is by hand and by seeds. About one seed in twenty now drains its cluster down to one voter first, and brings that disk back in the storm.
 
 ## Can the tests fail?

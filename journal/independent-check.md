@@ -3,7 +3,7 @@
 The tests and the simulator were written with the code, and share its assumptions; the simulator's producer, above all,
 does what we believed that producers do. So [audit/](../lab/audit/README.md) was written from the documents alone, with real
 clients, and shares no code with the brokers. Their code was consulted only to explain what it had found. The fourth and longest pass is in
-[guarantees.md](../docs/guarantees.md#the-independent-check).
+[guarantees.md](../docs/guarantees.md#how-this-is-checked).
 
 Each broker's machine draws the same schedule from a seed and harms only itself. So one program serves for network
 namespaces and for real machines, and no orchestrator has to reach a machine through the cut that it has just made.

@@ -78,6 +78,13 @@ fn the_manuals_index_names_every_page() {
 }
 
 #[test]
+fn the_manual_stays_short() {
+    let manual = pages().into_iter().filter(|page| page.starts_with(root().join("docs")));
+    let words: usize = manual.map(|page| fs::read_to_string(page).unwrap().split_whitespace().count()).sum();
+    assert!(words <= 55_000, "the manual has {words} words: shorten it, or move history to the journal");
+}
+
+#[test]
 fn the_promises_name_only_cases_that_exist() {
     let listed = Command::new(root().join("lab/cases/cases")).arg("--list").output().unwrap();
     let cases = String::from_utf8(listed.stdout).unwrap();
@@ -101,7 +108,7 @@ fn every_promise_has_one_row_and_a_verdict() {
             assert!(verdicts.iter().any(|it| verdict.starts_with(it)), "{id} has no verdict");
         }
     }
-    assert!(seen.len() >= 272, "no promise may be dropped");
+    assert!(seen.len() >= 278, "no promise may be dropped");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! How large and how patient a group may be. `docs/reference/compatibility.md` repeats these for people.
+//! How large and how patient a group may be. `docs/limits.md` repeats these for people.
 
 use std::time::Duration;
 

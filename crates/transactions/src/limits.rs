@@ -1,4 +1,4 @@
-//! How much the state of transactions may grow. `docs/guides/transactions.md` repeats these for people.
+//! How much the state of transactions may grow. `docs/limits.md` repeats these for people.
 
 use shoal_base::{Shares, Threshold, threshold};
 

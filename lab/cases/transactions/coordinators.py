@@ -277,7 +277,7 @@ def open_transactions_outlive_every_coordinator(cluster):
 
 @case
 def transactions_past_their_bounds(cluster):
-    """docs/guides/transactions.md, Limits: too long an id or time-out, too many partitions, and too many ids."""
+    """docs/limits.md, Transactions: too long an id or time-out, too many partitions, and too many ids."""
     cluster.grow(1), cluster.create("t"), cluster.create("wide", "--partitions 20001")
     writer = ByHand("a")
 
