@@ -223,4 +223,5 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
+- [short-manual](short-manual.md): the manual's four folders, what went where, and the comparison of old and new.
 - [cases-by-subject](cases-by-subject.md): 927 cases filed by subject, with their marks beside them.
