@@ -194,6 +194,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
 - [deciders](deciders.md): several threads decide for a busy broker, and its front borrows one when it must ask at once.
+- [headline-of-0.5.0](headline-of-0.5.0.md): the main job against 0.4.0, why a broker has two deciders, and what a write still waits for.
 - [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
 - [lanes](lanes.md): several deciders share one link to each peer, and what a broker still does only once.
 - [fetch-sessions](fetch-sessions.md): I/O threads answer tailing consumers from pushed views, and how a view passes the read barrier.

@@ -6,7 +6,7 @@ while half of eight cores idled. [The cut at the partition](data-plane-cut.md) h
 
 ## The design
 
-A partition hashes to one of 64 *lanes*, and a broker deals the lanes among its *deciders*: one for two cores, as a power of two up to 4 ([8 at first](#the-headline-with-eight-deciders)). A decider has its own replicas and store. The *front*
+A partition hashes to one of 64 *lanes*, and a broker deals the lanes among its *deciders*: two from four cores on ([up to 8 at first](#the-headline-with-eight-deciders), then [up to 4](headline-of-0.5.0.md)). A decider has its own replicas and store. The *front*
 is the rest of the old data thread: the scheduler, the API and the coordinators.
 
 | | At home | Away |

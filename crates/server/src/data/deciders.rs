@@ -44,10 +44,10 @@ impl DeciderOptions {
     }
 }
 
-/// Sockets take at least half of a busy broker's cores. No gain is shown for more than four deciders, and eight
-/// seem to cost a light broker CPU and memory. See journal/deciders.md.
+/// Sockets take at least half of a busy broker's cores. Each decider costs a light broker about 3% more CPU and 15 MB, and
+/// four are not known to carry more than two. See journal/headline-of-0.5.0.md.
 fn count_for(cores: usize) -> usize {
-    1 << (cores / 2).clamp(1, 4).ilog2()
+    (cores / 2).clamp(1, 2)
 }
 
 /// The data thread's end.
@@ -194,7 +194,7 @@ mod tests {
 
     #[test]
     fn the_count_follows_the_cores() {
-        assert_eq!([1, 2, 3, 4, 7, 8, 15, 16, 192].map(count_for), [1, 1, 1, 2, 2, 4, 4, 4, 4]);
+        assert_eq!([1, 2, 3, 4, 7, 8, 15, 16, 192].map(count_for), [1, 1, 1, 2, 2, 2, 2, 2, 2]);
     }
 
     #[test]

@@ -122,7 +122,7 @@ pub struct Args {
     #[arg(long, env = "SHOAL_TAKE_OVER", value_name = "TERM")]
     take_over: Option<u64>,
     /// Among how many deciders it deals its partitions: 1, 2, 4, 8 or 16. Each gets a thread while the broker is busy.
-    /// Without this, one for two cores, up to 4.
+    /// Without this, 2, or 1 with fewer than four cores.
     #[arg(long, env = "SHOAL_DECIDERS", value_name = "COUNT", value_parser = decider_count)]
     deciders: Option<usize>,
     // Gains nothing at a light load, where each hand-over costs CPU and time. Turn it on to test those threads without a
