@@ -154,6 +154,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [lost-leaders](lost-leaders.md): replacing a leader on its followers' word.
 - [named-metrics](named-metrics.md): lag and topics in the metrics, and the pages of the dashboard.
 - [house](house.md): moving and renaming, with a table from the old words to the new.
+- [names-of-0.5.0](names-of-0.5.0.md): the second renaming, and the words that stay.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [fence-by-opening](fence-by-opening.md): a change that destroys or grants is refused over a connection that is older than the last decision.
@@ -223,4 +224,5 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
+- [short-manual](short-manual.md): the manual's four folders, what went where, and the comparison of old and new.
 - [cases-by-subject](cases-by-subject.md): 927 cases filed by subject, with their marks beside them.
