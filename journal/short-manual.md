@@ -9,13 +9,13 @@ The guarantees alone had 8,700 words, in which the five promises stood among the
 
 | Place | For | Words before the last rewrite | After it |
 |---|---|--:|--:|
-| `README.md`, `guarantees.md`, `limits.md` | What is promised, and where that ends | 9,200 | 6,500 |
+| `README.md`, `guarantees.md`, `limits.md` | What is promised, and where that ends | 9,200 | 6,600 |
 | `known-issues.md` | Open bugs by feature, generated | 5,500 | 4,500 |
 | `reference/` | Look-up, mostly generated | 15,400 | 12,400 |
 | `internals/` | Why it works so | 4,200 | 3,300 |
 | `guides/`, `performance/` | Tasks; today's figures | 42,800 | 22,400 |
 
-The first row took in 2,200 words of limits from the guides and the reference, and the internals 900. A test holds the sum to 55,000, and it was seen to fail at a lower figure.
+The first row took in about 2,100 words of limits from the guides and the reference, and the internals 900. A test holds the sum to 55,000, and it was seen to fail at a lower figure.
 
 | Question | Options | Chosen, and why |
 |---|---|---|
@@ -23,7 +23,7 @@ The first row took in 2,200 words of limits from the guides and the reference, a
 | One budget, or one for each page? | | One. A budget for each page would fail on a new setting or bug, and invite packing. |
 | How are the known issues ordered? | By likelihood, as before; or by feature | By feature, since a user asks "is tiering safe?". Each line still says how likely it is. A limit's two histories stay in its journal file, which saved about 1,100 words. |
 | What does the README call a lesser bug? | Its file's name; or a title | A title. `sometimes-in-time` told a reader nothing. |
-| How is the commands' page shortened? | Drop options; or drop repetition | Options that an earlier command has are only named, and lists replace 70 tables. It fell from 5,800 words to 4,100, but about 1,300 of those were only the tables' bars and heads, which `wc -w` counts. |
+| How is the commands' page shortened? | Drop options; or drop repetition | Options that an earlier command has are only named, and lists replace 68 tables. It fell from 5,800 words to 4,100. Nearly all of that was the tables' bars and heads, which `wc -w` counts: the text itself lost only 240 words. |
 | Do commands and metrics get Kafka's words too? | | No. Users have scripts and dashboards with `--copies` and `shoal_copies`. The glossary maps them. |
 
 ## The comparison of old and new
@@ -31,7 +31,7 @@ The first row took in 2,200 words of limits from the guides and the reference, a
 This covers the pages of the first four rows, against `aaeb6b86`. Their author made it, and no second reader has. Each old page was read again beside the new ones.
 A script also listed every name in backquotes, error code, size, time and cited bug that the new manual no longer had anywhere.
 
-**It found 17 things lost, which were put back.** Among them were the founders' and `shoal gone`'s conditions for a quorum, the 6 s after which a starved controller is replaced, the one case in which a damaged leader's loss raises no alarm,
+**It found 19 things lost, which were put back.** Among them were the founders' and `shoal gone`'s conditions for a quorum, the 6 s after which a starved controller is replaced, the one case in which a damaged leader's loss raises no alarm,
 the retriable error during a deletion, and the names of the quotas that are refused.
 
 These left on purpose:
@@ -54,10 +54,10 @@ These figures stood only in the old guarantees. They are single runs of debug bu
 
 ## The promises' verdicts
 
-They were of 0.4.0, with 95 broken. A script took each fixed bug out of its rows. That alone left 67 broken, which was **too kind**: nine limits are what remains of fixed bugs, and no row cited them.
+They were of 0.4.0, with 95 broken. A script took each fixed bug out of its rows. That alone left 66 broken, which was **too kind**: nine limits are what remains of fixed bugs, and no row cited them.
 With those and the four other open bugs that no row had, 79 are broken. The words of 22 promises had also changed since 0.4.0 with no note, so the list now names those that were narrowed, and marks a verdict that is older than its words.
 
 ## Wrong guesses
 
 - The metrics' page was sorted by name, which made nonsense of every help that begins with "Those of them". It now keeps the order in which they are served.
-- The guarantees and limits were meant to take 5,500 words. They take 6,200, since the tables of sizes moved there. The reference is shorter than its budget by more than that.
+- The guarantees and limits were meant to take 5,500 words. They take 6,300, since the tables of sizes moved there. The reference is shorter than its budget by more than that.
