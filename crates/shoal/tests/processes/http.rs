@@ -74,9 +74,9 @@ fn the_reference_lists_every_metric() {
     page += &get(&cluster, "http", "/metrics/named", &[]).1;
     let told = |prefix| page.lines().filter_map(move |line| line.strip_prefix(prefix)?.split_once(' '));
     let rows = told("# HELP ").zip(told("# TYPE "));
-    let mut rows =
+    // The served order is kept, since a metric's help may refer to the one before.
+    let rows =
         Vec::from_iter(rows.map(|((name, help), (_, kind))| format!("| `{name}` | {kind} | {help} |\n")));
-    rows.sort();
     let head = "# Metrics\n\nGenerated from what a broker serves. Those of topics and groups are at `/metrics/named`, and the others at `/metrics`.\n\
                 [Monitoring](../guides/monitoring.md) has the alerts.\n\
                 Every broker reports the `shoal_cluster_` figures as it sees them, so take their `max`.\n\n\
