@@ -71,6 +71,20 @@ So we have 0.72 to 0.84 of Kafka's rate, which is about what 0.4.0 had, for 1.3 
 **What limits the rate was not found.** It is not the wait for loads, since loading ahead changes nothing, and not one socket thread. The socket threads take 0.5 seconds a GB with eight groups and 0.24 with one, which points to memory.
 Our guess is that a consumer on loopback pays more to copy pages that another core has just written than pages of the cache. A profile of the consumers, or a run between machines, would tell.
 
+## What still stands in the way
+
+We profiled three brokers again just before 0.5.0, on six cores of the busy Xeon, while eight groups each read 2 GB from memory. Three reads took 0.53 to 0.56 CPU seconds a GB. The last gave these shares:
+
+| Share | |
+|--:|---|
+| 54% | The socket threads. The kernel's copy is 21, and its zeroing of the pages that it copies into is 16, since this kernel has `init_on_alloc`. |
+| 18% | The readers' threads. The copy from the file is 8, and the checksum under 1. |
+| 20% | The data thread. No function of ours has over 0.4. |
+| 7% | All other threads |
+
+**We found no small fix, and changed nothing.** Kafka's `sendfile` lends the page cache's pages to the socket, and so pays for neither copy nor the zeroing, which are 45% here. Only `MSG_ZEROCOPY` would spare the socket's part and
+keep the promise, and on loopback it copies all the same. The data thread's fifth could go only with fewer turns for each load, which is a change to how fetches wait. What limits the rate is still not known, and a busy machine cannot show it.
+
 ## Options that lost
 
 The busy machine's builds had no link-time optimization, which raises the data thread's share.
