@@ -20,4 +20,4 @@ Each check was new in this release, so none of the four corrections loosens what
 | The seeds pass over records below the log's start (ef848c91) | Right. They come along in their batch, and no member may be given them. |
 | In a topic that was ever compacted, they demand only each key's last value (ef848c91) | Right, and a little wider than needed. A former leader may have compacted any replaced value or purged any tombstone, and the check cannot tell which. The topic `jobs` is in every such seed, and is judged in full. |
 | The ledger reads a share fetch from its first locked offset (cebefa32) | Right. Every record of the batch is still compared with what was sent. Only a gap before the first lock is excused, which no client shows. A batch without a lock now fails, which is stricter. |
-| `share-group-through-faults` excuses what a killed member had last got (ef848c91) | **Too wide.** It also excuses first deliveries of "retry", which that member can only have released. Those are the records that show whether a dead member's locks end. |
+| `share-group-through-faults` excuses what a killed member had last got (ef848c91) | **Too wide, and now narrowed.** It also excused first deliveries of "retry", which that member can only have released. Those are the records that show whether a dead member's locks end. Another member must now accept them, and the case holds. |

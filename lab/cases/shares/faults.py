@@ -19,17 +19,18 @@ PREFETCHED_MS = 15_000
 
 
 class Load:
-    """Confirmed records, about 2,000 a second."""
+    """Confirmed values by their places, about 2,000 a second."""
 
     def __init__(self, cluster, values):
-        self.written, self.is_writing = set(), True
+        self.written, self.is_writing = {}, True
         self.writer = Producer({**servers(cluster), "enable.idempotence": True})
         self.thread = threading.Thread(target=self.write, args=[values], daemon=True)
         self.thread.start()
 
     def write(self, values):
         def note(error, it):
-            error or self.written.add((it.partition(), it.offset()))
+            if not error:
+                self.written[it.partition(), it.offset()] = it.value()
 
         while self.is_writing:
             for n in range(20):
@@ -46,9 +47,10 @@ def unless_promises_hold(workers, written):
     def skipped():
         events = workers.events()
         # The killed members may have accepted what they had last got, and had no time to say so.
-        last = {it.place: it.deed for it in events if it.process == "Java-0"}
-        untold = {place for place, deed in last.items() if deed == "got"}
-        return written - untold - {it.place for it in events if it.deed == "accept"}
+        last = {it.place: it for it in events if it.process == "Java-0"}
+        unjudged = (it for it in last.values() if it.deed == "got")
+        untold = {it.place for it in unjudged if (written.get(it.place), it.delivery) != (b"retry", 1)}
+        return written.keys() - untold - {it.place for it in events if it.deed == "accept"}
 
     if not until(60, lambda: not skipped()):
         return f"{len(places := skipped())} of {len(written)} records were skipped, such as {min(places)}"
