@@ -82,9 +82,13 @@ def busy_log_starves_scrub(cluster):
             time.sleep(max(0, due - time.time()))
 
     threading.Thread(target=load, daemon=True).start()
-    time.sleep(35)
-    files = list((cluster.data(3) / "logs").glob("0-*.log"))
-    assert len(files) >= QUIET - 5, files
+
+    def written():
+        return [it for it in (cluster.data(3) / "logs").glob("0-*.log") if it.stat().st_size >= len(large)]
+
+    # Until a checkpoint has taken them, the quiet logs' records are only in the write-ahead log.
+    assert until(110, lambda: len(written()) == QUIET), written()
+    files = written()
     for file in files:
         with open(file, "r+b") as damaged:
             damaged.seek(40), damaged.write(b"rot")
