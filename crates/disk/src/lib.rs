@@ -22,7 +22,7 @@ pub use folder::FolderDisk;
 pub use format::{format_among, raise_format};
 pub use memo::remove_memos_under;
 pub use memory::MemoryDisk;
-pub use reserve::Reserve;
+pub use reserve::{Reserve, Withdrawal};
 pub use turns::Turn;
 
 /// One flat folder of files.

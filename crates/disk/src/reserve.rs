@@ -17,6 +17,8 @@ use crate::{BLOCK, Disk, File, is_full};
 
 /// The write-ahead log may need two shared files for its backlog, and one for commit records.
 const SPARES: [&str; 3] = ["reserve.0", "reserve.1", "reserve.2"];
+/// Whatever has filled the disk may take what a write leaves of a step.
+const LARGEST_FIRST_STEP: u64 = 512 << 10;
 
 /// Clones are the same reserve, and take turns with its file.
 #[derive(Clone, Debug, Default)]
@@ -82,17 +84,13 @@ impl Reserve {
         disk: &dyn Disk,
         keep: u64,
         found_no_room: impl Fn(&E) -> bool,
-        mut write: impl FnMut() -> Result<T, E>,
+        write: impl FnMut() -> Result<T, E>,
     ) -> Result<T, E> {
-        let mut step = BLOCK as u64;
-        loop {
-            match write() {
-                Err(error) if found_no_room(&error) && self.give_back(disk, step, keep).unwrap_or(false) => {
-                    step *= 2
-                }
-                outcome => return outcome,
-            }
-        }
+        self.for_many_writes().make_room_for(disk, keep, found_no_room, write)
+    }
+
+    pub fn for_many_writes(&self) -> Withdrawal<'_> {
+        Withdrawal { reserve: self, step: BLOCK as u64 }
     }
 
     fn give_back(&self, disk: &dyn Disk, bytes: u64, keep: u64) -> io::Result<bool> {
@@ -112,6 +110,32 @@ impl Reserve {
 
     fn lock(&self) -> MutexGuard<'_, Option<u64>> {
         self.held.lock().expect("nothing panics under this lock")
+    }
+}
+
+/// Makes room for one write after another. Each step is a sync, so a write goes on with the step that the last had come to.
+pub struct Withdrawal<'a> {
+    reserve: &'a Reserve,
+    step: u64,
+}
+
+impl Withdrawal<'_> {
+    /// As [`Reserve::make_room_for`].
+    pub fn make_room_for<T, E>(
+        &mut self,
+        disk: &dyn Disk,
+        keep: u64,
+        found_no_room: impl Fn(&E) -> bool,
+        mut write: impl FnMut() -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.step = self.step.min(LARGEST_FIRST_STEP);
+        let give_back = |bytes| self.reserve.give_back(disk, bytes, keep).unwrap_or(false);
+        loop {
+            match write() {
+                Err(error) if found_no_room(&error) && give_back(self.step) => self.step *= 2,
+                outcome => return outcome,
+            }
+        }
     }
 }
 

@@ -354,10 +354,11 @@ impl Round {
     pub fn run(&mut self, disk: &View<'_>) {
         let (mut buffer, slices) = (Vec::new(), self.slices.take());
         let when = slices.as_ref().map_or(WriteBack::Later, WriteBack::InSlices);
+        let mut reserve = self.reserve.for_many_writes();
         while let Some(step) = self.steps.front_mut() {
             let keep = if matches!(step, Step::Write(_) | Step::Bundle(..)) { self.last_resort } else { 0 };
             let run = || step.run(disk, &mut buffer, when);
-            self.trouble = self.reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, run).err();
+            self.trouble = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, run).err();
             if self.trouble.is_some() {
                 break;
             }

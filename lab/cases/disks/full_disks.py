@@ -178,7 +178,7 @@ def full_cluster_cannot_end_a_transaction(cluster):
         return "a minute after the transaction has timed out no write is taken"
 
 
-@case(fails="the broker does not serve", flaky=True)
+@case
 def start_on_a_full_disk_crawls(cluster):
     """A broker with 2,000 partitions crashes under load, and its disk fills. A sync takes 5 ms. The control leaves it room."""
     small_disks(cluster, 1, 2000)

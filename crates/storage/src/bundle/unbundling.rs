@@ -41,7 +41,7 @@ impl Unbundling {
         keep: u64,
     ) -> Result<(), Trouble> {
         let (next, is_last) = self.next_files(table);
-        let (mut moved, mut buffer) = (Vec::new(), Vec::new());
+        let (mut moved, mut buffer, mut reserve) = (Vec::new(), Vec::new(), reserve.for_many_writes());
         for (name, extents) in &next {
             let copy = || copy(disk, name, extents, &mut buffer);
             match reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, copy) {

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use shoal_base::{LeaderEpoch, NewBatch, Retention};
+use shoal_disk::Disk;
 use shoal_storage::{Limits, Store};
 
-use crate::rig::{P, Rig, keep_all};
+use crate::rig::{P, Rig, keep_all, partition};
 
 fn wal_bytes(rig: &Rig) -> u64 {
     rig.disk.files().iter().filter(|(name, _)| name.starts_with("journal-")).map(|(_, size)| size).sum()
@@ -33,6 +34,30 @@ fn removing_a_log_makes_room_although_only_the_write_ahead_log_holds_its_records
     disk.cut_power(1);
     let mut restarted = Rig::with(Store::recover_with(&disk, Limits::default()).unwrap(), disk);
     assert_eq!(restarted.read_all(P), written);
+}
+
+/// See `journal/bugs/start-on-a-full-disk-crawls.md`.
+#[test]
+fn a_start_on_a_full_disk_takes_few_syncs_for_many_pieces() {
+    const LOGS: u32 = 1000;
+    let disk = shoal_disk::MemoryDisk::new();
+    let mut rig = Rig::with(Store::recover_with(&disk, Limits::default()).unwrap(), disk);
+    (0..LOGS).for_each(|index| rig.lead(partition(index), Retention::default()));
+    for offset in 0..30 {
+        let batch = NewBatch::wrap(&[7; 1200], 1, 0, None).place(offset, LeaderEpoch(0));
+        (0..LOGS).for_each(|index| _ = rig.store.append(rig.now, partition(index), batch.clone()));
+        rig.settle();
+    }
+    let disk = rig.disk.copy();
+    rig.segment_files().iter().for_each(|(name, _)| disk.remove(name).unwrap());
+    disk.sync_names().unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+
+    let before = disk.syncs();
+    let mut rig = Rig::with(Store::recover_with(&disk, Limits::default()).unwrap(), disk);
+    let (files, syncs) = (rig.segment_files().len(), rig.disk.syncs() - before);
+    assert!(files > 500 && syncs < 200, "{syncs} syncs for {files} files");
+    assert!((0..LOGS).all(|index| rig.read_all(partition(index)).len() == 30));
 }
 
 /// Other programs cannot add to this, as they can to the time on a clock.
