@@ -14,7 +14,7 @@ use shoal_disk::File;
 
 use super::frame;
 use super::payload::{Large, Part, Payload, Summary};
-use crate::change::Entry;
+use crate::change::{Change, Entry};
 use crate::limits::Limits;
 
 const PREFIX: &str = "journal-shared-";
@@ -99,13 +99,24 @@ impl Replayed {
     pub fn into_written(self, limits: &Limits) -> Written {
         let (mut payload, mut part) = (Payload::default(), Part::default());
         if self.shared_at.is_some() {
-            self.entries.iter().for_each(|(id, change)| part.push(*id, change, limits.large_batch));
+            let least = self.least_with_spot(limits);
+            self.entries.iter().for_each(|(id, change)| part.push(*id, change, least));
         }
         payload.add(part);
         payload.close();
         // If an earlier format encoded it otherwise, the batches lie elsewhere, and are better written again.
         let shared_at = self.shared_at.filter(|_| payload.len() == self.len);
         Written::parts_of(payload, shared_at).next().expect("it has one part")
+    }
+
+    /// A frame that its large batches alone would not have made shared was shared for its medium ones.
+    fn least_with_spot(&self, limits: &Limits) -> u64 {
+        let sizes = self.entries.iter().filter_map(|(_, change)| match change {
+            Change::Append { batch, .. } => Some(batch.0.len()),
+            _ => None,
+        });
+        let large_bytes: usize = sizes.filter(|&size| size as u64 >= limits.large_batch).sum();
+        if large_bytes >= self.len / 5 * 4 { limits.large_batch } else { limits.medium_batch }
     }
 }
 

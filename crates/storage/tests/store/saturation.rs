@@ -93,6 +93,17 @@ fn medium_batches_are_read_back_from_shared_files_and_from_their_replay() {
 }
 
 #[test]
+fn a_replay_does_not_copy_medium_batches_out_of_shared_files() {
+    let mut rig = rig_with(kept_for(HOUR));
+    let (batches, _) = write(&mut rig, 400, 95);
+    let disk = rig.disk.copy();
+    let mut rig = Rig::with(Store::recover_with(&disk, Limits::default()).unwrap(), disk);
+    rig.wait(60);
+    assert!(bytes_in_files_of(&rig, P) < batches.len() * MEDIUM / 3);
+    assert!(rig.after_power_cut(0).read_all(P)[1..] == batches);
+}
+
+#[test]
 fn a_log_that_would_outlive_most_of_a_shared_file_does_not_point_into_it() {
     let forever = Retention { delete: false, ..kept_for(HOUR) };
     let compacted = Retention { compact: true, ..kept_for(HOUR) };
