@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, what was tried, the numbers, and the guesses that were wrong. An entry says
-what was measured and what is only reasoning. Read [the design](../docs/design.md) first, and then these from the top.
+what was measured and what is only reasoning. Read [the design](../docs/internals/design.md) first, and then these from the top.
 
 The [bugs](bugs/README.md) have an index of their own, which says what is fixed and what is not.
 
@@ -89,6 +89,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cost-of-a-calm-broker](cost-of-a-calm-broker.md): I/O threads that never left, a busy thread that waited for its syncs, where the memory went, and every row of capacity.
 - [sharding](sharding.md): a data plane for each core, which was built, measured and left out.
 - [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
+- [where-the-time-goes](where-the-time-goes.md): the main job at full size, phase by phase, beside the limit of its machines.
 - [starved-voters](starved-voters.md): why a thousand brokers went without a controller, and elections that get on without CPU.
 - [io-uring](io-uring.md): tried, and removed.
 
@@ -201,6 +202,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
 - [upgrade-under-load](upgrade-under-load.md): an upgrade from 0.2.0 keeps waits short, and a calm message takes a fifth more CPU than it did there.
 - [a-new-user](a-new-user.md): the map and the manual, followed by a newcomer, and the new features used by hand.
+- [figures-before-0.5.0](figures-before-0.5.0/missed-goals.md): the manual's seven pages of figures as they stood, with their runs and plots.
+- [short-guides](short-guides.md): what left the guides for 0.5.0, where it went, and why.
 - [older-figures](older-figures.md): neighbours, overload, stock clients and missed goals, as older builds measured them.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
 - [replaced-tests-0.5.0](replaced-tests-0.5.0/README.md): an independent verdict on each test that has changed since 0.4.0, and the demands that it put back.

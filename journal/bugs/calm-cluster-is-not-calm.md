@@ -2,7 +2,9 @@
 
 **Status:** open, not reproduced. **Kind:** E.
 
-**What is left:** At full size and with no fault, copies fall behind and slow brokers lose their leaders.
+**Feature:** failover. **Title:** At full size, replicas fall behind without any fault.
+
+**What is left:** At full size and with no fault, replicas fall behind and slow brokers lose their leaders.
 
 **Met:** in overload.
 

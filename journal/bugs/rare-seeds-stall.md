@@ -2,6 +2,8 @@
 
 **Status:** open, not reproduced. **Kind:** E.
 
+**Feature:** failover. **Title:** About one fresh seed of the simulator in 10,000 has stalled.
+
 **What is left:** Fresh seeds of the simulator have failed about once in 10,000, each for a new reason, so more such stalls are likely. In one that cannot be replayed, a take-over was declined because another survivor knew of a later term than the operator had given. The refusal names the term with which to try again.
 
 **Met:** in rare faults.
@@ -32,7 +34,7 @@ If only the demoted broker has the damaged records, the partition still cannot v
 
 **A voter that had taken over waited for the heir of its address** (98021578 at `d6bdc8e`). After a take-over every survivor needs a snapshot, and all ask the one voter, which limits its answers. The seed had lowered that limit
 to 2 KB a second. The heir's turn came last, so for 5 s it did not learn that it was to give the address up. A broker now always answers the pulls of a former holder of its own address. The script is
-`floating::a_voter_that_takes_over_answers_the_heir_of_its_address_before_the_other_survivors`. The other survivors still wait their turn.
+`floating::a_voter_that_takes_over_answers_the_address_holder_of_its_address_before_the_other_survivors`. The other survivors still wait their turn.
 
 **An alarm for records that could be read again** (97015435 at `d6bdc8e`). We had taken it for an alarm that closes late, but only an operator closes an alarm. The run made the reads of a single
 copy fail five times in 20 s, and made them crawl or hang in between. So the broker could not read some records for 17 s, and rightly said so. The run keeps each such fault under 4 s in order to raise no alarm, but does not
@@ -131,7 +133,7 @@ About 8,700 ran. All three replayed at `ba9fd7fc`.
 
 | Seed | The cause | |
 |---|---|---|
-| 910006749 | A consumer of a mirrored topic was told that it is out of range. Every voter's metadata had gone back to before the topic was tiered, and an alarm said that its uploaded records are not served, [as documented](../../docs/tiered-storage.md). We tried an excuse for those offsets. It had to outlast the turning on of tiering, since the answer stayed for at least 0.5 s more. That was a looser check, so it was taken out, and the seed still fails at that commit. | Open |
+| 910006749 | A consumer of a mirrored topic was told that it is out of range. Every voter's metadata had gone back to before the topic was tiered, and an alarm said that its uploaded records are not served, [as documented](../../docs/guides/tiered-storage.md). We tried an excuse for those offsets. It had to outlast the turning on of tiering, since the answer stayed for at least 0.5 s more. That was a looser check, so it was taken out, and the seed still fails at that commit. | Open |
 | 910008733 | [An empty policy refused DeleteRecords](empty-policy-refuses-delete-records.md). | Fixed |
 | 910008752 | A broker that was cut off just before the raise to version 10 answered a transactional InitProducerId with UNSUPPORTED_VERSION, which is final. It now says NOT_COORDINATOR (`producer_ids_never_repeat_and_transactions_are_refused`). Its FindCoordinator still refuses, until it notices that it is cut off. | Fixed for that request |
 

@@ -2,7 +2,9 @@
 
 **Status:** partly fixed. **Kind:** C.
 
-**What is left:** If its coordinator loses power amid a rebalance, a classic group can stand for five minutes. That is so for Java, for librdkafka before 2.10, and for a later one that has not asked a surviving broker for its coordinator over a connection that is still open. Use floating addresses or `group.protocol=consumer`.
+**Feature:** consuming. **Title:** A classic rebalance can take five minutes if its coordinator loses power.
+
+**What is left:** If its coordinator loses power amid a rebalance, a classic group can stand for five minutes. That is so for Java, for librdkafka before 2.10, and for a later one that has not asked a surviving broker for its coordinator over a connection that is still open. Use the agent, floating addresses or `group.protocol=consumer`.
 
 **Met:** in one fault.
 
@@ -22,7 +24,7 @@
 | Floating addresses | They work already. The member read after 18 s, of which 15 were the killed member's session. |
 
 Librdkafka picks its other broker by chance, and in the case both of its connections go to the coordinator. No survivor can reach that client.
-The report also named Debian's kcat, which [stays as long with a dead follower](../../docs/reading.md), and brod, which can subscribe for ever in vain. Neither was tried.
+The report also named Debian's kcat, which [stays as long with a dead follower](../../docs/guides/clients.md#reading-in-your-own-rack), and brod, which can subscribe for ever in vain. Neither was tried.
 
 **The tests.** `rebalance-stands-beside-a-survivor`, and `librdkafka_is_hung_up_on_…` in `api/tests/api/nudge.rs`. The older case now makes sure of its client's connections, or it would hold by luck.
 
