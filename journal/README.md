@@ -154,6 +154,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [lost-leaders](lost-leaders.md): replacing a leader on its followers' word.
 - [named-metrics](named-metrics.md): lag and topics in the metrics, and the pages of the dashboard.
 - [house](house.md): moving and renaming, with a table from the old words to the new.
+- [names-of-0.5.0](names-of-0.5.0.md): the second renaming, and the words that stay.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [fence-by-opening](fence-by-opening.md): a change that destroys or grants is refused over a connection that is older than the last decision.
@@ -193,6 +194,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
 - [deciders](deciders.md): several threads decide for a busy broker, and its front borrows one when it must ask at once.
+- [headline-of-0.5.0](headline-of-0.5.0.md): the main job against 0.4.0, why a broker has two deciders, and what a write still waits for.
 - [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
 - [lanes](lanes.md): several deciders share one link to each peer, and what a broker still does only once.
 - [fetch-sessions](fetch-sessions.md): I/O threads answer tailing consumers from pushed views, and how a view passes the read barrier.
@@ -223,4 +225,5 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
+- [short-manual](short-manual.md): the manual's four folders, what went where, and the comparison of old and new.
 - [cases-by-subject](cases-by-subject.md): 927 cases filed by subject, with their marks beside them.
