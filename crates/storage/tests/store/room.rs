@@ -45,7 +45,7 @@ fn a_start_on_a_full_disk_takes_few_syncs_for_many_pieces() {
     (0..LOGS).for_each(|index| rig.lead(partition(index), Retention::default()));
     for offset in 0..30 {
         let batch = NewBatch::wrap(&[7; 1200], 1, 0, None).place(offset, LeaderEpoch(0));
-        (0..LOGS).for_each(|index| _ = rig.store.append(rig.now, partition(index), batch.clone()));
+        (0..LOGS).for_each(|index| rig.store.append(rig.now, partition(index), batch.clone()));
         rig.settle();
     }
     let disk = rig.disk.copy();
