@@ -222,6 +222,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-every-promise](check-of-every-promise.md): the last check before 0.3.0, every case, and telling starvation from faults.
 - [check-of-share-groups](check-of-share-groups.md): queues through faults, compaction, lost logs and standbys.
 - [check-of-several-deciders](check-of-several-deciders.md): stock clients under faults, with deciders on threads, an upgrade, and groups that change their protocol.
+- [check-of-moving-deciders-and-the-upgrade](check-of-moving-deciders-and-the-upgrade.md): deciders that leave and come home under faults, the whole upgrade from 0.4.0, and why groups stand still.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
