@@ -4,16 +4,15 @@
 //! is mounted on that path afterwards, its files are none of ours, whatever they are called.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs;
-use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::UNIX_EPOCH;
+use std::{fs, io, iter, thread};
 
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, openat, renameat, statat, unlinkat};
 
@@ -24,6 +23,8 @@ use crate::{Blocks, Disk, File, Turn};
 
 /// A broker may hold far more segments than it may have descriptors.
 const MOST_OPEN: usize = 256;
+/// Four times as many were no quicker. See journal/following-the-stores-bottleneck.md.
+const SYNCS_AT_ONCE: usize = 8;
 
 pub struct FolderDisk {
     folder: fs::File,
@@ -216,6 +217,18 @@ impl Disk for FolderDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let stats = fstatvfs(&self.folder)?;
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+
+    /// If the system refuses a thread, the others do its share.
+    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
+        let next = AtomicUsize::new(0);
+        let take = || files.get(next.fetch_add(1, Ordering::Relaxed));
+        let work = || iter::from_fn(take).try_for_each(|file| file.sync());
+        thread::scope(|scope| {
+            let start = |_| thread::Builder::new().name("sync".into()).spawn_scoped(scope, work).ok();
+            let others = Vec::from_iter((1..files.len().min(SYNCS_AT_ONCE)).map_while(start));
+            others.into_iter().fold(work(), |all, other| all.and(other.join().expect("no sync panics")))
+        })
     }
 
     fn for_writers(&self, bytes: usize, sync: &mut dyn FnMut()) {

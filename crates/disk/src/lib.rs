@@ -40,6 +40,11 @@ pub trait Disk: Send + Sync {
     fn sync_names(&self) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
 
+    /// As [`File::sync`] for each of this disk's files. Syncs that overlap share the device's flushes, and the waits for them.
+    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
+        files.iter().try_for_each(|file| file.sync())
+    }
+
     /// Runs a sync of so many bytes, for which writers wait. For a while old data must then [take turns](File::take_turn).
     fn for_writers(&self, _bytes: usize, sync: &mut dyn FnMut()) {
         sync();

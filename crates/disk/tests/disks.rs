@@ -1,9 +1,13 @@
 //! Both disks keep one contract, and the simulated one's faults do what they say.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
-use shoal_disk::{BLOCK, Blocks, Disk, FolderDisk, MemoryDisk, is_full};
+use shoal_disk::{BLOCK, Blocks, Disk, File, FolderDisk, MemoryDisk, is_full};
 
 fn contents(disk: &dyn Disk, name: &str) -> Vec<u8> {
     let file = disk.open_existing(name).unwrap();
@@ -49,6 +53,37 @@ fn both_disks_keep_the_contract() {
         disk.remove("b").unwrap();
         assert_eq!(disk.open("b").unwrap().size().unwrap(), 0);
         assert!(disk.free_bytes().unwrap() > 0);
+    }
+}
+
+struct Counted(AtomicUsize, bool);
+
+#[rustfmt::skip]
+impl File for Counted {
+    fn sync(&self) -> io::Result<()> {
+        self.0.fetch_add(1, Relaxed);
+        // So that every thread gets a file.
+        std::thread::sleep(std::time::Duration::from_millis(1));
+        if self.1 { Err(ErrorKind::Other.into()) } else { Ok(()) }
+    }
+    fn size(&self) -> io::Result<u64> { unreachable!() }
+    fn birth(&self) -> Option<u64> { unreachable!() }
+    fn read_at(&self, _: u64, _: &mut [u8]) -> io::Result<()> { unreachable!() }
+    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> { unreachable!() }
+    fn resize(&self, _: u64) -> io::Result<()> { unreachable!() }
+    fn allocate(&self, _: u64) -> io::Result<()> { unreachable!() }
+    fn punch_hole(&self, _: Range<u64>) -> io::Result<()> { unreachable!() }
+}
+
+#[test]
+fn files_that_are_synced_together_are_synced_once_each_and_any_failure_is_told() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FolderDisk::new(folder.path()).unwrap();
+    for failing in 0..=20 {
+        let counted = Vec::from_iter((0..20).map(|n| Arc::new(Counted(0.into(), n == failing))));
+        let files = Vec::from_iter(counted.iter().map(|it| it.clone() as Arc<dyn File>));
+        assert_eq!(disk.sync_together(&files).is_ok(), failing == 20);
+        assert!(failing < 20 || counted.iter().all(|it| it.0.load(Relaxed) == 1));
     }
 }
 

@@ -1,16 +1,21 @@
 //! Moves pieces from bundles to their own files, a few files at a time.
 //!
-//! An extent leaves the table only once its own file is synced and has a durable name. So no checkpoint waits for this work,
-//! and a crash at any point leaves the bytes where the last checkpoint says.
+//! A segment's extent leaves the table only once its own file is synced and has a durable name. So no checkpoint waits for this
+//! work, and a crash at any point leaves the bytes where the last checkpoint says. An index is not synced, since to lose its
+//! points only makes a few reads scan further.
 
 use std::ops::Bound;
+use std::time::Duration;
 
 use shoal_base::mark;
 use shoal_disk::{Disk, Reserve};
 
 use super::{Bundle, Extent, Table};
-use crate::segment::{FileId, WriteBack, blames_the_file};
+use crate::segment::{FileId, Slices, WriteBack, blames_the_file};
 use crate::trouble::Trouble;
+
+/// In haste, the device is given so much at once.
+const SLICE: usize = 1 << 20;
 
 /// One round through all files, in the order of their names.
 #[derive(Clone)]
@@ -22,6 +27,8 @@ pub(crate) struct Unbundling {
     /// How much its next step takes on.
     pub files: usize,
     pub bytes: u64,
+    /// It then takes no turns at the device, and does not wait for one file after another.
+    pub is_in_haste: bool,
     pub is_finished: bool,
     /// The segments of which its last step could not read some bytes.
     pub unreadable: Vec<String>,
@@ -29,7 +36,15 @@ pub(crate) struct Unbundling {
 
 impl Unbundling {
     pub fn new(before: Bundle) -> Self {
-        Self { before, after: String::new(), files: 0, bytes: 0, is_finished: false, unreadable: Vec::new() }
+        Self {
+            before,
+            after: String::new(),
+            files: 0,
+            bytes: 0,
+            is_in_haste: false,
+            is_finished: false,
+            unreadable: Vec::new(),
+        }
     }
 
     /// After a failure it can be repeated. It leaves `keep` bytes of the reserve.
@@ -42,8 +57,10 @@ impl Unbundling {
     ) -> Result<(), Trouble> {
         let (next, is_last) = self.next_files(table);
         let (mut moved, mut buffer, mut reserve) = (Vec::new(), Vec::new(), reserve.for_many_writes());
+        let slices = Slices::of(SLICE, Duration::ZERO);
+        let when = if self.is_in_haste { WriteBack::InSlices(&slices) } else { WriteBack::InTurns };
         for (name, extents) in &next {
-            let copy = || copy(disk, name, extents, &mut buffer);
+            let copy = || copy(disk, name, extents, &mut buffer, when);
             match reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, copy) {
                 Ok(copied) => moved.push((name, extents, copied)),
                 Err(Trouble::Passing(error)) if blames_the_file(&error) => {
@@ -52,15 +69,19 @@ impl Unbundling {
                 Err(trouble) => return Err(trouble),
             }
         }
+        let mut segments = Vec::new();
         for (name, ..) in moved.iter().filter(|(.., copied)| !copied.is_empty()) {
             mark!("storage: a file is unbundled");
-            disk.open_existing(name).map_err(Trouble::Passing)?.sync().map_err(Trouble::Fatal)?;
+            let file = disk.open_existing(name).map_err(Trouble::Passing)?;
+            // Otherwise whoever closes an index would wait for that.
+            if FileId::is_of_index(name) { file.begin_writing_back() } else { segments.push(file) }
         }
+        let mut groups = segments.chunks(if self.is_in_haste { usize::MAX } else { 1 });
+        groups.try_for_each(|files| disk.sync_together(files)).map_err(Trouble::Fatal)?;
         if !moved.is_empty() {
             disk.sync_names().map_err(Trouble::Fatal)?;
         }
         for (name, extents, copied) in moved {
-            // To lose points of an index only makes a few reads scan further.
             let gone = if FileId::is_of_index(name) { extents } else { &copied };
             table.lock().remove(name, |it| gone.contains(it));
             self.unreadable.extend((gone.len() < extents.len()).then(|| name.clone()));
@@ -95,6 +116,7 @@ fn copy(
     name: &str,
     extents: &[Extent],
     bytes: &mut Vec<u8>,
+    when: WriteBack<'_>,
 ) -> Result<Vec<Extent>, Trouble> {
     let mut sources = Vec::new();
     for &extent in extents {
@@ -123,7 +145,7 @@ fn copy(
     for adjoining in copied.chunk_by(|a, b| a.end() == b.position) {
         let (start, end) = (adjoining[0].position, adjoining[adjoining.len() - 1].end());
         let part = rest.split_off(..(end - start) as usize).expect("each has been read");
-        WriteBack::InTurns.write(&*disk.open(name).map_err(Trouble::Passing)?, start, part)?;
+        when.write(&*disk.open(name).map_err(Trouble::Passing)?, start, part)?;
     }
     Ok(copied)
 }

@@ -107,8 +107,9 @@ impl Store {
             bundling.unbundling = Some(Unbundling::new(current));
         }
         if let Some(mut step) = bundling.unbundling.take() {
-            let haste = if percent >= 75 { 4 } else { 1 };
-            (step.files, step.bytes) = (haste * FILES_A_STEP.get(), haste as u64 * BYTES_A_STEP);
+            step.is_in_haste = percent >= 50;
+            step.files = FILES_A_STEP.get() * if step.is_in_haste { 8 } else { 1 };
+            step.bytes = BYTES_A_STEP * if percent >= 75 { 4 } else { 1 };
             bundling.is_in_flight = true;
             self.background.unbundle(step);
         }
