@@ -35,7 +35,7 @@ const PACE_SHARE: u32 = 8;
 /// They may take all of it up to here, since a shorter sleep costs more than it gathers.
 const SHORT_PACE: Duration = Duration::from_micros(150);
 /// On two cores the one I/O thread is full long before the data thread is, so that keeps one client in so many.
-const STAYING_ON_TWO_CORES: u64 = 4;
+const STAYING_ON_TWO_CORES: u64 = 6;
 
 /// A turn that writes so many replies of this size keeps other brokers' questions waiting for milliseconds, and with them
 /// their fetches. The brokers then take turns, and none of them looks busy. So for a while it counts as a crowd.
