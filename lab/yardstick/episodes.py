@@ -13,7 +13,7 @@ from timeline import Line, duration_ms
 Tenths = Sequence[Sequence[int]]
 # A tenth belongs to an episode if this share of its writes were slow.
 NOTABLE = 0.02
-SHOWN = 9
+SHOWN = 12
 # After a fault's start or end, the cluster is taken to be settling for so long.
 SETTLING_S = 5
 
@@ -33,7 +33,7 @@ def logged(lines: Sequence[Line], began: float, ended: float, most: int) -> str:
     counts, longest = Counter[str](), Counter[str]()
     for line in lines:
         if began <= line.at <= ended:
-            words = "_".join(re.findall(r"[a-z]{3,}", line.text)[:2])
+            words = "_".join(re.findall(r"[a-z]{3,}", line.text.partition("took=")[0])[:2])
             counts[words] += 1
             longest[words] = max(longest[words], round(duration_ms(line, "took")))
     return " ".join(f"{it}*{count}" + f"<{longest[it]}" * bool(longest[it]) for it, count in counts.most_common(most))
@@ -45,6 +45,16 @@ def explain(
     tenths, pauses = result.pop("waits_by_tenth"), result["load_pause_ms_by_tenth"]
     slow, longest = slow_ms(tenths, limit_ms), list(zip(*result["max_ms_by_leader_and_tenth"].values()))
 
+    import os
+    if slots := int(os.environ.get("SLOTS", 0)):
+        scores = {}
+        for variant in range(slots):
+            mine = [t for t in range(len(tenths)) if int((opened + t / 10) // 3) % slots == variant and 0.3 < (opened + t / 10) % 3 < 2.9]
+            waits = "/".join(str(percentile_ms([tenths[t] for t in mine], p)) for p in (50, 90, 99, 99.9))
+            busy = sum(1 - recorder.rates(opened + t / 10, opened + t / 10 + 0.1)["idle brokers"] for t in mine) / len(mine)
+            scores[variant] = 600 * sum(slow[t] for t in mine) / len(mine)
+            each = [round(sum(slow[t] for t in run)) for _, run in groupby(mine, lambda t: (opened + t / 10) // 3)]
+            yield f"variant {variant} slow a minute {scores[variant]:.0f} {each} {waits} busy {busy:.3f} pauses {sum(pauses[t] > 7 for t in mine)}"
     edges = {0, len(tenths) // 10} | {it + after for it in edges_s for after in (0, SETTLING_S)}
     for first, end in pairwise(sorted(edge for edge in edges if edge <= len(tenths) // 10)):
         part, times = slice(10 * first, 10 * end), (opened + first, opened + end)

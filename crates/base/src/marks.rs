@@ -76,3 +76,18 @@ mod tests {
         assert!(take_reached().is_empty());
     }
 }
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:literal) => {{
+        static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *V
+    }};
+}
+
+pub fn variant() -> u64 {
+    match knob!("SLOTS", 0) {
+        0 => knob!("VARIANT", 0),
+        slots => std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3 % slots,
+    }
+}

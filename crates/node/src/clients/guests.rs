@@ -101,7 +101,7 @@ impl<T: Transport> Guests<T> {
 
     /// Gives the clients their part of a turn.
     pub fn serve(&mut self, clock: &impl Fn() -> Moment, scratch: &mut T::Scratch) -> Reports<T> {
-        let until = clock() + TURN;
+        let until = clock() + Duration::from_micros(shoal_base::knob!("IOTURN", 400));
         self.write_until(clock, until);
         self.fetches.begin_turn(clock());
         self.answer_until(clock, until.max(clock() + TURN / 4));

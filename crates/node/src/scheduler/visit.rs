@@ -72,6 +72,9 @@ impl<S: Socket> Scheduler<S> {
         let all_else = (now - mem::replace(&mut self.turn_began, now)).saturating_sub(replying + visiting);
         let most = if self.room.pressure.is_demoted { LONGEST_PART } else { TURN.get() };
         self.part = all_else.clamp(TURN.get(), most);
+        if matches!(shoal_base::marks::variant(), 1 | 3) {
+            self.part = self.part.max(Duration::from_micros(shoal_base::knob!("PART", 3000)));
+        }
         self.part.saturating_sub(replying).max(self.part / LEAST_FOR_VISITS)
     }
 

@@ -197,7 +197,7 @@ impl DataLoop {
     fn may_wait_for_syncs(&self) -> bool {
         let hands_over =
             self.plane.hands_syncs_over(self.turn_began) && self.disk.mean_sync() > WORTH_HANDING_OVER;
-        self.mean_turn < SHORT_TURN
+        (match shoal_base::marks::variant() { 2 => false, 3 => true, _ => self.mean_turn < SHORT_TURN })
             && !self.io_threads.are_employed()
             && !self.plane.replicas().are_away()
             && !hands_over

@@ -158,7 +158,7 @@ impl IoThreads {
 
 impl Threads<Connection> for IoThreads {
     fn place_of(&self, id: ConnectionId) -> Option<usize> {
-        let stays = self.demand.most == 1 && id.0.is_multiple_of(STAYING_ON_TWO_CORES);
+        let stays = self.demand.most == 1 && id.0.is_multiple_of(shoal_base::knob!("STAY", 4));
         (self.demand.threads > 0 && !stays).then(|| jump_hash(id.0, self.demand.threads))
     }
 
