@@ -37,6 +37,8 @@ pub struct Request {
     pub(crate) handler: Box<dyn Handler>,
     pub(crate) client_id: ClientId,
     pub(crate) read_index_need: ReadIndexNeed,
+    /// The handler's, which the scheduler can thus know while that is still in another core's cache.
+    pub(crate) write_timeout: Option<Duration>,
     /// Whether its connection may have more to read behind it. The scheduler sets this.
     pub is_followed: bool,
     /// Whether it may have arrived before the answer to the one before it. Likewise.
@@ -117,6 +119,7 @@ impl Request {
         Self {
             header,
             read_index_need: handler.read_index_need(),
+            write_timeout: handler.write_timeout(),
             handler,
             client_id: SmallVec::new(),
             memory: OVERHEAD_BYTES + frame_bytes + decoded_memory,
@@ -221,7 +224,7 @@ impl Request {
     /// Whether it is a produce request that wants an answer. If its client has gone, that will send it again or
     /// has given it up, so it need not be carried out.
     pub fn is_awaited_write(&self) -> bool {
-        self.handler.write_timeout().is_some()
+        self.write_timeout.is_some()
     }
 
     /// Whether it commits offsets. If its client has gone, that may have committed later ones since, so it must be dropped.

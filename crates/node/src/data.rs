@@ -170,6 +170,7 @@ impl DataPlane {
     pub fn handle(&mut self, now: Now, input: DataInput) {
         match input {
             DataInput::ClientRequest(connection, request) if self.may_wait(&request) => {
+                request.prefetch();
                 self.writes.push((connection, request));
                 if self.writes.len() == LOOK_AHEAD {
                     self.handle_writes(now);

@@ -79,7 +79,7 @@ fn poll(host: &mut impl Host, now: Now, outputs: &mut DataOutputs) {
     let Parts { plane, clients, .. } = host.parts();
     plane.set_shedding(clients.scheduler.is_shedding());
     plane.poll(now, outputs);
-    clients.scheduler.expect(outputs.clients.iter().map(|&(id, _)| id));
+    clients.scheduler.expect_replies(outputs.clients.iter().map(|&(id, _)| id));
     if !plane.large_answers().is_empty() {
         let took = host.time_taken();
         let Parts { plane, clients, .. } = host.parts();

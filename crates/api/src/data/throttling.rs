@@ -46,8 +46,7 @@ impl ProduceQuota {
         connection: ConnectionId,
         write: &Request,
     ) -> Duration {
-        let timeout = write.handler.write_timeout();
-        Self::hold(now, connections, connection, &write.client_id, timeout, write.frame_bytes())
+        Self::hold(now, connections, connection, &write.client_id, write.write_timeout, write.frame_bytes())
     }
 
     /// See [`crate::Api::delay_of_unread`].

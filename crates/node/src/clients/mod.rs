@@ -21,7 +21,7 @@ pub use self::client::Client;
 pub use self::guests::Guests;
 pub use self::messages::{Orders, Reports};
 pub use self::transport::{ALLOWANCE, Ahead, SHORT_ALLOWANCE, Threads, Transport};
-use crate::{ClientLimits, ConnectionId, DataInput, Parsed, Request, Scheduler, Socket, ToClient};
+use crate::{ClientLimits, ConnectionId, DataInput, Parsed, Scheduler, Socket, ToClient};
 
 /// Producers would wait behind such a write, so an I/O thread makes it even for a broker that is not busy.
 const LONG_WRITE_BYTES: usize = 2 << 20;
@@ -67,7 +67,6 @@ impl<T: Transport> Clients<T> {
         threads: &mut impl Threads<T>,
     ) -> Option<DataInput> {
         self.scheduler.expect(reports.clients.iter().map(|&(id, ..)| id));
-        reports.requests.iter().for_each(Request::prefetch);
         let mut requests = reports.requests.into_iter();
         for (id, status, count) in reports.clients {
             let mut its_own = requests.by_ref().take(count);

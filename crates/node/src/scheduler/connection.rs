@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use shoal_api::{ConnectionId, Expected, Malformed, Request};
-use shoal_base::Moment;
+use shoal_base::{Moment, prefetch_value};
 
 use super::driver::{Driver, Incoming, Socket};
 use super::intake::Input;
@@ -225,6 +225,11 @@ impl<S: Socket> Connection<S> {
         } else {
             self.alone = Some(request.memory());
         }
+    }
+
+    /// A hint that [`Self::end`] will soon be called.
+    pub fn expect_end(&self) {
+        self.producing.front().into_iter().for_each(prefetch_value);
     }
 
     /// Ends the oldest unanswered request. If that is a produce request, gives its cost and when it went in.

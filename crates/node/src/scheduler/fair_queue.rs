@@ -8,8 +8,9 @@
 //! An [urgent](Priority::Urgent) one is put a quantum ahead of it. Neither is ever put ahead of its own tag, so
 //! staying away pays no debt, and being urgent gains at most those two quanta.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use super::sorted::Sorted;
 use super::tenants::TenantId;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +42,7 @@ struct Flow {
 #[derive(Default)]
 struct Level {
     /// The tag, ticket and number of each that waits.
-    waiting: BTreeSet<(u64, u64, usize)>,
+    waiting: Sorted<(u64, u64, usize)>,
     /// The highest tag that has been served.
     front: u64,
     last_ticket: u64,

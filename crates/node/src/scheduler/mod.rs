@@ -24,6 +24,7 @@ mod outages;
 mod parsing;
 mod probes;
 mod room;
+mod sorted;
 mod tenants;
 #[cfg(test)]
 mod tests;
@@ -244,6 +245,12 @@ impl<S: Socket> Scheduler<S> {
     /// A hint that these will soon be changed. Hints that are given together wait for memory together.
     pub fn expect(&self, ids: impl Iterator<Item = ConnectionId>) {
         ids.filter_map(|id| self.slots.get(&id)).for_each(|&slot| self.prefetch(slot));
+    }
+
+    /// The same for some that will soon be answered. What they point to is fetched once they have arrived.
+    pub fn expect_replies(&self, ids: impl Iterator<Item = ConnectionId> + Clone) {
+        self.expect(ids.clone());
+        ids.filter_map(|id| self.slots.get(&id)).for_each(|&slot| self.connections[slot].expect_end());
     }
 
     fn prefetch(&self, slot: usize) {
