@@ -89,6 +89,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cost-of-a-calm-broker](cost-of-a-calm-broker.md): I/O threads that never left, a busy thread that waited for its syncs, where the memory went, and every row of capacity.
 - [sharding](sharding.md): a data plane for each core, which was built, measured and left out.
 - [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
+- [where-the-time-goes](where-the-time-goes.md): the main job at full size, phase by phase, beside the limit of its machines.
 - [starved-voters](starved-voters.md): why a thousand brokers went without a controller, and elections that get on without CPU.
 - [io-uring](io-uring.md): tried, and removed.
 

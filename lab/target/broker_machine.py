@@ -82,11 +82,8 @@ class ZonedBrokerMachine(BrokerMachine):
         threading.Thread(target=self.plan.fix, daemon=True).start()
         for replay in self.plan.scenario["replays"]:
             threading.Thread(target=self.keep_cold, args=[replay], daemon=True).start()
-        try:
-            with self.upgraded:
-                return super().play() | {"upgraded_at": self.upgraded_at}
-        finally:
-            lose_memory(self.broker.folder)
+        with self.upgraded:
+            return super().play() | {"upgraded_at": self.upgraded_at}
 
     def suffer(self, faults: list[Table]) -> list[Table]:
         """One at a time, so that an upgrade which runs late is not cut short."""
@@ -103,7 +100,6 @@ class ZonedBrokerMachine(BrokerMachine):
     @contextmanager
     def power(self, victims: list[ZonedBroker]) -> Iterator[None]:
         with super().power(victims):
-            lose_memory(self.broker.folder)
             for address in self.plan.args.floating_ips:
                 run("ip", "addr", "flush", "to", f"{address}/32")
             yield

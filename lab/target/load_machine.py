@@ -93,7 +93,6 @@ class ZonedLoadMachine(LoadMachine):
         options |= dict(share=f"{self.share_of(stream)}/{len(self.args.loads)}", readers=scenario["readers"])
         options |= dict(rack=self.rack, threads=min(len(os.sched_getaffinity(0)), BENCH_THREADS))
         options |= dict(bootstrap=",".join(f"{host}:{systems.CLIENT_PORT}" for host in self.entrances))
-        options |= {"request-timeout-ms": 30_000} if scenario["stock_clients"] else {}
         options |= {"replay": f"{it['at_s']}-{it['at_s'] + it['for_s']}" for it in scenario["replays"]}
         command += [*flags(options), "--ask-when"]
         with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=STDOUT, text=True) as bench:

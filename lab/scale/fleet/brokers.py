@@ -10,7 +10,8 @@ from contextlib import contextmanager
 
 import systems
 from cluster import Broker, Cluster
-from plan import RACKS, STILL_LOADING_PORT
+from plan import HTTP_PORT, RACKS, STILL_LOADING_PORT
+from shoal_rig.broker import lose_memory
 from shoal_rig.network import ip
 from shoal_rig.shell import each
 
@@ -27,7 +28,8 @@ class LocalBroker(Broker):
 
     def command(self):
         node, host, slot, rack = self.place
-        return systems.broker(self.cluster.system, node, f"rack{rack}", host, self.cluster.seeds, self.data, slot)
+        command = systems.broker(self.cluster.system, node, f"rack{rack}", host, self.cluster.seeds, self.data, slot)
+        return command + (["--http", f"{host}:{HTTP_PORT + slot}"] if self.cluster.plan.args.agent else [])
 
 
 class BrokerMachine(Cluster):
@@ -51,6 +53,7 @@ class BrokerMachine(Cluster):
         finally:
             each(Broker.end, self.brokers_here)
             each(lambda broker: shutil.rmtree(broker.folder, ignore_errors=True), self.brokers_here)
+            each(lambda broker: lose_memory(broker.folder), self.brokers_here)
         return {"faults": suffered, "exited": exited, "peak_mb": [broker.peak_mb for broker in self.brokers_here]}
 
     def suffer(self, faults):
@@ -91,6 +94,7 @@ class BrokerMachine(Cluster):
         rule = f"lookup {DARK_TABLE} priority 1"
         ip([*(f"route replace blackhole {address} table {DARK_TABLE}" for address in others), f"rule add {rule}"])
         with self.outage(victims):
+            each(lambda broker: lose_memory(broker.folder), victims)
             try:
                 yield
             finally:

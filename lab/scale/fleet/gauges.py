@@ -13,6 +13,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+from accounts import Accounts
 from cluster import Broker
 
 # Nobody listens here, so the other kernel answers at once with a reset.
@@ -23,7 +24,7 @@ KNOCK_LOST_S = 0.9
 
 
 class Gauges:
-    def __init__(self, plan, me, folder, brokers):
+    def __init__(self, plan, me, folder, brokers, accounts_s=0):
         self.plan, self.brokers, self.cores = plan, brokers, os.sched_getaffinity(0)
         self.others = [address for host, address in plan.addresses.items() if host != me]
         folder.mkdir(parents=True, exist_ok=True)
@@ -33,7 +34,9 @@ class Gauges:
         self.ticks, self.totals = None, {}
         route = subprocess.check_output(["ip", "route", "get", self.others[0]], text=True).split()
         self.packets_sent = Path(f"/sys/class/net/{route[route.index('dev') + 1]}/statistics/tx_packets")
-        gauges = (self.knock, KNOCK_EVERY_S), (self.sync, SYNC_EVERY_S), (self.nap, 0), (self.usage, 1)
+        gauges = [(self.knock, KNOCK_EVERY_S), (self.sync, SYNC_EVERY_S), (self.nap, 0), (self.usage, 1)]
+        if accounts_s:
+            gauges.append((Accounts(folder).since_last, accounts_s))
         self.threads = [threading.Thread(target=self.repeat, args=gauge) for gauge in gauges]
 
     def __enter__(self):

@@ -5,13 +5,13 @@ import socket
 import subprocess
 import tempfile
 import time
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import probe
 import systems
 from histogram import coarsen
-from plan import STILL_LOADING_PORT
+from plan import HTTP_PORT, STILL_LOADING_PORT
 from trial import NO_ANSWER
 from watch import Watch
 
@@ -34,8 +34,19 @@ class LoadMachine:
                 settings = [self.args.system, "settings", "set", *self.args.set, "--bootstrap", self.bootstrap]
                 subprocess.run(settings, stdout=log, stderr=log, check=True)
             with Watch(self.plan, self.bootstrap) if self.share == 0 else nullcontext() as watch:
-                load = self.run_load(log)
+                with self.agent() if self.args.agent else nullcontext():
+                    load = self.run_load(log)
         return {"load": load, **(watch.result() if watch else {})}
+
+    @contextmanager
+    def agent(self):
+        command = [self.args.system, "agent", "--watch", ",".join(f"{seed}:{HTTP_PORT}" for seed in self.plan.seeds)]
+        with open(self.args.out / f"agent{self.share}.log", "w") as log:
+            with subprocess.Popen([*command, "--log", "info"], stdout=log, stderr=log) as agent:
+                try:
+                    yield
+                finally:
+                    agent.terminate()
 
     def await_brokers(self):
         while self.plan.second() < 0:
@@ -67,6 +78,7 @@ class LoadMachine:
                 "share": f"{self.share}/{len(self.args.loads)}",
                 "bootstrap": self.bootstrap,
                 "json": file.name,
+                **({"request-timeout-ms": 30_000} if scenario["stock_clients"] else {}),
             }
             self.run_bench([self.args.bench or self.args.system, "bench", "--keep-topics"], stream, options, log)
             if not (text := Path(file.name).read_text()):

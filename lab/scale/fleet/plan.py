@@ -16,6 +16,8 @@ Place = namedtuple("Place", "node host slot rack")
 RACKS = 3
 # A load machine listens here until it has checked its records, and the brokers run until none does.
 STILL_LOADING_PORT = 9090
+# Of the first broker of each machine, which is the one that agents watch.
+HTTP_PORT = 9300
 
 
 def read_scenario(name):
@@ -34,6 +36,7 @@ class Plan:
         self.stream = scenario["stream"]
         for key, number in (change.split("=") for change in args.change):
             (scenario if key in scenario else self.stream)[key] = int(number)
+        scenario["stock_clients"] = args.agent
         self.lay_out(args, scenario)
         self.begin_load_at(args.at + scenario["set_up_s"])
         # On fewer machines, each broker has the load that it would have at the scenario's own size.

@@ -60,6 +60,8 @@ class Watch:
             if metadata is not last:
                 last, partitions = metadata, view(metadata).partitions
                 short = sum(len(partition.isr) < 3 for partition in partitions.values())
+                behind = sorted({it for partition in partitions.values() for it in {*partition.replicas} - {*partition.isr}})
+                replaced = sorted({it.replicas[0] for it in partitions.values() if it.leader != it.replicas[0]})
                 for name, partition in partitions.items():
                     before = newest.setdefault(name, partition)
                     if partition.epoch > before.epoch and partition.leader >= 0:
@@ -69,5 +71,7 @@ class Watch:
                 "second": round(second, 2),
                 "controller": controller,
                 "moves": moves,
+                "behind": behind,
+                "replaced": replaced,
                 "short_percent": 100 * short / max(len(partitions), 1),
             }
