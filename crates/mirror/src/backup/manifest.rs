@@ -19,7 +19,7 @@ use crate::ends::{Bounds, Digest, Key, Open, Outcome};
 /// The latest. A manifest names the earliest format that has all that it needs, so that older binaries read what they can.
 const FORMAT: u32 = 3;
 const TORN: &str = "this backup may hold a transaction in part, since it found no moment at which all were whole; see \
-                    docs/backup.md";
+                    docs/guides/backup.md";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -37,6 +37,9 @@ pub struct Manifest {
     pub settings: BTreeMap<String, String>,
     pub quotas: Vec<Quota>,
     pub groups: Groups,
+    /// A sentence for each group that it lacks, which a restore repeats.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uncopied: Vec<String>,
     /// It does not end at a [cut](super::cut), so a transaction may be there in part. Or it has `flaws`.
     #[serde(default)]
     pub may_be_torn: bool,
