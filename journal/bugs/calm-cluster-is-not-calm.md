@@ -13,3 +13,5 @@
 **Cause:** With no fault at full size, 1.4 to 3.4% were short of a copy, and in each run a slow broker lost its leaders six to eight times. Balancing moved about 150 copies after the load had ended. P27 and P70 are listed as held.
 
 **A fix to try:** Let readings of load expire.
+
+**Seen again** [before 0.5.0](../where-the-time-goes.md), on machines whose hosts took up to two thirds of their cores: 13% were short of a copy, and 18 brokers were demoted in 100 s.

@@ -16,3 +16,5 @@ Two causes of such waits were found and mended afterwards ([starved-voters](../s
 
 The simulator now shows the same symptom. With the controller's rack gone and the other voters' turns 1 to 2 s apart, there is no moment in 25 s at which every broker knows of a controller. It was so with longest waits of 1, 1.5, 2 and 3 s, and is not at 0.7 s.
 Our reading is that a round trip between two such voters outlasts the limits of silence, which are fixed at 1 to 3 s. That fits a load average of 387 on 32 cores, but the run's logs are gone.
+
+On separate machines, [300 brokers at 16 times the target's rate](../where-the-time-goes.md#more-load-until-it-breaks) took 12.6 s to elect a controller and 16.8 s to fence a lost rack. Connects between living brokers then often ran into their fixed 500 ms.
