@@ -37,6 +37,8 @@ pub struct Batch {
     number: u32,
     ordinal: usize,
     in_flight: bool,
+    /// The first time, and the last.
+    pub sent: std::cell::Cell<(Micros, Micros)>,
 }
 
 /// Names one sending of one batch.
@@ -150,7 +152,7 @@ impl Lane {
             sequence,
             number,
             ordinal,
-            in_flight: false,
+            in_flight: false, sent: Default::default(),
         });
         Some(self.batches.len() - 1)
     }

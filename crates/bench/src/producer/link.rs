@@ -107,6 +107,8 @@ impl Link {
             served += 1;
             let Some((ticket, batch)) = state.routes[partition].lane.send() else { continue };
             producer.subject.ledger(partition).sent(producer.id(ticket), ticket.count);
+            let first = batch.sent.get().0;
+            batch.sent.set((if first == 0 { now } else { first }, now));
             let records = self.encode(partition, ticket, batch);
             bytes += records.len();
             batches.push((partition, ticket));

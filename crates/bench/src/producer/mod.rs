@@ -157,7 +157,16 @@ impl Producer {
                     ticket.count,
                 );
                 if let Some(batch) = lane.acknowledge(ticket) {
-                    self.context.tally().acknowledged(&batch.writes, self.context.clock.now());
+                    let now = self.context.clock.now();
+                    self.context.tally().acknowledged(&batch.writes, now);
+                    let (producer, base) = (self.kafka_id, answer.base_offset);
+                    let place = base as u64 + producer as u64 % 1024 * 97 + partition as u64 * 389;
+                    if let Some(write) = batch.writes.get(1023 - place as usize % 1024) {
+                        let (due, (first, last)) = (write.due, batch.sent.get());
+                        let [first, last, now] = [first, last, now].map(|it| it.saturating_sub(due));
+                        let line = format!("TRACE {producer} {partition} {base} {due} {first} {last} {now}\n");
+                        eprint!("{line}");
+                    }
                 }
                 self.schedule(state, partition);
             }

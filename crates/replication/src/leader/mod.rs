@@ -25,6 +25,7 @@ mod retries;
 mod sessions;
 mod settled_start;
 mod tombstones;
+mod trace;
 mod uncommitted_tail;
 mod usage;
 mod write_stall;
@@ -187,6 +188,9 @@ impl Leader {
         let batch = batch.place(base_offset, self.epoch);
         let (end, max_timestamp) = (batch.header().end_offset(), batch.header().max_timestamp());
 
+        if let Some(sequence) = batch.header().sequence() {
+            self.begin_trace(now, sequence.producer, base_offset, end);
+        }
         self.review_pairing(cx);
         for follower in self.followers.iter_mut() {
             follower.durability.records.owe(end, now);
@@ -277,6 +281,7 @@ impl Leader {
             !self.writes.are_waiting() || self.followers.isr_size() >= self.followers.min_isr,
             "no write waits while the ISR is too small"
         );
+        self.advance_trace(cx, held, known);
         self.writes.acknowledge_until(cx, known);
     }
 

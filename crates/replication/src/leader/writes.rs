@@ -21,6 +21,7 @@ pub struct Writes {
     /// Writes have waited too long, and new ones are refused until that changes.
     pub stuck: bool,
     pub write_stall: WriteStall,
+    pub trace: Option<Box<super::trace::Trace>>,
 }
 
 struct Waiting {
