@@ -22,11 +22,11 @@ def read_logs(folder: Path) -> list[Line]:
     return sorted(line for log in folder.glob("broker*.log") for line in read_log(log))
 
 
-def read_log(log: Path) -> Iterator[Line]:
+def read_log(log: Path, kind: str = "broker") -> Iterator[Line]:
     for line in log.read_text(errors="replace").splitlines():
         with suppress(ValueError):
             when, text = line.split(maxsplit=1)
-            yield Line(datetime.fromisoformat(when).timestamp(), int(log.stem.removeprefix("broker")), text)
+            yield Line(datetime.fromisoformat(when).timestamp(), int(log.stem.removeprefix(kind)), text)
 
 
 def duration_ms(line: Line, name: str) -> float:

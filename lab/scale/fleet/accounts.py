@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+# Reading every thread takes some milliseconds, so it is done only this often.
+ACCOUNTS_S = 2
 KINDS = "user", "user", "kernel", "idle", "disk wait", "interrupts", "interrupts", "stolen"
 MS_A_TICK = 1000 / os.sysconf("SC_CLK_TCK")
 
