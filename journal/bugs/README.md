@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (752)
+## Fixed (753)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -327,9 +327,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [single-copy-stalls-while-the-source-deletes](single-copy-stalls-while-the-source-deletes.md), [skip-never-fills](skip-never-fills.md),
   [slow-consumer-starves](slow-consumer-starves.md), [slow-voters-demote-nobody](slow-voters-demote-nobody.md),
   [spare-member-leaves-a-topic-unread](spare-member-leaves-a-topic-unread.md), [stale-names](stale-names.md),
-  [stop-before-the-raise-is-not-believed](stop-before-the-raise-is-not-believed.md), [stop-during-change-of-voters](stop-during-change-of-voters.md),
-  [sync-while-loading](sync-while-loading.md), [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md),
-  [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
+  [start-on-a-full-disk-crawls](start-on-a-full-disk-crawls.md), [stop-before-the-raise-is-not-believed](stop-before-the-raise-is-not-believed.md),
+  [stop-during-change-of-voters](stop-during-change-of-voters.md), [sync-while-loading](sync-while-loading.md),
+  [thread-limit-ends-the-broker](thread-limit-ends-the-broker.md), [tiering-begins-while-the-store-is-away](tiering-begins-while-the-store-is-away.md),
   [two-cut-off-brokers-keep-their-producers](two-cut-off-brokers-keep-their-producers.md),
   [unfitting-patches-raise-no-alarm](unfitting-patches-raise-no-alarm.md), [unheard-partition-stays-taken](unheard-partition-stays-taken.md),
   [unreadable-checkpoint-copy](unreadable-checkpoint-copy.md), [unreadable-unused-block](unreadable-unused-block.md),
@@ -495,15 +495,14 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (21)
+## There was no time for these (20)
 
 - **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
   [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md),
   [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
   [no-controller-unexplained](no-controller-unexplained.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
-  [start-on-a-full-disk-crawls](start-on-a-full-disk-crawls.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
-  [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),

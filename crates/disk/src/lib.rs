@@ -21,7 +21,7 @@ pub use blocks::{BLOCK, Blocks};
 pub use folder::FolderDisk;
 pub use format::{format_among, raise_format};
 pub use memory::MemoryDisk;
-pub use reserve::Reserve;
+pub use reserve::{Reserve, Withdrawal};
 pub use sync_watermark::remove_sync_watermarks_under;
 pub use turns::Turn;
 
