@@ -368,8 +368,9 @@ impl File for FolderFile {
         self.closings.check(|| Ok(self.file.metadata()?.ino()))
     }
 
-    fn allocate(&self, size: u64) -> io::Result<()> {
-        if self.fallocate(Space::Take, 0..size).is_ok() {
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        let size = range.end;
+        if self.fallocate(Space::Take, range).is_ok() {
             return Ok(());
         }
         // Not every file system can do that. If it was room that was lacking, this takes what there is.

@@ -71,8 +71,9 @@ pub trait File: Send + Sync {
     /// about the file, and trying again proves nothing.
     fn sync(&self) -> io::Result<()>;
 
-    /// Makes the file at least this long, and takes the room for all of it from the disk.
-    fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Makes the file reach at least to the range's end, and takes the room for all of the range from the disk.
+    /// That may take time for each page, also for those that have their room already.
+    fn allocate(&self, range: Range<u64>) -> io::Result<()>;
     /// Gives the room of these whole blocks back to the disk. They read as zeros, and the size stays.
     fn punch_hole(&self, blocks: Range<u64>) -> io::Result<()>;
 

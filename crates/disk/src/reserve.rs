@@ -143,7 +143,7 @@ impl Withdrawal<'_> {
 fn grow(disk: &dyn Disk, wanted: u64) -> io::Result<u64> {
     let file = disk.open(Reserve::FILE)?;
     let size = file.size()?;
-    _ = file.allocate(wanted.clamp(size, size.saturating_add(disk.free_bytes()?)));
+    _ = file.allocate(0..wanted.clamp(size, size.saturating_add(disk.free_bytes()?)));
     let grown = file.size()?;
     if grown > size {
         file.sync()?;

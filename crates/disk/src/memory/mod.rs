@@ -418,8 +418,8 @@ impl File for MemoryFile {
         self.disk.state().inode(self.inode).drop_cached(bytes.start as usize..bytes.end as usize);
     }
 
-    fn allocate(&self, size: u64) -> io::Result<()> {
-        if size > self.size()? { self.resize(size) } else { Ok(()) }
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        if range.end > self.size()? { self.resize(range.end) } else { Ok(()) }
     }
 
     fn punch_hole(&self, blocks: Range<u64>) -> io::Result<()> {

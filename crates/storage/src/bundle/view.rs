@@ -240,7 +240,7 @@ impl File for Scattered {
         unreachable!("each of its files is synced by its own name")
     }
 
-    fn allocate(&self, _: u64) -> io::Result<()> {
+    fn allocate(&self, _: Range<u64>) -> io::Result<()> {
         unreachable!("no segment takes room ahead")
     }
 

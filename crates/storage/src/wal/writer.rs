@@ -126,7 +126,7 @@ impl Writer {
             // Zeros under a large frame would cost more than they save it.
             let from = if end - *prepared >= growth { end } else { *prepared };
             if from > *prepared {
-                file.allocate(end).map_err(Trouble::of_write)?;
+                file.allocate(*prepared..end).map_err(Trouble::of_write)?;
             }
             let zeros = Blocks::zeroed((end + ahead - from) as usize);
             file.write_through(from, &zeros).map_err(Trouble::of_write)?;

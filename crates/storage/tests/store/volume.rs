@@ -110,7 +110,7 @@ impl File for Noting<Arc<dyn File>> {
     fn birth(&self) -> Option<u64> { None }
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> { self.inner.read_at(position, into) }
     fn resize(&self, size: u64) -> io::Result<()> { self.inner.resize(size) }
-    fn allocate(&self, size: u64) -> io::Result<()> { self.inner.allocate(size) }
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> { self.inner.allocate(range) }
     fn punch_hole(&self, blocks: Range<u64>) -> io::Result<()> { self.inner.punch_hole(blocks) }
 }
 
