@@ -45,6 +45,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [figures-after-the-new-store](figures-after-the-new-store.md): whole commits beside 0.4.0, in which the median fell and the tail rose.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [saturated-disks](saturated-disks.md): medium batches are written once, but only while the disk cannot afford twice.
+- [following-the-stores-bottleneck](following-the-stores-bottleneck.md): unbundling syncs its files side by side, and an only copy pays for its commit record.
 - [sharing-a-slow-disk](sharing-a-slow-disk.md): background writes go in slices, the WAL yields to them, and a scattered load is written once.
 - [bundles](bundles.md): small pieces of many segments share one file, and a checkpoint saves its logs in parts.
 - [two-layouts](two-layouts.md): writing each byte once against sorted runs, for 12,000 logs, and why neither is enough alone.
