@@ -71,7 +71,7 @@ impl File for Counted {
     fn read_at(&self, _: u64, _: &mut [u8]) -> io::Result<()> { unreachable!() }
     fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> { unreachable!() }
     fn resize(&self, _: u64) -> io::Result<()> { unreachable!() }
-    fn allocate(&self, _: u64) -> io::Result<()> { unreachable!() }
+    fn allocate(&self, _: std::ops::Range<u64>) -> io::Result<()> { unreachable!() }
     fn punch_hole(&self, _: Range<u64>) -> io::Result<()> { unreachable!() }
 }
 

@@ -110,7 +110,10 @@ impl File for Noting<Arc<dyn File>> {
     fn birth(&self) -> Option<u64> { None }
     fn read_at(&self, position: u64, into: &mut [u8]) -> io::Result<()> { self.inner.read_at(position, into) }
     fn resize(&self, size: u64) -> io::Result<()> { self.inner.resize(size) }
-    fn allocate(&self, range: Range<u64>) -> io::Result<()> { self.inner.allocate(range) }
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        assert!(!self.name.starts_with("journal-") || range.start >= self.size()?, "writers wait while {} takes room that it has", self.name);
+        self.inner.allocate(range)
+    }
     fn punch_hole(&self, blocks: Range<u64>) -> io::Result<()> { self.inner.punch_hole(blocks) }
 }
 
