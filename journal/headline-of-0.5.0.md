@@ -54,7 +54,7 @@ and what each write is now checked for. So we took time from the largest items t
 
 The limit is the kernel's: its sockets take 55% of a request on one core. Without any work of ours a core would serve about 100,000.
 
-### Eight cores are slower than 0.4.0, and we do not know why
+### Eight cores: a stall while the WAL grows
 
 | | Thousands a second | p99, ms | Cores |
 |---|---|---|---|
@@ -66,8 +66,21 @@ The limit is the kernel's: its sockets take 55% of a request on one core. Withou
 | Four | 165, 172, 158 | 28, 25, 29 | 4.5 to 4.8 |
 
 **We had guessed that the load's three threads were the limit,** since no thread of the broker was full. Eight made it no faster.
-The medians are within a tenth or two of 0.4.0's, but the p99 has doubled, with any count of deciders. That looks like a pause of some 15 ms that comes again and again. A busy machine, which reached 125,000 with both builds, did not show it.
-Begin with the rate in each tenth of a second, beside the rounds of the store, which now make twice as many write calls, and beside `Pressure::useful_bytes`, which is new.
+The medians were within a tenth or two of 0.4.0's, but the p99 had doubled with any count of deciders. We next suspected the admission of writes, which has changed. Both guesses were wrong.
+
+A profile's samples, counted for each thread in steps of 4 ms, showed it at once. Several times a second all threads stood still for about 10 ms, while the WAL's was full in `fallocate`.
+Since 5d7f90d0 a growing WAL writes no zeros under a frame of 128 KB or more, and takes the room by that call. **It asked for the file from its start,** and a file system in memory then visits every page of hundreds of MB.
+A sum over the whole run had hidden it, as 1% of the samples. On a disk the call visits extents, and its cost there was not measured.
+
+It now asks only for the new part, and the tests of slow volumes fail otherwise. These are six turns **on a busy machine,** whose host took up to four cores. The mended row is 4021e846 with a preloaded library that narrows the call in that way.
+
+| | Thousands a second | p99, ms |
+|---|---|---|
+| 0.4.0 | 199, 116, 148, 158, 151, 131 | 18, 47, 24, 23, 23, 28 |
+| With the stall | 105, 113, 137, 130, 130, 118 | 45, 38, 30, 36, 34, 39 |
+| Mended | 131, 153, 162, 179, 152, 126 | 38, 26, 37, 20, 29, 33 |
+
+It gained in every turn, and its mean is that of 0.4.0, for about 15% more CPU with its two deciders. **No quiet machine has confirmed that.** All figures in memory above, and in [the earlier trials](deciders.md#what-it-gains), may have the stall in them.
 
 ## The headline's goals
 
