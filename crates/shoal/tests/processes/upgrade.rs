@@ -36,6 +36,11 @@ fn so_does_one_of_release_0_4_0() {
     is_read_as_before("format-11");
 }
 
+#[test]
+fn so_does_one_of_release_0_5_0() {
+    is_read_as_before("format-12");
+}
+
 fn is_read_as_before(name: &str) {
     let mut cluster = Cluster::of(1);
     cluster.kill(&[0]);
