@@ -218,6 +218,18 @@ impl Disk for FolderDisk {
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 
+    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
+        let next = std::sync::atomic::AtomicUsize::new(0);
+        let work = || {
+            std::iter::from_fn(|| files.get(next.fetch_add(1, Ordering::Relaxed))).try_for_each(|file| file.sync())
+        };
+        std::thread::scope(|scope| {
+            let begin = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
+            let helpers = Vec::from_iter((1..files.len().min(crate::x::switch("THREADS", 1) as usize)).map_while(begin));
+            helpers.into_iter().fold(work(), |all, it| all.and(it.join().expect("a sync does not panic")))
+        })
+    }
+
     fn for_writers(&self, bytes: usize, sync: &mut dyn FnMut()) {
         self.turns.time_sync(bytes, sync);
     }

@@ -12,6 +12,7 @@ mod memo;
 mod memory;
 mod reserve;
 mod turns;
+pub mod x;
 
 use std::io;
 use std::ops::Range;
@@ -39,6 +40,11 @@ pub trait Disk: Send + Sync {
     /// Until this returns, a power cut may undo any creation, renaming or removal.
     fn sync_names(&self) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// As [`File::sync`] for each, but side by side if the disk can.
+    fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
+        files.iter().try_for_each(|file| file.sync())
+    }
 
     /// Runs a sync of so many bytes, for which writers wait. For a while old data must then [take turns](File::take_turn).
     fn for_writers(&self, _bytes: usize, sync: &mut dyn FnMut()) {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use shoal_base::{Moment, Offset, PartitionId, Threshold, threshold};
-use shoal_disk::{Disk, Reserve, is_full};
+use shoal_disk::{Disk, Reserve, is_full, x};
 
 use crate::bookmark::Bookmark;
 use crate::bundle::{self, Bundle, Unbundling, View};
@@ -355,9 +355,26 @@ impl Round {
         let (mut buffer, slices) = (Vec::new(), self.slices.take());
         let when = slices.as_ref().map_or(WriteBack::Later, WriteBack::InSlices);
         let mut reserve = self.reserve.for_many_writes();
+        let began = std::time::Instant::now();
         while let Some(step) = self.steps.front_mut() {
+            let kind = match step {
+                Step::Write(_) => "t_write",
+                Step::Bundle(..) => "t_bundle",
+                Step::Sync(_) | Step::SyncNames => "t_sync",
+                Step::Save { .. } => "t_save",
+                _ => "t_other",
+            };
+            if matches!(step, Step::Sync(_)) && x::switch("CP", 0) > 0 {
+                let mut files = Vec::new();
+                while let Some(Step::Sync(name)) = self.steps.front() {
+                    files.extend(disk.disk.open_existing(name).ok());
+                    self.steps.pop_front();
+                }
+                x::time(kind, || disk.disk.sync_together(&files)).unwrap();
+                continue;
+            }
             let keep = if matches!(step, Step::Write(_) | Step::Bundle(..)) { self.last_resort } else { 0 };
-            let run = || step.run(disk, &mut buffer, when);
+            let run = || x::time(kind, || step.run(disk, &mut buffer, when));
             self.trouble = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, run).err();
             if self.trouble.is_some() {
                 break;
@@ -367,7 +384,7 @@ impl Round {
             }
         }
         if let Some((step, went_well)) = self.unbundling.as_mut().filter(|_| self.trouble.is_none()) {
-            match step.step(disk.disk, disk.table, &self.reserve, self.last_resort) {
+            match x::time("t_unb", || step.step(disk.disk, disk.table, &self.reserve, self.last_resort)) {
                 Ok(()) => *went_well = true,
                 Err(Trouble::Passing(error)) => tracing::debug!("bundles cannot be emptied for now: {error}"),
                 Err(fatal) => self.trouble = Some(fatal),
@@ -376,6 +393,10 @@ impl Round {
         self.bundled = disk.table.load();
         self.reserve_bytes = self.reserve_bytes.map(|wanted| self.reserve.top_up(disk, wanted));
         self.free_bytes = disk.free_bytes().ok();
+        x::add("t_all", began.elapsed().as_micros() as u64);
+        x::most("m_round", began.elapsed().as_millis() as u64);
+        x::most("m_bundles", self.bundled.bundles as u64);
+        x::report();
     }
 }
 
@@ -448,9 +469,13 @@ impl Step {
                 let mut logs = logs.drain(..);
                 if let Some(mut checkpoint) = logs.next() {
                     logs.for_each(|more| checkpoint.absorb(more));
-                    checkpoint.bundled = disk.table.save(*before);
-                    *named = checkpoint.bundled.bundles();
-                    *bytes = checkpoint.encode();
+                    x::time("t_enc", || {
+                        checkpoint.bundled = disk.table.save(*before);
+                        *named = checkpoint.bundled.bundles();
+                        *bytes = checkpoint.encode();
+                    });
+                    x::most("m_cpMB", bytes.len() as u64 >> 20);
+                    x::add("n_cp", 1);
                 }
                 while let Some(&copy) = copies.last() {
                     if *is_padded {

@@ -82,7 +82,7 @@ impl Default for Limits {
             linger: Duration::from_secs(2),
             backlog: 64 * MB,
             wal_growth: 128 * KB,
-            long_wal: 256 * MB,
+            long_wal: shoal_disk::x::switch("WAL", 256) * MB,
             short_wal: MB,
             checkpoint_delay: Duration::from_secs(15),
             carried: 2 * MB,

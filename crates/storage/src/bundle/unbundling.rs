@@ -6,7 +6,7 @@
 use std::ops::Bound;
 
 use shoal_base::mark;
-use shoal_disk::{Disk, Reserve};
+use shoal_disk::{Disk, Reserve, x};
 
 use super::{Bundle, Extent, Table};
 use crate::segment::{FileId, WriteBack, blames_the_file};
@@ -52,12 +52,15 @@ impl Unbundling {
                 Err(trouble) => return Err(trouble),
             }
         }
+        let mut files = Vec::new();
         for (name, ..) in moved.iter().filter(|(.., copied)| !copied.is_empty()) {
             mark!("storage: a file is unbundled");
-            disk.open_existing(name).map_err(Trouble::Passing)?.sync().map_err(Trouble::Fatal)?;
+            files.push(disk.open_existing(name).map_err(Trouble::Passing)?);
         }
+        x::add("n_files", files.len() as u64);
+        x::time("t_usync", || disk.sync_together(&files)).map_err(Trouble::Fatal)?;
         if !moved.is_empty() {
-            disk.sync_names().map_err(Trouble::Fatal)?;
+            x::time("t_usync", || disk.sync_names()).map_err(Trouble::Fatal)?;
         }
         for (name, extents, copied) in moved {
             // To lose points of an index only makes a few reads scan further.
@@ -123,7 +126,15 @@ fn copy(
     for adjoining in copied.chunk_by(|a, b| a.end() == b.position) {
         let (start, end) = (adjoining[0].position, adjoining[adjoining.len() - 1].end());
         let part = rest.split_off(..(end - start) as usize).expect("each has been read");
-        WriteBack::InTurns.write(&*disk.open(name).map_err(Trouble::Passing)?, start, part)?;
+        x::time("t_uwrite", || {
+            let file = disk.open(name).map_err(Trouble::Passing)?;
+            let when = if x::switch("BEGIN", 0) > 0 { WriteBack::Later } else { WriteBack::InTurns };
+            when.write(&*file, start, part)?;
+            if x::switch("BEGIN", 0) == 1 {
+                file.begin_writing_back();
+            }
+            Ok(())
+        })?;
     }
     Ok(copied)
 }

@@ -108,7 +108,7 @@ impl Store {
         }
         if let Some(mut step) = bundling.unbundling.take() {
             let haste = if percent >= 75 { 4 } else { 1 };
-            (step.files, step.bytes) = (haste * FILES_A_STEP.get(), haste as u64 * BYTES_A_STEP);
+            (step.files, step.bytes) = ((haste * shoal_disk::x::switch("FILES", FILES_A_STEP.get() as u64) as usize).min(64), haste as u64 * BYTES_A_STEP);
             bundling.is_in_flight = true;
             self.background.unbundle(step);
         }

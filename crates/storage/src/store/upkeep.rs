@@ -138,8 +138,10 @@ impl Store {
         round.reserve_bytes = reserve_bytes;
         // Far behind, pieces gather in the page cache, into fewer and larger writes.
         let debt = self.debt();
+        shoal_disk::x::most("m_debt", (debt * 100.0) as u64);
+        shoal_disk::x::most("m_walMB", self.wal.length() >> 20);
         round.slices =
-            (debt < 0.5).then(|| Slices::of(SLICE.get() << (debt * 10.0) as u32, self.wal.status.quickest));
+            (debt < 0.5).then(|| Slices::of(SLICE.get() << (debt * 10.0).max(shoal_disk::x::switch("SLICE", 0) as f64) as u32, self.wal.status.quickest));
         Some(round)
     }
 

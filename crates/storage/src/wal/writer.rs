@@ -3,7 +3,7 @@
 //! Each write goes on from where the last one left this state, so it need not wait for the store to hear of that one.
 
 use shoal_base::{Version, mark};
-use shoal_disk::{BLOCK, Blocks, Disk, Reserve};
+use shoal_disk::{BLOCK, Blocks, Disk, Reserve, x};
 
 use super::commit_record::CommitRecords;
 use super::reach::Reach;
@@ -91,7 +91,12 @@ impl Writer {
             attempts += 1;
             if is_shared { self.append(disk, write) } else { self.overwrite(disk, write) }
         };
+        let began = std::time::Instant::now();
         let mut outcome = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, attempt);
+        x::add("t_wal", began.elapsed().as_micros() as u64);
+        x::most("m_frame", began.elapsed().as_millis() as u64);
+        x::add("n_frames", 1);
+        x::add(if is_shared { "b_shared" } else { "b_wal" }, write.frame.size);
         let (synced, mut has_taken_room) = (Reach(write.frame.mark.number), attempts > 1);
         if write.frame.payload.summary.needs_commit_record && outcome.is_ok() {
             mark!("storage: a frame gets a commit record");
@@ -140,7 +145,9 @@ impl Writer {
     fn append(&mut self, disk: &dyn Disk, write: &mut Write) -> Result<(), Trouble> {
         let at = write.frame.mark.shared;
         let file = write.reserve.open(disk, &at.file.name()).map_err(Trouble::Passing)?;
-        file.write_through(at.position, &write.blocks).map_err(Trouble::of_write)?;
+        if x::switch("NOWRITE", 0) == 0 {
+            file.write_through(at.position, &write.blocks).map_err(Trouble::of_write)?;
+        }
         if self.named != Some(at.file) {
             disk.sync_names().map_err(Trouble::Fatal)?;
             self.named = Some(at.file);
