@@ -98,12 +98,15 @@ impl Writer {
         x::add("n_frames", 1);
         x::add(if is_shared { "b_shared" } else { "b_wal" }, write.frame.size);
         let (synced, mut has_taken_room) = (Reach(write.frame.mark.number), attempts > 1);
-        if write.frame.payload.summary.needs_commit_record && outcome.is_ok() {
+        if x::switch("NORECORD", 0) == 0 && write.frame.payload.summary.needs_commit_record && outcome.is_ok() {
             mark!("storage: a frame gets a commit record");
             let attempt =
                 || self.commit_records.write(disk, &reserve, synced).inspect_err(|_| has_taken_room = true);
             outcome = reserve.make_room_for(disk, keep, Trouble::is_lack_of_room, attempt);
         }
+        x::add("t_both", began.elapsed().as_micros() as u64);
+        let size = write.frame.size >> 10;
+        x::add(if size < 16 { "n_16" } else if size < 256 { "n_256" } else if size < 1024 { "n_1M" } else { "n_more" }, 1);
         write.report.reserve_bytes = has_taken_room.then(|| Reserve::size_on(disk));
         if outcome.is_ok() {
             write.memo.note(disk, synced.0);
