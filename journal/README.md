@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, what was tried, the numbers, and the guesses that were wrong. An entry says
-what was measured and what is only reasoning. Read [the design](../docs/design.md) first, and then these from the top.
+what was measured and what is only reasoning. Read [the design](../docs/internals/design.md) first, and then these from the top.
 
 The [bugs](bugs/README.md) have an index of their own, which says what is fixed and what is not.
 
@@ -89,6 +89,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cost-of-a-calm-broker](cost-of-a-calm-broker.md): I/O threads that never left, a busy thread that waited for its syncs, where the memory went, and every row of capacity.
 - [sharding](sharding.md): a data plane for each core, which was built, measured and left out.
 - [scale](scale.md): each bottleneck on the way to 300 and 1,000 brokers.
+- [where-the-time-goes](where-the-time-goes.md): the main job at full size, phase by phase, beside the limit of its machines.
 - [starved-voters](starved-voters.md): why a thousand brokers went without a controller, and elections that get on without CPU.
 - [io-uring](io-uring.md): tried, and removed.
 
@@ -153,6 +154,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [lost-leaders](lost-leaders.md): replacing a leader on its followers' word.
 - [named-metrics](named-metrics.md): lag and topics in the metrics, and the pages of the dashboard.
 - [house](house.md): moving and renaming, with a table from the old words to the new.
+- [names-of-0.5.0](names-of-0.5.0.md): the second renaming, and the words that stay.
 - [past-verdicts](past-verdicts.md): what earlier runs from outside showed of each promise.
 - [late-requests](late-requests.md): a request that its client has given up undoes no later one.
 - [fence-by-opening](fence-by-opening.md): a change that destroys or grants is refused over a connection that is older than the last decision.
@@ -192,6 +194,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [heavy-modes](heavy-modes.md): reaching the modes of a heavy load with a light one, and what coverage found.
 - [splitting-replication](splitting-replication.md): the floors of that crate, and how the split was shown to change nothing.
 - [deciders](deciders.md): several threads decide for a busy broker, and its front borrows one when it must ask at once.
+- [headline-of-0.5.0](headline-of-0.5.0.md): the main job against 0.4.0, why a broker has two deciders, and what a write still waits for.
 - [data-plane-cut](data-plane-cut.md): one turn, owned messages between connections and partitions, and what still stands in the way of several deciders.
 - [lanes](lanes.md): several deciders share one link to each peer, and what a broker still does only once.
 - [fetch-sessions](fetch-sessions.md): I/O threads answer tailing consumers from pushed views, and how a view passes the read barrier.
@@ -201,6 +204,8 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
 - [upgrade-under-load](upgrade-under-load.md): an upgrade from 0.2.0 keeps waits short, and a calm message takes a fifth more CPU than it did there.
 - [a-new-user](a-new-user.md): the map and the manual, followed by a newcomer, and the new features used by hand.
+- [figures-before-0.5.0](figures-before-0.5.0/missed-goals.md): the manual's seven pages of figures as they stood, with their runs and plots.
+- [short-guides](short-guides.md): what left the guides for 0.5.0, where it went, and why.
 - [older-figures](older-figures.md): neighbours, overload, stock clients and missed goals, as older builds measured them.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
 - [replaced-tests-0.5.0](replaced-tests-0.5.0/README.md): an independent verdict on each test that has changed since 0.4.0, and the demands that it put back.
@@ -220,4 +225,5 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
+- [short-manual](short-manual.md): the manual's four folders, what went where, and the comparison of old and new.
 - [cases-by-subject](cases-by-subject.md): 927 cases filed by subject, with their marks beside them.

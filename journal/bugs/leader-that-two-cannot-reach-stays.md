@@ -2,7 +2,9 @@
 
 **Status:** open, not reproduced. **Kind:** E.
 
-**What is left:** With four copies and `min.insync.replicas=3`, a leader that hears no TCP from two followers can keep its partition for over 15 s, although the fourth copy reaches all.
+**Feature:** failover. **Title:** A leader of four replicas can stay although two cannot reach it.
+
+**What is left:** With four replicas and `min.insync.replicas=3`, a leader that hears no TCP from two followers can keep its partition for over 15 s, although the fourth replica reaches all.
 
 **Met:** in rare faults.
 

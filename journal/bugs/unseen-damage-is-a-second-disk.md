@@ -2,7 +2,9 @@
 
 **Status:** limit. **Kind:** A.
 
-**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other copy has unseen damage in that same record. With two copies one bad bit is enough, and Healthy does not rule it out. Keep three copies, and drain a broker before you wipe it.
+**Feature:** disks.
+
+**What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other replica has unseen damage in that same record. With two replicas one bad bit is enough, and Healthy does not rule it out. Keep three replicas, and drain a broker before you wipe it.
 
 **Met:** in rare faults.
 

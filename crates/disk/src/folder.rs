@@ -4,26 +4,27 @@
 //! is mounted on that path afterwards, its files are none of ours, whatever they are called.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs;
-use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::UNIX_EPOCH;
+use std::{fs, io, iter, thread};
 
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, openat, renameat, statat, unlinkat};
 
 use crate::closings::Closings;
-use crate::memo::Memo;
+use crate::sync_watermark::SyncWatermark;
 use crate::turns::Turns;
 use crate::{Blocks, Disk, File, Turn};
 
 /// A broker may hold far more segments than it may have descriptors.
 const MOST_OPEN: usize = 256;
+/// Four times as many were no quicker. See journal/following-the-stores-bottleneck.md.
+const SYNCS_AT_ONCE: usize = 8;
 
 pub struct FolderDisk {
     folder: fs::File,
@@ -32,7 +33,7 @@ pub struct FolderDisk {
     closings: Arc<Closings>,
     turns: Arc<Turns>,
     path: PathBuf,
-    memo: Option<Memo>,
+    sync_watermark: Option<SyncWatermark>,
 }
 
 /// The lock around this is never held across a system call, so one slow file delays no other.
@@ -58,7 +59,7 @@ impl FolderDisk {
             closings: Arc::default(),
             turns: Arc::default(),
             path,
-            memo: None,
+            sync_watermark: None,
         })
     }
 
@@ -66,9 +67,9 @@ impl FolderDisk {
         Self { most_open, ..self }
     }
 
-    /// Until this has succeeded, memos are dropped.
-    pub fn keep_memos(&mut self) -> io::Result<()> {
-        Memo::open(&self.path).map(|memo| self.memo = Some(memo))
+    /// Until this has succeeded, sync watermarks are dropped.
+    pub fn keep_sync_watermarks(&mut self) -> io::Result<()> {
+        SyncWatermark::open(&self.path).map(|sync_watermark| self.sync_watermark = Some(sync_watermark))
     }
 
     /// Keeps every other process of this machine from locking the same folder, by whatever path, until ours ends.
@@ -218,15 +219,15 @@ impl Disk for FolderDisk {
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 
+    /// If the system refuses a thread, the others do its share.
     fn sync_together(&self, files: &[Arc<dyn File>]) -> io::Result<()> {
-        let next = std::sync::atomic::AtomicUsize::new(0);
-        let work = || {
-            std::iter::from_fn(|| files.get(next.fetch_add(1, Ordering::Relaxed))).try_for_each(|file| file.sync())
-        };
-        std::thread::scope(|scope| {
-            let begin = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
-            let helpers = Vec::from_iter((1..files.len().min(crate::x::switch("THREADS", 1) as usize)).map_while(begin));
-            helpers.into_iter().fold(work(), |all, it| all.and(it.join().expect("a sync does not panic")))
+        let next = AtomicUsize::new(0);
+        let take = || files.get(next.fetch_add(1, Ordering::Relaxed));
+        let work = || iter::from_fn(take).try_for_each(|file| file.sync());
+        thread::scope(|scope| {
+            let start = |_| thread::Builder::new().name("sync".into()).spawn_scoped(scope, work).ok();
+            let others = Vec::from_iter((1..files.len().min(SYNCS_AT_ONCE)).map_while(start));
+            others.into_iter().fold(work(), |all, other| all.and(other.join().expect("no sync panics")))
         })
     }
 
@@ -234,16 +235,16 @@ impl Disk for FolderDisk {
         self.turns.time_sync(bytes, sync);
     }
 
-    fn memo(&self) -> Vec<u8> {
-        self.memo.as_ref().map(Memo::read).unwrap_or_default()
+    fn sync_watermark(&self) -> Vec<u8> {
+        self.sync_watermark.as_ref().map(SyncWatermark::read).unwrap_or_default()
     }
 
-    fn leave_memo(&self, bytes: &[u8]) {
-        self.memo.iter().for_each(|memo| memo.write(bytes));
+    fn leave_sync_watermark(&self, bytes: &[u8]) {
+        self.sync_watermark.iter().for_each(|sync_watermark| sync_watermark.write(bytes));
     }
 
-    fn discard_memo(&self) {
-        self.memo.iter().for_each(Memo::discard);
+    fn discard_sync_watermark(&self) {
+        self.sync_watermark.iter().for_each(SyncWatermark::discard);
     }
 }
 

@@ -109,7 +109,7 @@ impl Writer {
         x::add(if size < 16 { "n_16" } else if size < 256 { "n_256" } else if size < 1024 { "n_1M" } else { "n_more" }, 1);
         write.report.reserve_bytes = has_taken_room.then(|| Reserve::size_on(disk));
         if outcome.is_ok() {
-            write.memo.note(disk, synced.0);
+            write.sync_watermark.note(disk, synced.0);
         }
         if write.must_hint && outcome.is_ok() {
             synced.hint(disk);
