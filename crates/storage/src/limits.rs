@@ -87,7 +87,7 @@ impl Default for Limits {
             checkpoint_delay: Duration::from_secs(15),
             carried: 2 * MB,
             large_batch: 2 * KB,
-            medium_batch: 512,
+            medium_batch: shoal_disk::x::switch("MEDIUM", 512),
             large_frame: 64 * KB,
             shared_file: 64 * MB,
             large_piece: 64 * KB,

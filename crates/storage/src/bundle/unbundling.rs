@@ -74,12 +74,13 @@ impl Unbundling {
             mark!("storage: a file is unbundled");
             let file = disk.open_existing(name).map_err(Trouble::Passing)?;
             // Otherwise whoever closes an index would wait for that.
-            if FileId::is_of_index(name) { file.begin_writing_back() } else { segments.push(file) }
+            x::add("n_files", 1);
+            if FileId::is_of_index(name) && x::switch("OLD", 0) == 0 { file.begin_writing_back() } else { segments.push(file) }
         }
         let mut groups = segments.chunks(if self.is_in_haste { usize::MAX } else { 1 });
-        groups.try_for_each(|files| disk.sync_together(files)).map_err(Trouble::Fatal)?;
+        x::time("t_usync", || groups.try_for_each(|files| disk.sync_together(files))).map_err(Trouble::Fatal)?;
         if !moved.is_empty() {
-            x::time("t_usync", || disk.sync_names()).map_err(Trouble::Fatal)?;
+            disk.sync_names().map_err(Trouble::Fatal)?;
         }
         for (name, extents, copied) in moved {
             let gone = if FileId::is_of_index(name) { extents } else { &copied };

@@ -110,6 +110,9 @@ impl Store {
             step.is_in_haste = percent >= 50;
             step.files = FILES_A_STEP.get() * if step.is_in_haste { 8 } else { 1 };
             step.bytes = BYTES_A_STEP * if percent >= 75 { 4 } else { 1 };
+            if shoal_disk::x::switch("OLD", 0) == 1 {
+                (step.is_in_haste, step.files) = (false, if percent >= 75 { 32 } else { 8 });
+            }
             bundling.is_in_flight = true;
             self.background.unbundle(step);
         }
