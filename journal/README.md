@@ -45,6 +45,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [figures-after-the-new-store](figures-after-the-new-store.md): whole commits beside 0.4.0, in which the median fell and the tail rose.
 - [shared-log](shared-log.md): segments against one shared log, and writing large batches only once.
 - [saturated-disks](saturated-disks.md): medium batches are written once, but only while the disk cannot afford twice.
+- [following-the-stores-bottleneck](following-the-stores-bottleneck.md): unbundling syncs its files side by side, and an only copy pays for its commit record.
 - [sharing-a-slow-disk](sharing-a-slow-disk.md): background writes go in slices, the WAL yields to them, and a scattered load is written once.
 - [bundles](bundles.md): small pieces of many segments share one file, and a checkpoint saves its logs in parts.
 - [two-layouts](two-layouts.md): writing each byte once against sorted runs, for 12,000 logs, and why neither is enough alone.
@@ -222,6 +223,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-every-promise](check-of-every-promise.md): the last check before 0.3.0, every case, and telling starvation from faults.
 - [check-of-share-groups](check-of-share-groups.md): queues through faults, compaction, lost logs and standbys.
 - [check-of-several-deciders](check-of-several-deciders.md): stock clients under faults, with deciders on threads, an upgrade, and groups that change their protocol.
+- [check-of-moving-deciders-and-the-upgrade](check-of-moving-deciders-and-the-upgrade.md): deciders that leave and come home under faults, the whole upgrade from 0.4.0, and why groups stand still.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
