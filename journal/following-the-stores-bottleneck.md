@@ -27,6 +27,16 @@ So at 4 ms a file the old way could not pass 175 files a second.
 **What went in.** From half of the bundles' limit a step takes 64 files, writes them in slices of 1 MB without taking turns, and syncs eight at a time. An index is no longer synced, as it is not when it is written directly.
 Below that half a step is as small and as polite as it was. A broker with few busy logs has no bundles, so it runs none of this.
 
+Commit `da31ebe5` has both ways behind a switch. On a busy machine we gave them as many bundles a second with less data: 10 MB a second, all of it bundled, and a checkpoint after 9 MB.
+They took three turns of 140 s. That disk synced quickly, so neither reached the limit of 128.
+
+| | Most bundles in use | The lane's time in unbundling, in its busiest 20 s | p99, ms |
+|---|--:|--:|--:|
+| Before | 98, 96, 96 | 45, 40, 32% | 50, 62, 21 |
+| After | 72, 72, 71 | 24, 20, 24% | 33, **1,458**, 44 |
+
+That long wait lay in the run's first quarter, before any haste, while we ran other loads beside it. In its other quarters the p99 was 19 to 32 ms.
+
 | Not kept | Why |
 |---|---|
 | 32 syncs at once | No quicker than eight. |
@@ -56,15 +66,16 @@ The broker was killed under the load, and the page cache dropped. The time is un
 The WAL's frames took only half of its time in all those runs. We first took the other half for idleness, and blamed the load's three threads. But our timer had left out the commit record, which an only copy syncs after each frame.
 With both timed, on a busy machine, the record took a quarter to a half of the WAL's time.
 
-The same holds on the modelled volume of 125 MB a second, with 2,000 logs and 79 MB a second. These are single runs on a busy machine, and the second is unsafe to ship.
+The same holds on the modelled volume of 125 MB a second, with 2,000 logs, 79 MB a second and five requests in flight on a connection. These are three turns of 12 s on a busy machine. The second row is unsafe to ship.
 
-| | Stored | Median | p99 | Frames a second |
-|---|--:|--:|--:|--:|
-| As it is | 74 | 576 ms | 2,176 ms | 86 |
-| Without commit records | 78 | 28 ms | 164 ms | 167 |
+| | Median, ms | p99, ms | Frames a second |
+|---|--:|--:|--:|
+| One copy | 458, 42, 65 | 1,479, 63, 197 | 32, 65, 66 |
+| One copy, without commit records | 129, 19, 59 | 628, 34, 234 | 72, 159, 79 |
+| Three copies, which need none, on two cores each | 69, 58, 86 | 1,144, 245, 458 | 45, 74, 48 |
 
-A connection has one request in flight and sends one every 62 ms, so a wait near that queues in the load. On a volume that is two thirds full of bytes, each millisecond of a sync adds three to a frame, and a write waits for several frames.
-Partitions with three copies pay no commit record. They have not been measured on that volume, and **the goal of 50 ms stays missed.**
+Only the second turn of the first two rows was calm, and its first row agrees with [a quiet machine](sharing-a-slow-disk.md#on-a-quiet-machine). There the record more than doubled the wait.
+On a volume that is two thirds full of bytes, each millisecond of a sync adds three to a frame, and a write waits for about three frames. **The goal of 50 ms stays missed.**
 
 ## A flood without the WAL's writes
 
