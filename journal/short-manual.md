@@ -55,7 +55,7 @@ These figures stood only in the old guarantees. They are single runs of debug bu
 ## The promises' verdicts
 
 They were of 0.4.0, with 95 broken. A script took each fixed bug out of its rows. That alone left 66 broken, which was **too kind**: nine limits are what remains of fixed bugs, and no row cited them.
-With those and the four other open bugs that no row had, 79 are broken. The words of 22 promises had also changed since 0.4.0 with no note, so the list now names those that were narrowed, and marks a verdict that is older than its words.
+With those and the four other open bugs that no row had, 79 are broken. [The last check](check-of-moving-deciders-and-the-upgrade.md) then judged 37 again. The words of 22 promises had also changed since 0.4.0 with no note, so the list now names those that were narrowed, and marks a verdict that is older than its words.
 
 ## Wrong guesses
 
