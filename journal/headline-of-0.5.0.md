@@ -41,7 +41,7 @@ Thousands a second from 2,000 connections to one leader, in memory, in the same 
 | Not kept: clients get 2 ms of a turn, and not 1 | 54, 63, 55 | 105, 104, 110 |
 | That with a quarter staying | | 100, 80, 111 |
 
-**The goal of no fewer than 0.4.0 is missed,** by about 5% on one core and 10% on two. Longer turns gain no more than runs differ by, and every write would wait for them five times.
+**The goal of no fewer than 0.4.0 is missed,** by about 5% on one core and 10% on two, before [the stall](#eight-cores-a-stall-while-the-wal-grows) was mended. Longer turns gain no more than runs differ by, and every write would wait for them five times.
 
 The slowdown has no single cause. On one core the kernel's part of a request is as it was, and ours grew by 16%, or 1.2 µs. No function has more than a tenth of that: it is the layers between the API and the logs,
 and what each write is now checked for. So we took time from the largest items that both releases share. Together these three took 7% off the data thread's own code in a profile. They were not timed apart.
@@ -80,7 +80,8 @@ It now asks only for the new part, and the tests of slow volumes fail otherwise.
 | With the stall | 105, 113, 137, 130, 130, 118 | 45, 38, 30, 36, 34, 39 |
 | Mended | 131, 153, 162, 179, 152, 126 | 38, 26, 37, 20, 29, 33 |
 
-It gained in every turn, and its mean is that of 0.4.0, for about 15% more CPU with its two deciders. **No quiet machine has confirmed that.** All figures in memory above, and in [the earlier trials](deciders.md#what-it-gains), may have the stall in them.
+It gained in every turn, and its mean is that of 0.4.0, for about 15% more CPU with its two deciders. In three more turns ab55699e itself served 211, 152 and 162 thousand, and 0.4.0 138, 98 and 100, and the call had left the profile.
+Other work then took two thirds of the cores, which harms a single thread more, so that shows no lead. **No quiet machine has confirmed the gain.** All figures in memory above, and in [the earlier trials](deciders.md#what-it-gains), may have the stall in them.
 
 ## The headline's goals
 
