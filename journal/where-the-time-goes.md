@@ -44,7 +44,7 @@ Just before the run, the idle machines' median round trip was 3.3 ms, and a sync
 - **A write** needs its linger, a round trip to the leader, [one and a half](early-commits.md) between brokers, and two syncs: 5 + 2.5 × 3.3 + 2 × 0.57 = 14 ms. With the medians under load, 51 and 1.8 ms, that is 136 ms.
   So the typical write takes 20 times the machines' limit, and twice what the full network allows.
 - **The loss** needs 200 ms of silence, during which the election can take place. The commit takes a round trip and a sync, its spreading one and a half round trips, a client's metadata and new connection three, and the write 9 ms.
-- **The return** must copy 25 s of records of about 320 bytes, which is 240 MB for each of 50 machines. [Such a disk](harder-target.md#the-question-for-separate-machines) took 277 MB a second.
+- **The return** must copy 25 s of records of about 320 bytes, which is 240 MB for each of 50 machines. [Such a disk](harder-target.md#the-question-for-separate-machines) took 277 MB a second. We did not time these disks, and others later took 3 GB in a second, so this limit may be much lower.
 
 ## More load, until it breaks
 
@@ -97,4 +97,28 @@ The steps of a write come from `ea791f0e`, which is not in the product. Producer
 
 - A machine that loses power falls silent, and its brokers are killed. Its page cache survives, so this does not test syncing.
 - **The Java client did not run at this size.** In a trial on ten machines it left its own 3 cores 5% idle, and so would have measured itself.
-- One run at 30 million is missing. We ended it by mistake while its rack was dark, and the routes that this left behind spoilt the next start. All runs took 470 core-hours.
+- One run at 30 million is missing. We ended it by mistake while its rack was dark, and the routes that this left behind spoilt the next start. These runs took 470 core-hours, and those below 30.
+
+## The harder target at 1/40, on brokers of eight cores
+
+**It is not held, and more deciders do not help.** The row `calm` missed all three of its bounds (15, 40 and 200 ms) in every run, so we ran no other row. No write failed, and each run's 11.4 million records were found right.
+
+Three brokers had 8 cores and a disk each, and nine machines of 5 cores ran the load, through proxies and with TLS: 250,000 records and 125 MB a second. No delay was added between zones.
+The build is `299a39ee` with the trace, before `ab55699e` mended a stall of the WAL. Each run measured 30 s, and the counts took turns.
+
+| | One decider | Two, the default | Four | Kafka, with a quick session, once |
+|---|--:|--:|--:|--:|
+| Median, ms | 61, 51, 90 | 85, 63, 48 | 50, 47, 103 | 36,900 |
+| p99, s | 1.1, 0.33, 3.1 | 3.2, 0.33, 0.28 | 0.55, 0.27, 3.0 | 50 |
+| Longest, s | 3.3, 0.70, 6.0 | 5.0, 0.71, 0.50 | 1.4, 0.70, 6.6 | 57 |
+| p99 of the one-record producers, ms | 203, 231, 260 | 276, 215, 201 | 169, 205, 296 | 3,352 |
+| Brokers' CPU for a record, µs | 20, 22, 20 | 24, 27, 26 | 30, 30, 28 | It did not keep up |
+| Most cores that a host took from a broker | 0.8, 0.4, 1.6 | 0.6, 0.9, 0.4 | 0.5, 0.1, 1.5 | 0.1 |
+
+- **No thread of Shoal's is full.** With one decider the data thread ran for 51 to 65% of the time, and about half of each machine was idle. So deciders have nothing to relieve here, and two cost a quarter more CPU, and four 40% more.
+- **The typical write waits for the links between brokers.** In the middle run with two deciders, its 62 ms were 10 until it was sent, 14 to the leader and back, 3 for the leader's sync, 25 more for the followers, and 11 for the second round. The limit is about 14.
+  The tunnel's busiest thread ran for 70% of the time. So these machines could not show a p99 of 15 ms for any system.
+- **The p99s of seconds are heavy producers that fall behind.** Over 95% of those waits pass before the write is sent. A stock producer has 80 KB in flight for a partition, so once a write takes 80 ms it cannot keep up 1 MB a second, which is what the hot partition's producers write.
+
+Four earlier runs, with two, one, four and two deciders, had medians of 96 ms, 5.2 s, 273 ms and 2.1 s. The host took 1.5, 3.7, 1.5 and 3.3 cores from one broker. In one of them, TCP's own round trip to that broker was 30 to 83 ms, with up to 3 MB queued, and 4 to 5 ms between the others.
+We then replaced that machine. With three brokers every write waits for the slowest, and a broker was found to lag only three times in those runs.
