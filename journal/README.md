@@ -209,7 +209,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [short-guides](short-guides.md): what left the guides for 0.5.0, where it went, and why.
 - [older-figures](older-figures.md): neighbours, overload, stock clients and missed goals, as older builds measured them.
 - [replaced-tests](replaced-tests.md): every test that was changed or replaced, and whether it is as strict.
-- [replaced-tests-0.5.0](replaced-tests-0.5.0/README.md): an independent verdict on each test that has changed since 0.4.0, and the demands that it put back.
+- [replaced-tests-0.5.0](replaced-tests-0.5.0/README.md): an independent verdict on each test that has changed since 0.4.0, and the demands that it put back. [The last changes](replaced-tests-0.5.0/second-reading-of-the-last-changes.md) were read apart.
 - [fault-tests](fault-tests.md): real processes, sockets and disks, harmed under load.
 - [endurance](endurance.md): hours on real processes, months in the simulator, and counters that start near their limits.
 - [fuzzing](fuzzing.md): getting bad bytes past the checksums.
@@ -224,6 +224,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-share-groups](check-of-share-groups.md): queues through faults, compaction, lost logs and standbys.
 - [check-of-several-deciders](check-of-several-deciders.md): stock clients under faults, with deciders on threads, an upgrade, and groups that change their protocol.
 - [check-of-moving-deciders-and-the-upgrade](check-of-moving-deciders-and-the-upgrade.md): deciders that leave and come home under faults, the whole upgrade from 0.4.0, and why groups stand still.
+- [check-of-0.5.0](check-of-0.5.0.md): the audit and the records of clients after the last fixes, and many logs through power cuts on full disks.
 - [load-generator](load-generator.md): thousands of producers, with every record checked.
 - [harder-target](harder-target.md): one command for dense brokers in three zones, and what its runs showed.
 - [independent-check](independent-check.md): real clients under random faults, the duplicates that only they showed, and a deadlock in librdkafka.
