@@ -189,6 +189,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [simulator](simulator.md): the real code from a seed, and the bugs that it found.
 - [ill-behaved-clients](ill-behaved-clients.md): the habits of stock clients that the simulator's have, and the bugs that they catch.
 - [fresh-seeds](fresh-seeds.md): what seeds beyond those of CI found, in the system and in the checks.
+- [seeds-of-0.5.0](seeds-of-0.5.0.md): the fresh seeds of the release, commit by commit, and the cause of each that failed.
 - [features-meet-in-the-seeds](features-meet-in-the-seeds.md): each feature is drawn by itself, and each excuse covers only its reason.
 - [scripted-failures](scripted-failures.md): the long, exact stories that seeds do not reach.
 - [planted-bugs](planted-bugs.md): whether the checks can fail.

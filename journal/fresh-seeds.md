@@ -271,4 +271,4 @@ So **five of 100,000 fail,** and none is mended. None of them lost a record or g
 ## Seed 581 at 6fe36d71
 
 After an adoption, one of seven brokers had not registered within 15 s, and its partition had no leader. Nothing was lost. The others registered one after another, seconds apart.
-The seed lowers a voter's answers to pulls from 32 MB a second to a few KB, and every broker needed the whole image. That is the likely cause, and it was not confirmed.
+The seed lowers a voter's answers to pulls from 32 MB a second to a few KB, and every broker needed the whole image. [That was the cause](seeds-of-0.5.0.md#seed-581-at-6fe36d71).
