@@ -89,3 +89,20 @@ Three brokers of six cores, in memory, with batches of 15 KB, for 4 s, once each
 So free writes gave this load a fifth more. It keeps only 3.7 MB in flight, and the WAL was writing for 40% of the time, so it does not show what bounds the duel's flood at 1,200.
 Nothing was changed for that, and **twice Kafka stays missed.**
 
+
+## An empty broker beside writers
+
+The row `rebuild-full` ran only at its small size, on a busy machine, three times in one cluster. 100 MB came at 60, 143 and 187 MB a second, where the disk synced 875.
+Writers' p99 was 29 to 33 ms, and 28 before. So the wait is within its goal, and the rate is far from 70% of the disk. A copy of a second says little, and [the pace](syncs-first.md) holds it back on purpose.
+
+## What stands in the way
+
+**The hardware.** In the same sitting `fio` wrote 1,500 to 2,000 MB a second of new blocks for 8 s, and soon after about 510. At 1.2 bytes for each stored, that disk can last at 425, so 510 cannot be met on it.
+In memory, 16 cores with 32 syncs at once and the other switches stored 479 MB a second for 11 s, and then 235. The WAL was then inside its writes for 88% of the time. We suppose that it touched memory that the virtual machine had never used.
+
+**300 MB a second for two minutes is not shown.** The released code has not had a long run at that rate, or any on a quiet machine. `lab/trials/sitting` in `da31ebe5` is ready for it.
+
+- A frame had 0.55 to 0.65 MB whether the rate was 100 or 300 MB a second, and with its commit record it kept the WAL busy, by the timing above. The store's debt stayed under a half, and no thread was full.
+  So we think that this load, with 4.9 MB in flight, is bound by the time of two syncs and not by bytes. More requests in flight would tell.
+- Unbundling now has about four times the room, by its cost for a file. It still touches every file in each round, so it grows with the logs times the rate.
+- The run of `many-logs` with a p99 of 434 ms is still not traced.
