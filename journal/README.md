@@ -205,6 +205,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
 - [upgrade-under-load](upgrade-under-load.md): an upgrade from 0.2.0 keeps waits short, and a calm message takes a fifth more CPU than it did there.
 - [a-new-user](a-new-user.md): the map and the manual, followed by a newcomer, and the new features used by hand.
+- [figures-of-0.5.0](figures-of-0.5.0.md): the guard, the losses that it found, and every run for the release.
 - [figures-before-0.5.0](figures-before-0.5.0/missed-goals.md): the manual's seven pages of figures as they stood, with their runs and plots.
 - [short-guides](short-guides.md): what left the guides for 0.5.0, where it went, and why.
 - [older-figures](older-figures.md): neighbours, overload, stock clients and missed goals, as older builds measured them.
