@@ -149,6 +149,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-one-round-and-transfers](check-of-one-round-and-transfers.md): one of writes in one round, transfers, reads at followers, erasure and the policy of health.
 - [first-series](first-series.md): every benchmark run before the first release.
 - [release-0.4.0](release-0.4.0.md): the last checks, what failed in them, and what was not run.
+- [release-0.5.0](release-0.5.0.md): the checks of that release, and what failed in them.
 - [release-0.3.0](release-0.3.0.md): Kafka and three builds in turn, and what was not measured.
 - [scale-runs](scale-runs.md): every run with many brokers before the first release.
 - [heirs](heirs.md): a restarted process that can show that it has lost nothing.

@@ -30,5 +30,6 @@ If it renews its metadata within five minutes of a move, each broker may fail up
 **Why the rest stays.** A broker that gets one partition in each request sees the same bytes from a producer that is safe. To fail its sends too would break applications that lose nothing today.
 
 **Not explained.** `split-sends-lose-records-in-a-rolling-restart`, which is to hold, failed once beside many builds before release 0.4.0. A producer without idempotence or keys, with parallel sends, lost 2 confirmed records. Four later runs held. It may have been [kafkajs-with-new-connections-loses-records](kafkajs-with-new-connections-loses-records.md).
+It was not only that. Before release 0.5.0 that case and `split-sends-lose-records-in-crashes` each failed once, of ten runs together, and the same kind of producer lost one confirmed record. We did not trace it, so the guard is not to be relied on.
 
 **The remedies** are [shown on both brokers](../faults-of-clients.md#the-remedies).

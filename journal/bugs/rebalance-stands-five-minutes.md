@@ -29,3 +29,5 @@ The report also named Debian's kcat, which [stays as long with a dead follower](
 **The tests.** `rebalance-stands-beside-a-survivor`, and `librdkafka_is_hung_up_on_…` in `api/tests/api/nudge.rs`. The older case now makes sure of its client's connections, or it would hold by luck.
 
 **The cost.** When its coordinator is fenced, a consumer may report one more closed connection.
+
+**Not explained.** `rebalance-stands-beside-a-survivor`, which is to hold, failed in three of eight runs before release 0.5.0, on a busy machine. So did one of six runs of 0.4.0. The hang-up thus does not always free the client.
