@@ -3,7 +3,7 @@
 The tests and the simulator were written with the code, and share its assumptions; the simulator's producer, above all,
 does what we believed that producers do. So [audit/](../lab/audit/README.md) was written from the documents alone, with real
 clients, and shares no code with the brokers. Their code was consulted only to explain what it had found. The fourth and longest pass is in
-[guarantees.md](../docs/guarantees.md#the-independent-check).
+[guarantees.md](../docs/guarantees.md#how-this-is-checked).
 
 Each broker's machine draws the same schedule from a seed and harms only itself. So one program serves for network
 namespaces and for real machines, and no orchestrator has to reach a machine through the cut that it has just made.
@@ -152,7 +152,7 @@ of 215 on 32 cores. It had 47 faults and 44.2 million acknowledged records. The 
 NOT_ENOUGH_REPLICAS_AFTER_APPEND, while its Metadata still listed the killed one as in sync. That broker had been fenced as the write arrived, so the leader was alone, and its answer was true, prompt and retriable.
 We took the check to be wrong. It now leaves out a replica that the run harmed and that the leader no longer lists among the brokers. This record has no lists of brokers, so in it every harmed replica
 is left out. The five cases that remain hold, and the planted lie is still caught. The run was not repeated. The change makes the check weaker for fenced replicas, and [was then checked](replaced-tests.md) by somebody else.
-[compatibility.md](../docs/compatibility.md) does not say that a fenced replica is no longer counted.
+[compatibility.md](../docs/reference/compatibility.md) does not say that a fenced replica is no longer counted.
 
 **The full disks did not stay full.** Each is filled once, to within 0 to 30 MB, and presumably the heavy load's retention then makes room. In the four spells that were checked, three of them after restarts,
 3,597 probes were acknowledged and only 48 were refused for want of room or replicas. So the run shows that brokers restart and serve on disks that are nearly full, and says little about disks that refuse every write for long.
