@@ -149,6 +149,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [check-of-one-round-and-transfers](check-of-one-round-and-transfers.md): one of writes in one round, transfers, reads at followers, erasure and the policy of health.
 - [first-series](first-series.md): every benchmark run before the first release.
 - [release-0.4.0](release-0.4.0.md): the last checks, what failed in them, and what was not run.
+- [release-0.5.0](release-0.5.0.md): the checks of that release, and what failed in them.
 - [release-0.3.0](release-0.3.0.md): Kafka and three builds in turn, and what was not measured.
 - [scale-runs](scale-runs.md): every run with many brokers before the first release.
 - [heirs](heirs.md): a restarted process that can show that it has lost nothing.
@@ -206,6 +207,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [cost-of-the-fixes](cost-of-the-fixes.md): a rack's loss before and after the round of bug fixes.
 - [upgrade-under-load](upgrade-under-load.md): an upgrade from 0.2.0 keeps waits short, and a calm message takes a fifth more CPU than it did there.
 - [a-new-user](a-new-user.md): the map and the manual, followed by a newcomer, and the new features used by hand.
+- [figures-of-0.5.0](figures-of-0.5.0.md): the guard, the losses that it found, and every run for the release.
 - [figures-before-0.5.0](figures-before-0.5.0/missed-goals.md): the manual's seven pages of figures as they stood, with their runs and plots.
 - [short-guides](short-guides.md): what left the guides for 0.5.0, where it went, and why.
 - [older-figures](older-figures.md): neighbours, overload, stock clients and missed goals, as older builds measured them.
