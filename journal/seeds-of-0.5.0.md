@@ -15,7 +15,7 @@ None ran with `--disasters` or `--calm`.
 ## Seed 5014224: a wrong answer
 
 After a power cut, a follower held aborted records, and did not know that they were aborted. Its compaction had purged them, it had then adopted a transferred segment, and no checkpoint had followed.
-The replay had the old segments, and took the list of aborted transactions from the adoption. The checker called it a duplicate, since the aborted write had been done again.
+The replay had the old segments, and took the list of aborted transactions from the adoption. The checker called it a duplicate, since the aborted write had been done again. [It is mended](bugs/adoption-after-a-purge-revives-aborted-records.md), in a later commit than all of the above.
 
 ## Seed 5010288: a stall
 

@@ -3,7 +3,7 @@
 Each has a file that tells how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A bug's kind is (A) lost data, (B) a wrong answer,
 (C) a crash or hang, (D) a security hole, or (E) another broken promise. What is left of each is under [Known issues](../../docs/known-issues.md).
 
-## Fixed (753)
+## Fixed (754)
 
 - **Lost data:** [a-seed-outvotes-a-survivor](a-seed-outvotes-a-survivor.md), [abandoned-request](abandoned-request.md),
   [backup-amid-a-restore-takes-the-place-of-the-whole-topic](backup-amid-a-restore-takes-the-place-of-the-whole-topic.md),
@@ -138,7 +138,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [undated-beside-old](undated-beside-old.md), [unlisted-topic-passes-for-deleted](unlisted-topic-passes-for-deleted.md),
   [uploaded-records-are-given-up](uploaded-records-are-given-up.md), [yield-to-a-blank-copy](yield-to-a-blank-copy.md), [zeroed-journal](zeroed-journal.md).
 - **Wrong answers:** [abort-of-a-committed-transaction-succeeds](abort-of-a-committed-transaction-succeeds.md),
-  [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md), [alarm-before-the-next-read](alarm-before-the-next-read.md),
+  [aborted-offsets-count-over-an-open-socket](aborted-offsets-count-over-an-open-socket.md),
+  [adoption-after-a-purge-revives-aborted-records](adoption-after-a-purge-revives-aborted-records.md),
+  [alarm-before-the-next-read](alarm-before-the-next-read.md),
   [another-brokers-fast-clock-refuses-certificates](another-brokers-fast-clock-refuses-certificates.md),
   [backup-of-a-standby-hides-its-flaw](backup-of-a-standby-hides-its-flaw.md),
   [backup-of-a-standby-may-tear-a-transaction](backup-of-a-standby-may-tear-a-transaction.md),

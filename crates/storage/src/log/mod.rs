@@ -445,7 +445,7 @@ impl Log {
             }
             Change::AdoptWith(transferred, transactions) | Change::AdoptKeyed(transferred, transactions) => {
                 self.add_segments(transferred);
-                self.set_transactions(transactions.clone());
+                self.adopt_transactions(transactions);
                 Vec::new()
             }
             Change::Transactions(theirs, purged) => {

@@ -329,6 +329,17 @@ impl Log {
         ours.forget_aborted(*start);
     }
 
+    /// They began as this log's own, perhaps after a pass that no checkpoint has saved. A replay then still has the aborted
+    /// records that the pass had purged, and must go on knowing them.
+    pub(super) fn adopt_transactions(&mut self, learnt: &SharedTransactions) {
+        let first_known = learnt.get().aborted.front().map_or(Offset::MAX, |it| it.marker);
+        if self.transactions().aborted.front().is_some_and(|it| it.marker < first_known) {
+            self.correct_transactions(learnt, first_known);
+        } else {
+            self.set_transactions(learnt.clone());
+        }
+    }
+
     /// What a log knows that has our batches up to here, and has missed no marker.
     pub fn transactions_until(&self, end: Offset) -> SharedTransactions {
         let mut then = self.shared_transactions();

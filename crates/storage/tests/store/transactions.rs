@@ -234,3 +234,40 @@ fn a_copy_that_begins_at_a_later_start_knows_what_was_open_there_and_the_markers
     rig.store.raise_start(P, 2);
     assert_eq!(copy_of(&mut rig, false).log().transactions(), rig.log().transactions());
 }
+
+/// `journal/bugs/adoption-after-a-purge-revives-aborted-records.md`
+#[test]
+fn a_replay_that_lacks_a_purge_knows_what_was_aborted_though_it_adopts_a_later_transfer() {
+    let (mut leader, mut follower) = (Rig::new(keep_all()), Rig::new(keep_all()));
+    for rig in [&mut leader, &mut follower] {
+        write(rig, Some(0), 0, Some(0));
+        end(rig, 0, false);
+        (0..40).for_each(|_| _ = write(rig, None, 1, Some(1)));
+        rig.commit_all();
+        rig.wait(10);
+    }
+    let held = follower.log().end();
+    (0..100).for_each(|_| _ = write(&mut leader, None, 2, Some(2)));
+    leader.wait(10);
+
+    // An earlier attempt has saved all that the follower holds, so the next needs no checkpoint.
+    follower.store.begin_receiving(follower.now.at, P, 0);
+    follower.wait(10);
+    follower.store.stop_leading(P);
+    follower.store.open(P, compacted());
+    follower.store.compact_before(P, held, &[]);
+    follower.store.purge_before(P, held);
+    follower.wait(1);
+    assert_eq!(follower.log().aborted_within(0..held).count(), 0);
+    follower.store.begin_receiving(follower.now.at, P, 0);
+    ranges(&mut leader, held).into_iter().for_each(|range| follower.store.receive(P, range, 0));
+    follower.settle();
+    assert!(follower.store.adopt_segments(P).is_some());
+    follower.settle();
+
+    let mut after = follower.after_power_cut(0);
+    let first = after.read_all(P).remove(0);
+    assert!(after.log().end() > held, "the adoption is replayed");
+    assert_eq!((first.header().base_offset(), first.header().record_count()), (0, 1), "the purge is not");
+    assert!(AbortedBatches::of(after.log().aborted_within(0..held)).contains(first.header()));
+}
