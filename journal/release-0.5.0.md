@@ -11,7 +11,7 @@ All checks here are older than that fix. They ran on one machine of 32 cores, be
 | [Records of real clients](check-of-0.5.0.md) | No loss and no wrong answer. One abort of librdkafka hung. |
 | The 666 cases that CI leaves out | **Two did not end as listed.** [KafkaJS lost a record](bugs/kafkajs-loses-records-in-a-rolling-restart.md) past the guard against its retries, and [a rebalance stood](bugs/rebalance-stands-five-minutes.md) for 50 s. Both come and go, and both have been seen on 0.4.0. |
 | A cluster of 0.4.0 with transactions, tiers and a standby is upgraded under load, taken back and upgraded again | It held. It is the case `last-release-is-upgraded-taken-back-and-upgraded-whole`. |
-| Fresh seeds | [Their counts and failures](seeds-of-0.5.0.md). Fewer than the 20,000 that a release should have ran on this commit. |
+| Fresh seeds | **Two of 7,000 failed:** that wrong answer, and a stall that stays. A release should have 20,000. [The journal has each](seeds-of-0.5.0.md). |
 | `cargo install` from a local git URL | It worked. Our first try shared a build folder with another clone, and so installed that one's binary. |
 
 ## On somewhat earlier commits
