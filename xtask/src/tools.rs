@@ -42,9 +42,10 @@ const FOR_TESTS: &[Tool] = &[
 ];
 pub const FOR_MEASURING: &[Tool] = &[JDK, MAVEN, IP, MKFS, PYTHON, NFT, COMPILER, KCAT];
 
-/// The tests of upgrades run these. 0.3.0 founds a cluster of version 10, and 0.2.0 one of version 9.
-const RELEASES: [(&str, &str); 3] = [
+/// The tests of upgrades run these. 0.4.0 founds a cluster of version 11, 0.3.0 of 10, and 0.2.0 of 9.
+const RELEASES: [(&str, &str); 4] = [
     ("target/last-release", LAST_RELEASE),
+    ("target/release-0.4.0", "0a88f6ce20"),
     ("target/release-0.3.0", "55896bb3b1"),
     ("target/release-0.2.0", "a6b4b4eef3"),
 ];

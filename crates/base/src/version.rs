@@ -16,6 +16,8 @@ impl Version {
     pub const V11: Self = Self(11);
     /// For whatever release 0.4.0 cannot read.
     pub const V12: Self = Self(12);
+    /// For whatever release 0.5.0 cannot read.
+    pub const V13: Self = Self(13);
     /// Its name among the features of Kafka's protocol.
     pub const FEATURE: &str = "shoal.version";
 }
@@ -30,10 +32,13 @@ pub struct Versions {
 
 impl Versions {
     /// Of this binary. The state machines are given theirs, so that tests can mix them.
-    pub const SUPPORTED: Self = Self { oldest: Version::V11, newest: Version::V12 };
+    pub const SUPPORTED: Self = Self { oldest: Version::V11, newest: Version::V13 };
 
-    /// As near as this code can play release 0.4.0. A cluster that it founds stays at version 11.
-    pub const LAST_RELEASE: Self = Self { oldest: Version::V11, newest: Version::V11 };
+    /// As near as this code can play release 0.5.0. A cluster that it founds stays at version 12.
+    pub const LAST_RELEASE: Self = Self { oldest: Version::V11, newest: Version::V12 };
+
+    /// The same for release 0.4.0, whose clusters stay at version 11.
+    pub const OF_VERSION_11: Self = Self { oldest: Version::V11, newest: Version::V11 };
 
     pub fn contains(self, version: Version) -> bool {
         (self.oldest..=self.newest).contains(&version)

@@ -18,8 +18,9 @@ use crate::root;
 
 const BUGS: &str = "testing/planted";
 const SCRATCH: &str = "target/plant";
-const CLIENTS: [&str; 11] = [
+const CLIENTS: [&str; 12] = [
     "last-release",
+    "release-0.4.0",
     "release-0.3.0",
     "release-0.2.0",
     "s3-server",

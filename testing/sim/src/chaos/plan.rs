@@ -35,7 +35,8 @@ impl Plan {
             _ => Story::Storm,
         };
         let versions = match dice.between(0, 4) {
-            0 | 1 => Versions::LAST_RELEASE,
+            0 => Versions::LAST_RELEASE,
+            1 => Versions::OF_VERSION_11,
             _ => Versions::SUPPORTED,
         };
         let [has_object_store, has_transactions, has_mirror, wants_upgrade, has_full_stop, has_queues] =

@@ -60,7 +60,7 @@ fn a_cut_between_the_followers_costs_half_a_round_trip_and_no_copy() {
 #[test]
 fn nothing_is_delegated_below_cluster_version_12() {
     for replicas in [&[A, B][..], &[A, B, C]] {
-        apart_on(Setup { versions: Versions::LAST_RELEASE, ..with_quick_disks() }, async move |sim| {
+        apart_on(Setup { versions: Versions::OF_VERSION_11, ..with_quick_disks() }, async move |sim| {
             let (_, mut producer) = written(sim, "t", replicas).await;
             part_zones(sim, &mut producer).await;
             assert_eq!(crossings(sim, &mut producer).await, 4);

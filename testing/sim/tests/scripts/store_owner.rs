@@ -240,7 +240,7 @@ fn a_cluster_whose_store_another_has_claimed_deletes_nothing_more_and_says_so() 
 
 #[test]
 fn before_the_raise_a_cluster_uploads_but_deletes_nothing() {
-    script(Setup { versions: Versions::LAST_RELEASE, ..with_store(3) }, async |sim| {
+    script(Setup { versions: Versions::OF_VERSION_11, ..with_store(3) }, async |sim| {
         let (partition, mut producer) = up_to_the_snapshot(sim).await;
         write_and_trim(sim, &partition, &mut producer, 10).await;
         let older = sim.objects();

@@ -159,7 +159,7 @@ fn lose_every_log_and_object(lost: Offset, versions: Versions, missing_from: Off
 
 #[test]
 fn a_log_without_its_history_finds_the_objects_before_a_lost_one() {
-    [Versions::LAST_RELEASE, Versions::SUPPORTED]
+    [Versions::OF_VERSION_11, Versions::SUPPORTED]
         .into_iter()
         .for_each(|it| lose_every_log_and_object(1, it, 10));
 }
@@ -172,7 +172,7 @@ fn a_log_without_its_history_finds_the_objects_before_a_lost_last_one() {
 /// `journal/bugs/history-lost-before-version-12.md`
 #[test]
 fn before_version_12_a_log_without_its_history_needs_an_object_of_its_last_leader() {
-    lose_every_log_and_object(2, Versions::LAST_RELEASE, 0);
+    lose_every_log_and_object(2, Versions::OF_VERSION_11, 0);
 }
 
 /// `journal/bugs/late-garbled-upload-hides-its-sound-twin.md`. The harm is to a batch, to the index, or to the size.

@@ -9,8 +9,8 @@ use crate::cast::*;
 
 const OLD: Versions = Versions::LAST_RELEASE;
 const NEW: Versions = Versions::SUPPORTED;
-/// It is to version 11 what this release is to version 10.
-const TOO_NEW: Versions = Versions { oldest: Version::V12, newest: Version(13) };
+/// It is to version 12 what this release is to version 10.
+const TOO_NEW: Versions = Versions { oldest: Version::V13, newest: Version(14) };
 
 async fn restart_as(sim: &Sim, broker: BrokerId, versions: Versions) {
     sim.terminate(broker);
@@ -26,10 +26,10 @@ async fn roll(sim: &Sim, brokers: Vec<BrokerId>, versions: Versions) {
     }
 }
 
-fn folders_of_format_12(sim: &Sim) -> usize {
+fn folders_of_format_13(sim: &Sim) -> usize {
     let folders =
         sim.brokers().into_iter().flat_map(|it| Drive::BOTH.iter().map(move |&drive| sim.files(it, drive)));
-    folders.flatten().filter(|(name, _)| name == "format.12").count()
+    folders.flatten().filter(|(name, _)| name == "format.13").count()
 }
 
 #[test]
@@ -43,12 +43,12 @@ fn a_cluster_goes_forward_and_back_and_no_folder_is_marked_before_the_raise() {
             roll(sim, vec![BrokerId(0)], versions).await;
         }
         producer.write().await;
-        assert_eq!(folders_of_format_12(sim), 0);
+        assert_eq!(folders_of_format_13(sim), 0);
 
         sim.raise_version(NEW.newest).await.unwrap();
         written(sim, "u", &sim.brokers()).await;
         blackout(sim);
-        assert_eq!(folders_of_format_12(sim), 6);
+        assert_eq!(folders_of_format_13(sim), 6);
         sim.heal();
         sim.settle().await;
         assert!(sim.brokers().into_iter().all(|it| sim.image_of(it).unwrap().version == NEW.newest));
@@ -120,7 +120,7 @@ fn one_that_is_too_new_for_a_running_cluster_exits_and_the_old_binary_comes_back
             sim.settle().await;
             producer.write().await;
         }
-        assert_eq!((sim.image().version, folders_of_format_12(sim)), (OLD.newest, 0));
+        assert_eq!((sim.image().version, folders_of_format_13(sim)), (OLD.newest, 0));
     });
 }
 
@@ -138,7 +138,7 @@ fn after_a_full_stop_a_cluster_raises_itself_once_its_last_broker_is_there() {
             start_as(sim, sim.all_but(&[A]), TOO_NEW);
             expect_to_await(sim, A).await;
             assert!(sim.image().brokers().map(|it| it.incarnation()).eq(registered));
-            assert_eq!(folders_of_format_12(sim), 0);
+            assert_eq!(folders_of_format_13(sim), 0);
 
             start_as(sim, vec![A], TOO_NEW);
             let last = sim.within(secs(10), "it serves", producer.write()).await;
@@ -161,7 +161,7 @@ fn until_that_raise_the_old_binary_can_come_back() {
         sim.all_but(&[A]).into_iter().for_each(|broker| sim.crash(broker));
         start_as(sim, sim.all_but(&[A]), OLD);
         sim.within(secs(10), "it serves", producer.write()).await;
-        assert_eq!((sim.image().version, folders_of_format_12(sim)), (OLD.newest, 0));
+        assert_eq!((sim.image().version, folders_of_format_13(sim)), (OLD.newest, 0));
     });
 }
 
@@ -188,7 +188,7 @@ fn a_new_cluster_begins_at_the_newest_version_of_its_binary() {
     script(Setup { versions: NEW, ..Setup::of(3) }, async |sim| {
         written(sim, "t", &sim.brokers()).await;
         assert_eq!(sim.image().version, NEW.newest);
-        assert_eq!(folders_of_format_12(sim), 6);
+        assert_eq!(folders_of_format_13(sim), 6);
     });
 }
 
