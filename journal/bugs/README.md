@@ -497,21 +497,89 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (20)
+## There was no time for these (100)
 
-- **Crashes and hangs:** [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
+- **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
+  [apply-deletes-records-that-the-file-keeps](apply-deletes-records-that-the-file-keeps.md),
+  [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md),
+  [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
+  [full-disks-tear-a-confirmed-commit](full-disks-tear-a-confirmed-commit.md),
+  [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
+  [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
+  [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
+  [late-abort-through-haproxy-tears-a-confirmed-commit](late-abort-through-haproxy-tears-a-confirmed-commit.md),
+  [librdkafkas-broker-list-leads-to-another-cluster](librdkafkas-broker-list-leads-to-another-cluster.md),
+  [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
+  [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
+  [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
+  [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md),
+  [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
+  [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
+  [share-group-skips-new-records-of-a-tiered-topic](share-group-skips-new-records-of-a-tiered-topic.md),
+  [stalled-leader-drops-a-dead-letter](stalled-leader-drops-a-dead-letter.md),
+  [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
+  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md),
+  [zero-hours-of-retention-are-set-without-a-question](zero-hours-of-retention-are-set-without-a-question.md).
+- **Wrong answers:** [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
+  [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md),
+  [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md), [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
+  [deposed-leader-tells-too-small-a-share-lag](deposed-leader-tells-too-small-a-share-lag.md),
+  [export-during-a-drain-raises-replication-factors](export-during-a-drain-raises-replication-factors.md),
+  [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
+  [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
+  [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
+  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md),
+  [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
+  [produce-writes-no-tombstone-for-a-windows-file](produce-writes-no-tombstone-for-a-windows-file.md),
+  [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
+  [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md), [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md),
+  [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md).
+- **Crashes and hangs:** [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md),
+  [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
+  [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
+  [bad-sector-ends-a-broker-after-every-start](bad-sector-ends-a-broker-after-every-start.md),
+  [broken-upgrade-spreads-to-a-broker-that-crashes](broken-upgrade-spreads-to-a-broker-that-crashes.md),
+  [broker-exits-for-lost-decisions](broker-exits-for-lost-decisions.md),
   [cut-off-leader-with-a-longer-log-is-elected-again](cut-off-leader-with-a-longer-log-is-elected-again.md),
-  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md),
-  [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md), [leader-must-compact-first](leader-must-compact-first.md),
-  [no-controller-unexplained](no-controller-unexplained.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
-  [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md), [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+  [deleted-segments-wait-for-a-checkpoint-without-room](deleted-segments-wait-for-a-checkpoint-without-room.md),
+  [deleted-topic-stops-a-group-after-the-move](deleted-topic-stops-a-group-after-the-move.md),
+  [deleted-topic-stops-all-compaction](deleted-topic-stops-all-compaction.md),
+  [forced-leader-at-a-standby-bars-its-promotion](forced-leader-at-a-standby-bars-its-promotion.md),
+  [helm-rollback-stops-brokers-that-were-not-drained](helm-rollback-stops-brokers-that-were-not-drained.md),
+  [hung-follower-beside-a-restarted-leader](hung-follower-beside-a-restarted-leader.md), [idle-voters-cannot-elect](idle-voters-cannot-elect.md),
+  [kafka-3-on-zookeeper-cannot-be-mirrored](kafka-3-on-zookeeper-cannot-be-mirrored.md),
+  [kafkajs-with-repeated-records-stands-still](kafkajs-with-repeated-records-stands-still.md),
+  [large-poll-is-never-acknowledged](large-poll-is-never-acknowledged.md), [leader-must-compact-first](leader-must-compact-first.md),
+  [many-producers-stop-a-standbys-cuts](many-producers-stop-a-standbys-cuts.md), [many-topics-put-off-the-first-cut](many-topics-put-off-the-first-cut.md),
+  [moved-coordinator-strands-librdkafka](moved-coordinator-strands-librdkafka.md), [no-controller-unexplained](no-controller-unexplained.md),
+  [one-cut-link-stops-dead-letters](one-cut-link-stops-dead-letters.md), [probe-ends-consumers-of-kafkajs](probe-ends-consumers-of-kafkajs.md),
+  [restarted-broker-is-never-linked](restarted-broker-is-never-linked.md), [resting-follower-keeps-writes-waiting](resting-follower-keeps-writes-waiting.md),
+  [source-that-commits-by-interval-never-commits](source-that-commits-by-interval-never-commits.md),
+  [static-member-and-rebalance-wait-for-each-other](static-member-and-rebalance-wait-for-each-other.md),
+  [stuck-io-thread-goes-unnoticed](stuck-io-thread-goes-unnoticed.md), [stuck-thread-cannot-refuse](stuck-thread-cannot-refuse.md),
+  [transactional-producer-hangs-behind-proxies](transactional-producer-hangs-behind-proxies.md).
+- **Security holes:** [apply-that-waited-at-its-question-grants-what-no-file-does](apply-that-waited-at-its-question-grants-what-no-file-does.md),
+  [audit-log-lacks-outcomes-and-denials-of-share-groups](audit-log-lacks-outcomes-and-denials-of-share-groups.md),
+  [dead-letters-reach-a-user-who-may-not-read-their-topic](dead-letters-reach-a-user-who-may-not-read-their-topic.md),
+  [dead-letters-stall-their-broker](dead-letters-stall-their-broker.md), [group-configs-stop-changes-of-passwords](group-configs-stop-changes-of-passwords.md),
+  [one-note-of-flaws-takes-gigabytes](one-note-of-flaws-takes-gigabytes.md),
+  [share-fetch-gives-records-after-the-right-is-gone](share-fetch-gives-records-after-the-right-is-gone.md),
+  [share-session-of-unknown-partitions-stalls-its-broker](share-session-of-unknown-partitions-stalls-its-broker.md),
+  [starred-deny-of-a-file-denies-nothing](starred-deny-of-a-file-denies-nothing.md), [user-of-one-group-stops-the-mirror](user-of-one-group-stops-the-mirror.md).
 - **Other broken promises:** [answered-deletion-bars-the-next](answered-deletion-bars-the-next.md), [broken-hook-stops-brokers](broken-hook-stops-brokers.md),
+  [catching-up-buries-live-writes](catching-up-buries-live-writes.md),
   [clocks-that-were-always-behind-refuse-right-timestamps](clocks-that-were-always-behind-refuse-right-timestamps.md),
+  [command-config-changes-passwords-that-clients-take](command-config-changes-passwords-that-clients-take.md),
+  [cut-off-broker-fails-new-producers-of-franz-go](cut-off-broker-fails-new-producers-of-franz-go.md),
+  [deleted-topic-keeps-its-room-behind-one-small-segment](deleted-topic-keeps-its-room-behind-one-small-segment.md),
   [demoted-leader-returns-beside-a-fenced-follower](demoted-leader-returns-beside-a-fenced-follower.md),
-  [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md), [innocent-connections-are-closed](innocent-connections-are-closed.md),
-  [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
-  [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
-  [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
+  [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
+  [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
+  [long-tail-is-not-calm](long-tail-is-not-calm.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stall-of-two-seconds-demotes](stall-of-two-seconds-demotes.md),
+  [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
+  [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
+  [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
 ## No test shows these yet (7)
 

@@ -95,10 +95,13 @@ pub fn install(tools: &[Tool]) -> Result<()> {
 /// Puts each Kafka client and tool that the tests run in a folder of `target`.
 fn fetch_clients() -> Result<()> {
     type Fetch = fn(&Path, &Path) -> Command;
-    let wanted: [(&str, &str, Fetch); 5] = [
+    let wanted: [(&str, &str, Fetch); 8] = [
         ("../../../lab/yardstick/pom.xml", "yardstick/lib", maven),
         ("java/pom.xml", "java-client", maven),
         ("java/tools/pom.xml", "java-tools", maven),
+        ("java/kafka-3.0.2/pom.xml", "kafka-3.0.2", maven),
+        ("java/kafka-3.9.1/pom.xml", "kafka-3.9.1", maven),
+        ("clients/python/kafka-python-3.txt", "kafka-python-3", pip),
         ("clients/node/package.json", "node-client", npm),
         ("clients/python/old.txt", "old-python-clients", pip),
     ];

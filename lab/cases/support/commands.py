@@ -153,3 +153,8 @@ def false_alarm(cluster):
 
 def headline(cluster):
     return cluster.cli("status").stdout.partition("\n")[0]
+
+
+def write_file(cluster, name, text):
+    (cluster.folder / name).write_text(text)
+    return cluster.folder / name

@@ -5,7 +5,7 @@ import threading
 import time
 
 from shoal_rig.client import answer, call
-from shoal_rig.codec import NO_ANSWER, about, batch, blob, compact_string, pack, string
+from shoal_rig.codec import NO_ANSWER, about, array, batch, blob, compact_string, pack, string
 from shoal_rig.shell import until
 from support.batches import ONE
 from support.commands import asking, cli_at
@@ -309,3 +309,10 @@ def in_bulk(frames):
     with connect(1, timeout=60) as link, link.makefile("rb") as answers:
         threading.Thread(target=link.sendall, args=[b"".join(frames)]).start()
         return [answers.read(int.from_bytes(answers.read(4))) for _ in frames]
+
+
+def write_to(topic, batches, broker=1):
+    """One batch for each of these partitions. Gives how many were acknowledged."""
+    named = array([string(topic) + array([pack("i", index) + blob(it) for index, it in batches.items()])])
+    reply = ask(broker, 0, 3, pack("hhi", -1, -1, 20_000) + named, 30)
+    return sum(reply.take("hqq")[0] == 0 for _ in reply.partitions())

@@ -17,6 +17,9 @@ from support.paths import PROGRAMS, TARGET
 from support.rig import Cluster
 from support.stock_clients import build_go, server_list, servers
 
+TAKES_LETTERS = "errors.deadletterqueue.group.enable=true"
+LETTERS = {"errors_deadletterqueue_topic_name": "dlq", "errors_deadletterqueue_copy_record_enable": "true"}
+
 WORKERS = PROGRAMS / "shares"
 Place = tuple[int, int]
 

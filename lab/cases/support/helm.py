@@ -1,0 +1,102 @@
+"""Just enough of Kubernetes' API server for the real Helm to install, upgrade and roll back. It only stores objects."""
+
+import base64
+import json
+import re
+import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+KINDS = {
+    "v1": "ConfigMap Secret Service ServiceAccount",
+    "apps/v1": "StatefulSet Deployment DaemonSet",
+    "policy/v1": "PodDisruptionBudget",
+    "rbac.authorization.k8s.io/v1": "Role RoleBinding ClusterRole ClusterRoleBinding",
+}
+PAGES = {"/version": {"major": "1", "minor": "34", "gitVersion": "v1.34.0"}, "/api": {"versions": ["v1"]}}
+PAGES["/apis"] = {"groups": []}
+for version, kinds in KINDS.items():
+    resources = [
+        {"name": f"{it.lower()}s", "kind": it, "namespaced": "Cluster" not in it, "verbs": ["get", "list"]}
+        for it in kinds.split()
+    ]
+    PAGES[f"/api{'s' * ('/' in version)}/{version}"] = {"groupVersion": version, "resources": resources}
+    if "/" in version:
+        only = {"groupVersion": version, "version": "v1"}
+        PAGES["/apis"]["groups"].append({"name": version.split("/")[0], "versions": [only], "preferredVersion": only})
+
+
+def merged(old, change):
+    if not isinstance(old, dict) or not isinstance(change, dict):
+        return change
+    both = old | {key: merged(old.get(key), it) for key, it in change.items() if not key.startswith("$")}
+    return {key: it for key, it in both.items() if it is not None}
+
+
+def fields(data, wanted):
+    """Those of one number in a message of Protobuf."""
+    rest = iter(data)
+
+    def number(first):
+        return first if first < 128 else first - 128 + 128 * number(next(rest))
+
+    for first in rest:
+        tag, size = number(first), number(next(rest))
+        value = bytes(next(rest) for _ in range(size * (tag & 7 == 2)))
+        if tag >> 3 == wanted:
+            yield value
+
+
+def decoded(body):
+    """Helm sends the Secrets with its releases as Protobuf."""
+    if not body.startswith(b"k8s\0"):
+        return json.loads(body or "{}")
+    secret = next(fields(body[4:], 2))
+    metadata = next(fields(secret, 1))
+    labels = {next(fields(it, 1)).decode(): next(fields(it, 2)).decode() for it in fields(metadata, 11)}
+    data = {next(fields(it, 1)).decode(): base64.b64encode(next(fields(it, 2))).decode() for it in fields(secret, 2)}
+    metadata = {"name": next(fields(metadata, 1)).decode(), "labels": labels}
+    return {"kind": "Secret", "apiVersion": "v1", "metadata": metadata, "data": data}
+
+
+class Handler(BaseHTTPRequestHandler):
+    def answer(self):
+        objects, path = self.server.objects, self.path.split("?")[0]
+        body = decoded(self.rfile.read(int(self.headers.get("content-length", 0))))
+        if self.command == "POST":
+            path += "/" + body["metadata"]["name"]
+        if self.command in ("POST", "PUT", "PATCH"):
+            objects[path] = merged(objects[path], body) if self.command == "PATCH" else body
+        found = PAGES.get(path) or (objects.pop if self.command == "DELETE" else objects.get)(path, None)
+        if path.endswith("/secrets"):
+            wanted = dict(re.findall(r"(\w+)%3D(\w+)", self.path.replace("%2C", ",")))
+            items = [it for at, it in objects.items() if at.startswith(path)]
+            items = [it for it in items if wanted.items() <= it["metadata"].get("labels", {}).items()]
+            found = {"kind": "SecretList", "apiVersion": "v1", "items": items}
+        missing = {"kind": "Status", "apiVersion": "v1", "status": "Failure", "reason": "NotFound", "code": 404}
+        text = json.dumps(found or missing).encode()
+        self.send_response(200 if found else 404), self.send_header("content-type", "application/json")
+        self.send_header("content-length", len(text)), self.end_headers(), self.wfile.write(text)
+
+    do_GET = do_POST = do_PUT = do_PATCH = do_DELETE = answer
+
+    def log_message(self, *_):
+        pass
+
+
+class Api:
+    def __init__(self, helm, folder):
+        self.server, self.program, self.folder = ThreadingHTTPServer(("127.0.0.1", 6443), Handler), helm, folder
+        self.server.objects = {}
+        threading.Thread(target=self.server.serve_forever, daemon=True).start()
+
+    def helm(self, *words):
+        environment = {
+            "HOME": str(self.folder),
+            "KUBECONFIG": "/dev/null",
+            "HELM_KUBEAPISERVER": "http://127.0.0.1:6443",
+        }
+        return subprocess.run([self.program, *map(str, words)], env=environment, text=True, capture_output=True)
+
+    def replicas(self):
+        return self.server.objects["/apis/apps/v1/namespaces/default/statefulsets/shoal"]["spec"]["replicas"]
