@@ -10,7 +10,7 @@ from shoal_rig.shell import sh, until
 from support.commands import addresses, do, put_lines, said
 from support.groups import committed, member, take
 from support.network import drop_large, lag_from
-from support.paths import LAST_RELEASE, OF_VERSION_10
+from support.paths import OF_VERSION_11, OF_VERSION_10
 from support.placement import move, place
 from support.rig import FAULT, case, host
 from support.standbys import mirror, second_cluster, site, take_over, upgrade
@@ -22,7 +22,7 @@ from support.transactions import backlog, begin, committed_values, producer, tra
 @case(ci=True)
 def backup_of_a_standby_hides_its_flaw(cluster):
     """M4, N83. A standby that has missed a tombstone under 0.4.0 is backed up. In the control it is made again first."""
-    ours, cluster.shoal = cluster.shoal, LAST_RELEASE
+    ours, cluster.shoal = cluster.shoal, OF_VERSION_11
     cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}")
     (writer := Producer(servers(cluster))).produce("t", "v", "gone"), writer.flush(20)
     do(second := second_cluster(cluster), copy := f"mirror --once --from {addresses(cluster)}")
@@ -252,7 +252,7 @@ def old_restore_drops_the_staged_marker(cluster):
     """M8. Only t has been given its marker. Each earlier release must refuse that standby's backup, or restore it whole, into
     brokers of its own. In the control both topics have their markers."""
     do(stop_between_markers(cluster, FAULT and "copy"), f"backup --to {cluster.folder}/backups")
-    for broker, release in (10, LAST_RELEASE), (11, OF_VERSION_10):
+    for broker, release in (10, OF_VERSION_11), (11, OF_VERSION_10):
         done = (old := site(cluster, broker, release)).cli(f"restore --from {cluster.folder}/backups", seconds=90)
         if done.returncode:
             if "needs a later release" not in done.stderr:

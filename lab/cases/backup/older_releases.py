@@ -6,7 +6,7 @@ from shoal_rig.codec import batch
 from shoal_rig.shell import sh, until
 from support.commands import addresses, do, said
 from support.network import drop_large
-from support.paths import LAST_RELEASE, OF_VERSION_10
+from support.paths import OF_VERSION_11, OF_VERSION_10
 from support.placement import move
 from support.rig import FAULT, case, host
 from support.standbys import force, mirror, second_cluster, site, state, upgrade, work
@@ -40,7 +40,7 @@ def unless_inherited(cluster, release):
 @case(ci=True)
 def backups_of_the_last_release_are_restored(cluster):
     """M4. The brokers and the first backup are of 0.4.0."""
-    return unless_inherited(cluster, LAST_RELEASE)
+    return unless_inherited(cluster, OF_VERSION_11)
 
 
 @case(ci=True)
@@ -57,7 +57,7 @@ def old_standby_between_markers(cluster, founder):
     cluster.grow(1), cluster.create("t"), cluster.create("u")
     ours, cluster.shoal = cluster.shoal, founder
     second, cluster.shoal = second_cluster(cluster), ours
-    founder == LAST_RELEASE or upgrade(second, LAST_RELEASE)
+    founder == OF_VERSION_11 or upgrade(second, OF_VERSION_11)
     begin(writer := producer(cluster, "a", **{"transaction.timeout.ms": 300_000}), "both", "t", "u")
     do(second, f"mirror --once --from {addresses(cluster)}"), move(second, "t", [7, 8, 9]), move(second, "u", [8, 9, 7])
     writer.commit_transaction(20)
@@ -85,7 +85,7 @@ def unless_whole(cluster, done):
 @case(ci=True)
 def old_restore_drops_the_added_markers(cluster):
     """M8. A backup of 0.4.0 lacks a marker. 0.3.0 must refuse it, and this release must add the marker."""
-    do(old_standby_between_markers(cluster, LAST_RELEASE), f"backup --to {cluster.folder}/backups")
+    do(old_standby_between_markers(cluster, OF_VERSION_11), f"backup --to {cluster.folder}/backups")
     ours, cluster.shoal = cluster.shoal, OF_VERSION_10
     if FAULT and "needs a later release" not in (done := restore_in_place(cluster, "")).stderr:
         return said(done)
@@ -120,7 +120,7 @@ def old_backup_in_doubt_is_restored_only_on_request(cluster):
 @case(ci=True)
 def mirror_refuses_a_tier_that_has_lost_a_marker(cluster):
     """M1. It was forced under 0.4.0. Its copy must not be promoted, and its backup must be right. In the control it has lost none."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     lose_a_marker(cluster), cluster.cli("losses acknowledge"), upgrade(cluster, new), do(cluster, "raise-version 12")
     assert until(30, lambda: committed_values(cluster, "t") == ["kept", "later"]), "the source has changed"
     second = site(cluster, 7)

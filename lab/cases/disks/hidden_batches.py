@@ -6,7 +6,7 @@ import time
 from shoal_rig.codec import about, batch, batch_of, pack
 from shoal_rig.shell import until
 from support.disks import push_out_of_memory, segments_with
-from support.paths import LAST_RELEASE
+from support.paths import OF_VERSION_11
 from support.rig import FAULT, ask, case
 from support.seals import OLD_SEAL, PREAMBLE, SEAL, key_without_a_secret, with_old_seal, with_seal
 
@@ -39,8 +39,8 @@ def forge_seals(cluster, least_number, program, is_keyed=False, damage=b"="):
     return until(20, lambda: fetch(1).count(inner) == 1) and "a batch that was hidden in a record is served"
 
 
-def on_the_last_release(cluster):
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+def on_version_11(cluster):
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     cluster.grow(1)
     return new
 
@@ -54,20 +54,20 @@ def latest_file(cluster):
 def seal_can_be_forged(cluster):
     """P11. A topic's first record holds batches that are sealed for the first 16 files, as before cluster version 12. The
     header around them is damaged. In the control their seals are wrong."""
-    return forge_seals(cluster, 0, on_the_last_release(cluster))
+    return forge_seals(cluster, 0, on_version_11(cluster))
 
 
 @case(ci=True)
 def seal_of_a_known_file_can_be_forged(cluster):
     """P11. The same, by a writer who knows the number of the broker's latest segment."""
-    new = on_the_last_release(cluster)
+    new = on_version_11(cluster)
     return forge_seals(cluster, latest_file(cluster), new)
 
 
 @case(ci=True)
 def seal_is_forged_behind_wider_damage(cluster):
     """P11. The same, but no length is left of the header."""
-    new = on_the_last_release(cluster)
+    new = on_version_11(cluster)
     return forge_seals(cluster, latest_file(cluster), new, damage=b"=" * 21)
 
 
@@ -120,7 +120,7 @@ def lost_file_shows_a_hidden_batch(cluster):
 @case
 def lost_file_of_the_last_release_shows_a_hidden_batch(cluster):
     """The same in a segment without keyed seals, where nothing behind the damage can be verified."""
-    read, with_unverified = read_lost_segment(cluster, on_the_last_release(cluster))
+    read, with_unverified = read_lost_segment(cluster, on_version_11(cluster))
     if FAULT and (read.returncode != 1 or b"--unverified" not in read.stderr):
         return unless_hidden_stays_so(read) or f"it ends with {read.returncode}, and says {read.stderr}"
     return (

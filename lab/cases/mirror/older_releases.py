@@ -18,10 +18,10 @@ from support.commands import addresses, do, put_lines, said
 from support.groups import commit, member, take
 from support.machines import roll
 from support.network import lag_from
-from support.paths import LAST_RELEASE
+from support.paths import OF_VERSION_11
 from support.placement import place
 from support.rig import FAULT, ask, case
-from support.standbys import gap, mirror, on_the_last_release, second_cluster, site, state, stays, work
+from support.standbys import gap, mirror, on_version_11, second_cluster, site, state, stays, work
 from support.stock_clients import servers
 from support.stories import output_lags, unless_redone
 from support.transactions import begin, producer
@@ -73,7 +73,7 @@ def open_transaction_stops_a_mirror_of_the_last_release(cluster):
 @case(ci=True)
 def mirror_of_the_last_release_goes_on(cluster):
     """M1, M6. The standby's brokers are upgraded, then its cluster version, and then the mirror."""
-    new = on_the_last_release(cluster)
+    new = on_version_11(cluster)
     running = mirror(addresses(cluster), second := second_cluster(cluster))
     assert until(30, lambda: second.read("t") and second.read("c")), "nothing is copied"
 
@@ -89,7 +89,7 @@ def mirror_of_the_last_release_goes_on(cluster):
             put_lines(cluster, "c", ["late"])
             assert until(30, lambda: "older than the cluster" in (second.folder / "mirror.log").read_text())
             running.kill(), mirror(addresses(cluster), second)
-        second.shoal = new if turn >= 3 else LAST_RELEASE
+        second.shoal = new if turn >= 3 else OF_VERSION_11
         work(cluster, turn)
         if not until(40, lambda: copied() == (*state(cluster)[:2], 4 * turn + 3)):
             return f"in turn {turn} the standby has {copied()}"
@@ -114,7 +114,7 @@ def one_run_from_the_last_release_leaves_a_doubt(cluster):
 
 def lag_at_an_old_standby(cluster):
     """A standby of 0.4.0 has two commits of a group: 100, whose invoices lag, and the safe one, 0. Its brokers are upgraded."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     cluster.grow(4), place(cluster, "t", [1, 2, 3]), commit(servers(cluster), 0), put_lines(cluster, "t", range(100))
     far = next(broker for broker in (4, 3) if broker != ask(1, 10, 0, string("g")).take("hi")[1])
     place(cluster, "out", [far, 1, 2])
@@ -146,7 +146,7 @@ def old_standby_is_promoted_before_its_raise(cluster):
     """M6, U1. The site is lost before such a standby is raised, and the command of 0.4.0 promotes it."""
     running, second = lag_at_an_old_standby(cluster)
     time.sleep(3), running.kill(), cluster.end(1, 2, 3, 4)
-    second.shoal = LAST_RELEASE
+    second.shoal = OF_VERSION_11
     return unless_redone(second, force(second))
 
 
@@ -155,7 +155,7 @@ def last_releases_tool_promotes_past_the_safe_commit(cluster):
     """M6, U1. Brokers and mirror are new, but the operator's own command is the last release's. In the control that is new too."""
     running, second = output_lags(cluster)
     running.kill(), cluster.end(1, 2, 3, 4)
-    second.shoal = LAST_RELEASE if FAULT else second.shoal
+    second.shoal = OF_VERSION_11 if FAULT else second.shoal
     done = force(second)
     if done.returncode == 0 and len(redone := take(member(servers(second)), 100)) < 100:
         return f"there is no invoice, and the group does {len(redone)} of 100 orders again: {said(done)}"
@@ -169,7 +169,7 @@ def raise_leaves_compaction_unlimited(cluster):
     far = next(broker for broker in (4, 3) if broker != ask(1, 10, 0, string("g")).take("hi")[1])
     place(cluster, "out", [far, 1, 2]), put_lines(cluster, "t", range(100))
     do(cluster, "topic set t cleanup.policy=compact segment.ms=1000 max.compaction.lag.ms=1000")
-    ours, cluster.shoal = cluster.shoal, LAST_RELEASE
+    ours, cluster.shoal = cluster.shoal, OF_VERSION_11
     second = second_cluster(cluster)
     running = mirror(addresses(cluster), second)
     assert until(30, lambda: len(second.read("t")) == 100 and stored_commit(second) == 0)

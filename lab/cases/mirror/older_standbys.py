@@ -6,7 +6,7 @@ from confluent_kafka import Producer
 from shoal_rig.shell import until
 from support.commands import addresses, do, put_lines, said
 from support.groups import member, take
-from support.paths import LAST_RELEASE, OF_VERSION_10
+from support.paths import OF_VERSION_11, OF_VERSION_10
 from support.rig import FAULT, case
 from support.standbys import force, mirror, site, upgrade
 from support.stock_clients import EAGER, everything, last_values, servers
@@ -15,7 +15,7 @@ from support.tiering import lose_a_marker
 from support.transactions import begin, committed_values, producer
 
 
-def standby_with_a_flaw(cluster, release=LAST_RELEASE):
+def standby_with_a_flaw(cluster, release=OF_VERSION_11):
     """Its release has passed the gap of a purged tombstone. It is then upgraded, and the new mirror runs once."""
     cluster.grow(3), cluster.create("t", f"--partitions 1 {EAGER}")
     (writer := Producer(servers(cluster))).produce("t", "v", "gone"), writer.flush(20)
@@ -49,7 +49,7 @@ def unless_flaw_is_told(cluster, release):
 @case(ci=True)
 def flaw_of_the_last_release_is_not_promoted(cluster):
     """M1, M9. Each command must fail while the deleted key is there. In the control the copy is made again first."""
-    return unless_flaw_is_told(cluster, LAST_RELEASE)
+    return unless_flaw_is_told(cluster, OF_VERSION_11)
 
 
 @case
@@ -108,7 +108,7 @@ def tool_of_version_10_promotes_past_the_safe_commit(cluster):
 def copy_of_a_tier_that_the_last_release_forced_guesses_outcomes(cluster):
     """M1. A partition has lost a marker under 0.4.0. Its cluster is upgraded and raised, and it is then mirrored, and promoted.
     In the control it has lost none."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     lose_a_marker(cluster), cluster.cli("losses acknowledge")
     upgrade(cluster, new), do(cluster, "raise-version 12")
     assert until(30, lambda: committed_values(cluster, "t") == ["kept", "later"]), "the source has changed"

@@ -16,7 +16,7 @@ from shoal_rig.codec import batch, string
 from shoal_rig.disk import put_back
 from shoal_rig.shell import sh, until
 from support.commands import at_broker, cli_at, status_at
-from support.paths import LAST_RELEASE
+from support.paths import OF_VERSION_11
 from support.placement import place_with_configs
 from support.requests import in_sync, put, set_retention
 from support.rig import FAULT, Cluster, ask, host
@@ -207,7 +207,7 @@ def roll(cluster, program, brokers=(1, 2, 3)):
         assert until(60, lambda: cluster.http(broker, "/readyz")) and cluster.healthy(), f"broker {broker} is not back"
 
 
-def old_cluster(cluster, size, release=LAST_RELEASE):
+def old_cluster(cluster, size, release=OF_VERSION_11):
     new, cluster.shoal = cluster.shoal, release
     cluster.grow(size), cluster.create("t")
     cluster.shoal = new

@@ -15,7 +15,7 @@ from shoal_rig.shell import until
 from support.commands import addresses, do, put_lines, said
 from support.groups import commit, committed
 from support.logins import as_admin, enter, locked, log_in
-from support.paths import LAST_RELEASE, OF_VERSION_10
+from support.paths import OF_VERSION_11, OF_VERSION_10
 from support.requests import write
 from support.rig import Cluster, host
 from support.stock_clients import EAGER, last_values, servers
@@ -39,7 +39,7 @@ def second_cluster(cluster):
 
 def force(site, flags=""):
     """A forced promotion. Earlier releases do not ask whether consumers were started anew."""
-    confirmed = "" if site.shoal in (LAST_RELEASE, OF_VERSION_10) else "--consumers-restarted"
+    confirmed = "" if site.shoal in (OF_VERSION_11, OF_VERSION_10) else "--consumers-restarted"
     return site.cli(f"mirror promote --force --yes {confirmed} {flags}", seconds=120)
 
 
@@ -109,8 +109,8 @@ def state(cluster):
     return committed_values(cluster, "t"), last_values(cluster, "c"), until(20, lambda: try_committed(cluster))
 
 
-def on_the_last_release(cluster):
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+def on_version_11(cluster):
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     cluster.grow(3), cluster.create("t"), cluster.create("c", f"--partitions 1 {EAGER}"), work(cluster, 0)
     return new
 

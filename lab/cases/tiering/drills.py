@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from shoal_rig.shell import sh, until
 from support.commands import at_broker, cli_at, must, put_lines
 from support.machines import adopt_backups, start_with, upgrade_by_full_stop
-from support.paths import LAST_RELEASE, OF_VERSION_10
+from support.paths import OF_VERSION_11, OF_VERSION_10
 from support.placement import place
 from support.requests import local_start
 from support.rig import FAULT, LIBC, Cluster, case, host
@@ -21,7 +21,7 @@ NEW_NETWORK = 0x40000000
 @case(ci=True)
 def drill_that_starts_before_the_first_upload_deletes_production_objects(cluster):
     """Production runs the last release, and has uploaded nothing yet when a drill adopts its backups. In the control it has."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     with_store(cluster, 3), cluster.end(1, 2, 3, how=signal.SIGTERM)
     for broker in 1, 2, 3:
         sh(f"cp -a {cluster.data(broker)} {cluster.data(broker)}.backup"), cluster.start(broker)
@@ -64,7 +64,7 @@ def clone_uploads_into_productions_store(cluster):
 
 def back_up_and_raise(cluster):
     """The backups are of cluster version 11, or in the control of 12. Gives the store."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     store = with_store(cluster, 3)
     fill_tiered(cluster, 0, 100), await_cold(cluster, 100)
     cluster.shoal = new
@@ -124,7 +124,7 @@ def drill_of_older_backups_passes_for_the_owner(cluster):
 def drill_before_the_raise_deletes_production_objects(cluster):
     """Production is still the last release. A drill adopts its backups with this one, deletes the tiered topic, and then raises
     its own cluster version. In the control the drill has a copy of the store."""
-    return drill_beside(cluster, LAST_RELEASE)
+    return drill_beside(cluster, OF_VERSION_11)
 
 
 def drill_beside(cluster, release):

@@ -11,7 +11,7 @@ from support.commands import asking, cli_at, headline, must, put_lines
 from shoal_rig.disk import put_back
 from support.placement import place
 from support.machines import adopt_backups, roll, start_with
-from support.paths import LAST_RELEASE
+from support.paths import OF_VERSION_11
 from support.rig import FAULT, case, host
 from support.tiering import TIERED, await_cold, claim, files_of_partition, fill_tiered, with_store
 from support.transactions import begin, committed_values, producer
@@ -85,7 +85,7 @@ def drills_abort_outlasts_an_erasure(cluster):
 @case
 def rehearsed_upgrade_hides_productions_commit(cluster):
     """No fault: the drill rehearses the upgrade from 0.4.0, and production then follows."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     store = with_store(cluster, 3)
     cluster.shoal = new
     drill_aborts(cluster, store, is_old=True)
@@ -125,7 +125,7 @@ def drills_objects_bring_expired_records_back(cluster):
 
 
 def old_clone(cluster, adoption):
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     store = with_store(cluster, 3)
     fill_tiered(cluster, 0, 100), await_cold(cluster, 100), cluster.end(1, 2, 3, how=signal.SIGTERM)
     for broker in 1, 2, 3:
@@ -136,7 +136,7 @@ def old_clone(cluster, adoption):
         cluster.shoal = new
         must(cluster, "raise-version 12"), claim(cluster)
     fill_tiered(cluster, 100, 100), await_cold(cluster, 200)
-    cluster.shoal, join = LAST_RELEASE, ",".join(f"{host(copy)}:9093" for copy in (4, 5, 6))
+    cluster.shoal, join = OF_VERSION_11, ",".join(f"{host(copy)}:9093" for copy in (4, 5, 6))
     for copy in 4, 5, 6:
         start_with(cluster, copy, id=copy - 3, join=join)
     assert cluster.tell_seeds(adoption, join).returncode == 0

@@ -5,7 +5,7 @@ import time
 from shoal_rig.shell import until
 from support.commands import must
 from support.machines import roll, upgrade_by_full_stop
-from support.paths import LAST_RELEASE, OF_VERSION_10
+from support.paths import OF_VERSION_11, OF_VERSION_10
 from support.rig import case
 from support.tiering import claim, files_of_partition, fill_tiered, lose_every_copy, upload, with_store
 from support.transactions import unless_read
@@ -25,10 +25,10 @@ def unless_old_objects_go_with_a_claim(cluster, store, values):
 @case(ci=True)
 def tiered_topic_is_upgraded_put_back_and_upgraded_again(cluster):
     """Every broker leads and uploads in each mixed state. Only the last release deletes before the raise."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     store = with_store(cluster, 3)
     values = upload(cluster, 0, 20, 20)
-    for program in new, LAST_RELEASE, new:
+    for program in new, OF_VERSION_11, new:
         for broker in 1, 2, 3:
             roll(cluster, program, [broker])
             values += upload(cluster, len(values), 20, len(values) + 20)
@@ -51,10 +51,10 @@ def tiered_topic_is_upgraded_put_back_and_upgraded_again(cluster):
 @case
 def last_release_deletes_again_once_it_is_put_back(cluster):
     """A topic is deleted while all brokers are new, and the upgrade is then undone."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     store = with_store(cluster, 3)
     upload(cluster, 0, 20, 20), roll(cluster, new), upload(cluster, 20, 20, 40)
-    must(cluster, "topic delete t --yes"), roll(cluster, LAST_RELEASE)
+    must(cluster, "topic delete t --yes"), roll(cluster, OF_VERSION_11)
     return not until(90, lambda: not files_of_partition(store)) and "the objects stay"
 
 
@@ -75,7 +75,7 @@ def objects_of_the_release_before_the_last_carry_on(cluster):
 @case
 def objects_of_a_history_that_the_last_release_has_lost_carry_on(cluster):
     """Three leaders upload, and every disk of the partition is lost: once before the upgrade, and once after it."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     store, values = with_store(cluster, 6, replicas=(4, 5, 6)), []
     for _ in range(3):
         values += upload(cluster, len(values), 20, len(values) + 20)

@@ -7,7 +7,7 @@ from shoal_rig.shell import sh, until
 from support.commands import must, partition_of, status_at
 from support.groups import commit, committed
 from support.machines import files_of, old_cluster, roll, start_as, take_over, upgrade_by_full_stop, writing
-from support.paths import LAST_RELEASE, OF_VERSION_9, OF_VERSION_10
+from support.paths import OF_VERSION_11, OF_VERSION_9, OF_VERSION_10
 from support.placement import place
 from support.rig import FAULT, Cluster, case
 from support.stock_clients import servers
@@ -91,10 +91,10 @@ def new_broker_refuses_a_running_old_cluster(cluster: Cluster) -> str | None:
                 return verdict
             start_as(cluster, 3, OF_VERSION_10)
             assert cluster.healthy()
-        roll(cluster, LAST_RELEASE), cluster.stop(3)
+        roll(cluster, OF_VERSION_11), cluster.stop(3)
         if verdict := unless_refused(cluster, 3, "`shoal raise-version 11`"):
             return f"beside 0.4.0 at version 10, {verdict}"
-        start_as(cluster, 3, LAST_RELEASE), cluster.healthy(), must(cluster, "raise-version 11")
+        start_as(cluster, 3, OF_VERSION_11), cluster.healthy(), must(cluster, "raise-version 11")
         roll(cluster, cluster.shoal)
     return unless_read(cluster, "t", sent)
 

@@ -12,7 +12,7 @@ from support.commands import addresses, do, said
 from support.copy_load import KEYED, OUTPUTS, PARTITIONS, TOPICS, Load, bounds, insist, read
 from support.groups import member
 from support.machines import found_anew, roll, start_all
-from support.paths import LAST_RELEASE
+from support.paths import OF_VERSION_11
 from support.rig import case
 from support.standbys import mirror, second_cluster, take_over
 from support.stock_clients import servers
@@ -65,7 +65,7 @@ def failed_jobs(load):
 
 def journey(cluster):
     """Yields each stage, with what is wrong after it."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     give_a_store(cluster.environment, store := cluster.folder / "store"), cluster.grow(3)
     give_a_store(os.environ, cluster.folder / "standbys-store")
     standby, settings, source = second_cluster(cluster), servers(cluster), addresses(cluster)
@@ -86,8 +86,8 @@ def journey(cluster):
         told = do(cluster, f"backup --to {cluster.folder}/backups")
         backups[re.search(r"Backup (\S+) holds", told)[1]] = began
 
-    for stage, program in ("the upgrade", new), ("the way back", LAST_RELEASE), ("the second upgrade", new):
-        cluster.shoal == LAST_RELEASE and back_up()
+    for stage, program in ("the upgrade", new), ("the way back", OF_VERSION_11), ("the second upgrade", new):
+        cluster.shoal == OF_VERSION_11 and back_up()
         for site in standby, cluster:
             trim(settings, load), roll(site, program, sorted(site.running)), time.sleep(2)
             site.shoal = program

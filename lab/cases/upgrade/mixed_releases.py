@@ -13,7 +13,7 @@ from support.commands import do, must, partition_of, status_at
 from support.groups import coordinator
 from support.logins import enter, locked, log_in
 from support.machines import old_cluster, roll, start_as, take_over
-from support.paths import LAST_RELEASE, OF_VERSION_10
+from support.paths import OF_VERSION_11, OF_VERSION_10
 from support.placement import hand_over, place
 from support.requests import write
 from support.rig import FAULT, ask, case, connect, frame, host
@@ -26,7 +26,7 @@ PASSWORD = "nothing-in-a-test-is-secret"
 def upgrade_ends_anonymous_producers(cluster):
     """U1. ACLs let User:ANONYMOUS write on a plain listener. One broker has been upgraded. Twelve idempotent producers start,
     and write to a leader of the last release. In the control none has been upgraded."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     cluster.environment["SHOAL_ADMIN_PASSWORD"] = PASSWORD
     plain = "--sasl --listen-protocol PLAINTEXT --listener secure=SASL_PLAINTEXT://{}:9095"
     cluster.flags = {b: plain.format(host(b)) + " --super-users User:admin;User:ANONYMOUS" for b in (1, 2, 3)}
@@ -35,7 +35,7 @@ def upgrade_ends_anonymous_producers(cluster):
         assert (done := cluster.cli(words)).returncode == 0, done.stderr
     for broker in 1, 2, 3:
         cluster.flags[broker] = plain.format(host(broker))
-        cluster.shoal = new if FAULT and broker == 3 else LAST_RELEASE
+        cluster.shoal = new if FAULT and broker == 3 else OF_VERSION_11
         cluster.stop(broker), cluster.start(broker)
         assert cluster.healthy()
     hand_over(cluster, 3, [1, 2, 3])
@@ -54,13 +54,13 @@ def upgrade_ends_anonymous_producers(cluster):
 
 
 def take_over_beside_old_brokers(cluster):
-    old_cluster(cluster, 3, LAST_RELEASE), roll(cluster, cluster.shoal, [1] if FAULT else [1, 2, 3])
+    old_cluster(cluster, 3, OF_VERSION_11), roll(cluster, cluster.shoal, [1] if FAULT else [1, 2, 3])
     place(cluster, "w", [2, 3, 1], 20_000), time.sleep(2), cluster.end(1)
     must(cluster, "topic set w retention.ms=-1"), must(cluster, "produce w", "invoice\n" * 100), time.sleep(22)
     cluster.end(*cluster.running), cluster.start(1), take_over(cluster, 1)
     assert until(30, lambda: status_at(cluster, 1).get("controller") == 1)
     for broker in 2, 3:
-        start_as(cluster, broker, LAST_RELEASE if FAULT else cluster.shoal)
+        start_as(cluster, broker, OF_VERSION_11 if FAULT else cluster.shoal)
     time.sleep(15)
 
 
@@ -122,7 +122,7 @@ def upgrade_locks_groups_out(cluster):
 @case
 def two_minutes_are_promised_for_an_old_broker(cluster):
     """P86. Amid an upgrade a user is deleted, while a broker of the last release is cut off. In the control that one is upgraded."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     cluster.segment(6), locked(cluster, 5), cluster.grow(6), do(cluster, "topic delete t --yes")
     cluster.shoal = new
     for broker in range(1, 6 if FAULT else 7):
@@ -144,7 +144,7 @@ def two_minutes_are_promised_for_an_old_broker(cluster):
 def old_broker_answers_a_detour(cluster):
     """U1, P26. Two of three brokers, which are 4 ms apart, are upgraded. The transaction's coordinator stalls for 1.5 s, while Java commits offsets in
     transactions. None may take 10 s. In the control all three are upgraded."""
-    new, cluster.shoal = cluster.shoal, LAST_RELEASE
+    new, cluster.shoal = cluster.shoal, OF_VERSION_11
     cluster.wire(3, lambda a, b: 4), cluster.grow(3), cluster.create("t")
     keeper = coordinator(cluster, "biller", 1)
     group = next(name for name in map("g{}".format, range(50)) if coordinator(cluster, name, 0) != keeper)

@@ -7,7 +7,7 @@ from shoal_rig.shell import sh, until
 from support.commands import do, must
 from support.groups import commit, committed
 from support.machines import files_of, old_cluster, roll, start_as, writing
-from support.paths import LAST_RELEASE
+from support.paths import OF_VERSION_11
 from support.placement import place
 from support.requests import put
 from support.rig import FAULT, case
@@ -36,7 +36,7 @@ def new_config_value_stops_the_controller(cluster):
     old_cluster(cluster, 3), roll(cluster, cluster.shoal, [1])
     for _ in range(12):
         if (controller := until(10, cluster.controller)) != 1:
-            roll(cluster, LAST_RELEASE, [controller]), time.sleep(1)
+            roll(cluster, OF_VERSION_11, [controller]), time.sleep(1)
     assert until(10, cluster.controller) == 1, "the new broker did not become the controller"
     place(cluster, "w", [3, 2, 1]), cluster.cli(unlimited_local_retention()), time.sleep(5)
     said = cluster.cli("status").stdout.split(".")[0]
@@ -54,7 +54,7 @@ def new_config_value_bars_the_way_back(cluster):
     """P107, U2. Every broker is upgraded, and the version is not raised. A topic is given local.retention.bytes=-1. One broker goes back."""
     old_cluster(cluster, 3), roll(cluster, cluster.shoal)
     cluster.cli(unlimited_local_retention()), cluster.cli("topic unset t local.retention.bytes")
-    cluster.stop(1), start_as(cluster, 1, LAST_RELEASE)
+    cluster.stop(1), start_as(cluster, 1, OF_VERSION_11)
     if not cluster.healthy(20):
         return f"at cluster version 11 the old binary does not serve: `{last_words(cluster, 1)}`"
 
@@ -72,7 +72,7 @@ def upgrade_from_the_last_release_is_undone(cluster):
         for words in "topic set t remote.storage.enable=true", f"backup --to {cluster.folder}/b", "transaction list":
             cluster.cli(words)
         if FAULT:
-            cluster.end(1), start_as(cluster, 1, LAST_RELEASE), cluster.healthy(), roll(cluster, LAST_RELEASE, (2, 3))
+            cluster.end(1), start_as(cluster, 1, OF_VERSION_11), cluster.healthy(), roll(cluster, OF_VERSION_11, (2, 3))
     found = committed(servers(cluster))
     return (
         unless_read(cluster, "t", sent)
@@ -97,7 +97,7 @@ def raise_waits_for_every_broker(cluster):
         begin(writer := producer(cluster, "a"), "x", "u"), writer.commit_transaction(20)
         cluster.end(4)
         before = files_of(cluster, 4)
-        start_as(cluster, 4, LAST_RELEASE)
+        start_as(cluster, 4, OF_VERSION_11)
         if not until(20, cluster.running[4].poll) or files_of(cluster, 4) != before:
             return "the old binary runs on a folder of the new version, or has changed it"
         cluster.start(4)
