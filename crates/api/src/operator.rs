@@ -8,7 +8,8 @@ use shoal_base::{BrokerId, PartitionId, Version};
 use shoal_kafka_codec::ErrorCode;
 use shoal_kafka_codec::messages::{EnvelopeRequest, EnvelopeResponse};
 use shoal_metadata::{
-    Absence, Admin, Copies, Image, MirrorChange, Operation, Promotions, QuorumStatus, ResourceKind, Stamp,
+    Absence, Admin, Alarm, Copies, Image, MirrorChange, Operation, Promotions, QuorumStatus, ResourceKind,
+    Stamp,
 };
 use shoal_status::{
     Arrivals, DeletedTopics, Happening, Leaderless, MirroredTopic, Question, Status, Viewpoint,
@@ -92,6 +93,7 @@ impl Handler for EnvelopeRequest {
             Ok(_) if call.to.read_index.is_none() => refuse(unconfirmed()),
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
             Ok(Question::Mirrors) => answer(&MirroredTopic::all(image)),
+            Ok(Question::Alarm) => answer(&Alarm::gravest(image.losses().texts())),
             Ok(Question::DeletedTopics) => answer(&DeletedTopics::of(image)),
             Ok(Question::CopyNotes) => Copies::check_termless_in(image.version).map_or_else(
                 |refusal| refuse(refusal.into()),
@@ -100,10 +102,12 @@ impl Handler for EnvelopeRequest {
             Ok(Question::Copies) => Copies::check_exist_in(image.version)
                 .map_or_else(|refusal| refuse(refusal.into()), |()| answer(&image.copies_view())),
             // An older controller could not even read the request.
-            Ok(Question::Copying { change: asked }) => match Copies::check_exist_in(image.version) {
-                Ok(()) => return change(api, call, vec![Admin::Copying(Box::new(asked))]),
-                Err(refusal) => refuse(refusal.into()),
-            },
+            Ok(Question::Copying { change: asked }) => {
+                match Copies::check_version(image.version, asked.since()) {
+                    Ok(()) => return change(api, call, vec![Admin::Copying(Box::new(asked))]),
+                    Err(refusal) => refuse(refusal.into()),
+                }
+            }
             Ok(Question::Mirror { change: asked, stamp }) => match mirroring(image, asked, stamp) {
                 Ok(step) => return change(api, call, vec![step]),
                 Err(failure) => refuse(failure),

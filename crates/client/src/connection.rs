@@ -89,7 +89,11 @@ impl Connection {
         self.send_as(&ApiVersionsRequest::default(), 0)?;
         let response = self.receive::<ApiVersionsRequest>().await?;
         check(response.error_code, None)?;
-        let apis = response.api_keys.iter();
+        // A broker of Kafka on ZooKeeper lists Envelope, and hangs up on a client that sends one. Only such a broker takes LeaderAndIsr.
+        const LEADER_AND_ISR: i16 = 4;
+        let has_zookeeper = response.api_keys.iter().any(|api| api.api_key == LEADER_AND_ISR);
+        let apis =
+            response.api_keys.iter().filter(|api| !has_zookeeper || api.api_key != ApiKey::Envelope as i16);
         self.versions = apis
             .map(|api| (api.api_key, VersionRange { min: api.min_version, max: api.max_version }))
             .collect();

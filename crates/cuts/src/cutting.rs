@@ -12,12 +12,15 @@
 //!
 //! A topic that the source deletes meanwhile is [left out](Writer::handle_deletions), and the cut goes on.
 //!
+//! While the source has an open loss alarm, it may lack what it had confirmed, so a cut keeps the time of the one before.
+//! If it has lost decisions, its retention may be one that had been replaced, so a cut permits no deletion and no compaction.
+//!
 //! So all that was written before a commit, a deletion or a compaction was read lies before the ends, and is covered.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{Offset, mark};
-use shoal_metadata::{Allowance, Bound, Cut, CutId, CutPart};
+use shoal_metadata::{Alarm, Allowance, Bound, Cut, CutId, CutPart};
 use uuid::Uuid;
 
 use crate::rounds::{Commit, Rounds};
@@ -99,6 +102,8 @@ pub struct Upstream {
     pub unix_ms: Option<i64>,
     /// Of its last cut, for each of those topics.
     pub parts: BTreeMap<Uuid, CutPart>,
+    /// Of the source, whether or not it is a standby.
+    pub alarm: Alarm,
 }
 
 /// Why a cut takes long.
@@ -145,6 +150,8 @@ pub(crate) struct Attempt {
     rounds: Rounds,
     /// As the first round found it.
     upstream: Option<Upstream>,
+    /// The gravest that the source has told of.
+    alarm: Alarm,
     committing: BTreeSet<i64>,
     /// What the copies must reach in this round.
     ends: BTreeMap<Place, End>,
@@ -226,6 +233,7 @@ impl Attempt {
     }
 
     fn allowance_of(&self, source: Uuid) -> Option<Allowance> {
+        (self.alarm < Alarm::Decisions).then_some(())?;
         let &Compaction { lag_ms, tombstone_life_ms } = self.survey.compacted.get(&source)?;
         let mut ends = self.allowance.get(&source)?.clone();
         // A standby serves plain records that its own cut has not reached.
@@ -267,6 +275,7 @@ impl Writer {
             outline: Outline::new(),
             rounds: Rounds::default(),
             upstream: None,
+            alarm: Alarm::None,
             committing: BTreeSet::new(),
             ends: BTreeMap::new(),
             gaps: Offsets::new(),
@@ -340,6 +349,7 @@ impl Writer {
                 attempt.outline = self.without_promoted(survey.outline.clone());
                 attempt.surveyed = places(&attempt.outline).collect();
                 attempt.unix_ms = attempt.unix_ms.min(survey.upstream.unix_ms.unwrap_or(i64::MAX));
+                attempt.alarm = survey.upstream.alarm;
                 attempt.survey = survey;
                 Phase::Markers
             }
@@ -363,6 +373,7 @@ impl Writer {
             (Phase::Coordinators, Answer::Committing(producers, upstream)) => {
                 // A topic that has been promoted there may share transactions with the source's own.
                 attempt.is_void |= !upstream.parts.keys().eq(attempt.survey.upstream.parts.keys());
+                attempt.alarm = attempt.alarm.max(upstream.alarm);
                 attempt.upstream.get_or_insert(upstream);
                 attempt.committing = producers;
                 Phase::SecondEnds
@@ -400,7 +411,9 @@ impl Writer {
             }
             (Phase::Committing, Answer::Done) => Phase::Finishing,
             (Phase::Finishing, Answer::Done) => {
-                self.starts = Some((attempt.id, std::mem::take(&mut attempt.starts)));
+                let starts = std::mem::take(&mut attempt.starts);
+                self.starts = (attempt.alarm < Alarm::Decisions).then_some((attempt.id, starts));
+                self.done_unix_ms = Some(attempt.unix_ms);
                 Phase::Done
             }
             (phase, answer) => panic!("{answer:?} is no answer in the phase {phase:?}"),
@@ -440,6 +453,10 @@ impl Writer {
         attempt.awaited = attempt.rounds.unbounded_producer().map(Awaited::Producer);
         if attempt.awaited.is_some() {
             return Phase::FirstEnds;
+        }
+        if attempt.alarm > Alarm::None {
+            mark!("cuts: a source's loss alarm stops the time");
+            attempt.unix_ms = attempt.unix_ms.min(self.done_unix_ms.unwrap_or(i64::MAX));
         }
         let is_named = |&(source, _): &(&Uuid, &Topic)| {
             attempt.outline.contains_key(source) || attempt.allowance.contains_key(source)

@@ -8,8 +8,27 @@ use shoal_metadata::CopyView;
 pub struct Candidate<'a> {
     pub name: &'a str,
     pub view: &'a CopyView,
-    /// Another copy of the same source whose last done cut would have named this one, had its topic existed then.
+    /// The copy of the same source with the latest done cut whose patterns fit this one's name.
     pub elder: Option<&'a CopyView>,
+}
+
+impl Candidate<'_> {
+    /// The copy by whose done cut this one is judged, and the time for which that vouches.
+    ///
+    /// A topic that is proved to be younger than a cut had confirmed nothing before it. That a cut lacks it proves nothing.
+    fn vouched(&self) -> Option<(&CopyView, i64)> {
+        if let Some(done) = self.view.done {
+            return Some((self.view, done.unix_ms));
+        }
+        let (elder, unborn_unix_ms) = self.elder.zip(self.view.unborn_unix_ms)?;
+        mark!("cuts: a topic is younger than the last cut");
+        Some((elder, elder.done?.unix_ms.min(unborn_unix_ms)))
+    }
+
+    /// Whether a forced promotion could take it without an objection, so that no uncovered marker may enter it.
+    pub fn is_vouched_for(&self) -> bool {
+        self.vouched().is_some()
+    }
 }
 
 /// What some copies hold.
@@ -24,9 +43,7 @@ pub struct Verdict {
 pub enum Objection {
     #[error("no cut of {0} is done, so its first copy may be incomplete")]
     NoCut(String),
-    #[error(
-        "the copy of {0} was deleted after the last cut, and the groups' commits may rest on its records"
-    )]
+    #[error("{0} was deleted here or given a leader by force after the last cut, which rests on its records")]
     LostCopy(String),
     #[error("{0}")]
     Flaw(String),
@@ -34,16 +51,19 @@ pub enum Objection {
 
 pub fn judge<'a>(copies: impl IntoIterator<Item = Candidate<'a>>) -> Verdict {
     let (mut times, mut objections) = (Vec::new(), Vec::new());
-    for Candidate { name, view, elder } in copies {
-        // A topic that is younger than the cut had confirmed nothing before it.
-        let named = if view.done.is_some() { view } else { elder.unwrap_or(view) };
-        mark!("cuts: a topic is younger than the last cut", if view.done.is_none() && named.done.is_some());
-        match (&named.done, &named.lost) {
+    for candidate in copies {
+        let (Candidate { name, view, .. }, vouched) = (&candidate, candidate.vouched());
+        match (vouched, view.lost.as_ref().or(vouched.and_then(|(named, _)| named.lost.as_ref()))) {
             (_, Some(lost)) => objections.push(Objection::LostCopy(lost.clone())),
-            (None, _) => objections.push(Objection::NoCut(name.into())),
-            (Some(done), None) => times.push(done.unix_ms),
+            (None, _) => objections.push(Objection::NoCut(name.to_string())),
+            (Some((_, unix_ms)), None) => times.push(unix_ms),
         }
         objections.extend(view.flaws.values().cloned().map(Objection::Flaw));
+        objections.extend(view.damaged.iter().map(|index| {
+            Objection::Flaw(format!(
+                "this cluster has lost records of {name}-{index}: delete the copy, and mirror the topic again"
+            ))
+        }));
     }
     objections.sort();
     objections.dedup();

@@ -7,6 +7,7 @@
 //!
 //! - [`Writer`]: all that the holder of one term decides. It routes each piece into a copy or its *stage*, says how far the
 //!   stages may be drained, and takes the cuts (`cutting`), whose bounds come from `rounds`.
+//! - [`is_to_be_copied`] and [`Sightings`]: which topics get a copy, and which of those are known to be new.
 //! - [`Rivals`]: when a displaced mirror takes a new term.
 //! - [`Forced`] and [`Planned`]: the two promotions.
 
@@ -14,11 +15,13 @@ mod cutting;
 mod entry;
 mod forced;
 mod planned;
+mod planning;
 mod rivals;
 mod rounds;
 #[cfg(test)]
 mod tests;
 mod writer;
+mod youth;
 
 use std::collections::BTreeMap;
 
@@ -29,8 +32,10 @@ pub use cutting::{Answer, Awaited, Compaction, End, Step, Survey, Upstream};
 pub use entry::{Entry, settle};
 pub use forced::{Candidate, Forced, ForcedStep, Objection, Verdict, judge};
 pub use planned::{Planned, PlannedStep};
+pub use planning::is_to_be_copied;
 pub use rivals::Rivals;
 pub use writer::{Copy, Piece, Route, Tails, Writer};
+pub use youth::{Sighting, Sightings};
 
 /// A partition, by the id of its topic at the source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -19,7 +19,8 @@ fn waiting_writer() -> Writer {
         partitions: 1,
         has_stage: false,
         cut: None,
-        has_elder: false,
+        done_unix_ms: None,
+        is_vouched_for: false,
     };
     let mut writer = Writer::new(Term(1), Default::default(), vec![copy], Default::default(), Offsets::new());
     let outline = Outline::from([(PLACE.topic, 1)]);

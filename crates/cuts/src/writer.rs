@@ -24,8 +24,10 @@ pub struct Copy {
     pub has_stage: bool,
     /// Of the last cut that has named it.
     pub cut: Option<CutPart>,
-    /// See [`Candidate::elder`](crate::Candidate::elder).
-    pub has_elder: bool,
+    /// The time of the last of those that was done.
+    pub done_unix_ms: Option<i64>,
+    /// See [`Candidate::is_vouched_for`](crate::Candidate::is_vouched_for).
+    pub is_vouched_for: bool,
 }
 
 /// Where one partition's logs start and end at the target.
@@ -69,6 +71,8 @@ pub struct Writer {
     /// See [`Self::unread`].
     pub(crate) unread: BTreeMap<Uuid, u32>,
     pub(crate) last_number: u64,
+    /// The time of the last cut that was done, in any term.
+    pub(crate) done_unix_ms: Option<i64>,
     pub(crate) attempt: Option<Attempt>,
     /// The source's starts at the last cut, once that is done.
     pub(crate) starts: Option<(CutId, Offsets)>,
@@ -121,9 +125,10 @@ impl Writer {
         promoted: BTreeSet<Uuid>,
         source_ends: Offsets,
     ) -> Self {
-        let uncut = copies.iter().filter(|copy| copy.cut.is_none() && !copy.has_elder);
+        let uncut = copies.iter().filter(|copy| copy.cut.is_none() && !copy.is_vouched_for);
         let uncut = BTreeSet::from_iter(uncut.map(|copy| copy.source));
-        let mut writer = Self { term, scope, ..Self::default() };
+        let done_unix_ms = copies.iter().filter_map(|copy| copy.done_unix_ms).min();
+        let mut writer = Self { term, scope, done_unix_ms, ..Self::default() };
         writer.handle_plan(copies, promoted);
         for (place, end) in source_ends.into_iter().filter(|(place, _)| uncut.contains(&place.topic)) {
             writer.log_mut(place).into_iter().for_each(|log| log.first_copy_end = end);

@@ -59,10 +59,10 @@ pub use floating::{Claim, FloatingIp};
 pub use health::{BrokerHealth, BrokerState, Budget, Fitness, Task};
 pub use image::{Image, LEAP};
 pub use log_disk::{Copied, DiskMark, LogDisk};
-pub use loss::{Losses, SetAside, Unreadable};
+pub use loss::{Alarm, Losses, SetAside, Unreadable};
 pub use mirror::{
     Allowance, Bound, ClosedLimit, Closure, CommitCopy, Copies, CopiesView, CopyNote, CopyRecord, CopyState,
-    CopyView, Copying, Cut, CutHead, CutId, CutPart, CutScope, Fact, MIRROR_TAG, Mirror, MirrorChange,
+    CopyView, Copying, Cut, CutHead, CutId, CutPart, CutScope, Fact, MIRROR_TAG, Mirror, MirrorChange, Move,
     Promotion, Promotions, Purpose, RightState, Stamp, Step, Tenure, Term, Warrant,
 };
 pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};

@@ -23,6 +23,24 @@ pub struct Losses {
     acknowledged: u64,
 }
 
+/// The gravest of a cluster's open alarms.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Alarm {
+    #[default]
+    None,
+    /// It may have lost records or commits.
+    Records,
+    /// It has lost decisions too, so any config or right may be one that had been replaced.
+    Decisions,
+}
+
+impl Alarm {
+    pub fn gravest<'a>(open: impl IntoIterator<Item = &'a String>) -> Self {
+        let of = |text: &String| if text.ends_with(HOLDS_EXPIRY) { Self::Decisions } else { Self::Records };
+        open.into_iter().map(of).max().unwrap_or_default()
+    }
+}
+
 impl Losses {
     pub fn open(&self) -> u64 {
         self.raised.saturating_sub(self.acknowledged)
@@ -34,7 +52,7 @@ impl Losses {
 
     /// Whether decisions were lost, and no operator has looked since. Any setting may then be one that had been replaced.
     pub fn are_settings_in_doubt(&self) -> bool {
-        self.texts().any(|text| text.ends_with(HOLDS_EXPIRY))
+        Alarm::gravest(self.texts()) == Alarm::Decisions
     }
 
     pub(crate) fn raise(&mut self, text: String) {

@@ -137,7 +137,7 @@ impl Record {
             Self::Tiering(change) => change.since(),
             Self::TopicMirrored(..) | Self::PartitionsEdited(..) => Version::V10,
             Self::CopyNoted(_) => crate::CopyNote::SINCE,
-            Self::Copying(_) => crate::Copies::SINCE,
+            Self::Copying(record) => record.since(),
             _ => Version::V9,
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_auth::Credential;
-use shoal_metadata::{CutScope, Promotions};
+use shoal_metadata::{Alarm, Closure, CutScope, Promotions};
 use shoal_status::MirroredTopic;
 use uuid::Uuid;
 
@@ -23,9 +23,15 @@ pub struct Catalog {
     /// The backup that it is being restored from.
     #[serde(skip)]
     pub backup: Option<String>,
+    /// Of a mirror's source, as it was once all else had been read.
+    #[serde(skip)]
+    pub alarm: Alarm,
+    /// Likewise, of its topics that are not simply open. Kafka tells none.
+    #[serde(skip)]
+    pub closures: BTreeMap<Uuid, Closure>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Topic {
     pub id: Uuid,
     pub partitions: i32,
@@ -36,6 +42,9 @@ pub struct Topic {
     pub configs: BTreeMap<String, String>,
     /// Those that are the topic's own, and not a default.
     pub given: BTreeSet<String>,
+    /// The defaults in which the brokers of its replicas differ.
+    #[serde(skip)]
+    pub disputed: BTreeSet<String>,
 }
 
 /// How many partitions each topic has.
@@ -237,7 +246,7 @@ mod tests {
 
     fn catalog(retention: &str, writable: &[&str]) -> Catalog {
         let configs = [("retention.ms".into(), retention.into())].into();
-        let topic = Topic { id: Uuid::nil(), partitions: 1, copies: 1, epoch: 0, configs, given: [].into() };
+        let topic = Topic { configs, ..Topic::default() };
         let allow = |&name: &&str| Acl {
             principal: "User:a".into(),
             kind: Acl::TOPIC,

@@ -105,6 +105,13 @@ pub fn lacking(source: &Groups, target: &Groups, ends: &Ends) -> Groups {
     })
 }
 
+/// Those that lie before their counterparts in the `earlier` groups.
+pub fn rewound(later: &Groups, earlier: &Groups) -> Groups {
+    select(later, |name, topic, index, commit| {
+        (commit.offset < find(earlier, name, topic, index)?.offset).then(|| commit.clone())
+    })
+}
+
 /// The removals of copied commits that the source lacks. A group that has moved keeps its own, whatever becomes of it there.
 pub fn surplus(source: &Groups, target: &Groups, ends: &Ends) -> Groups {
     let mut surplus = select(target, |name, topic, index, commit| {

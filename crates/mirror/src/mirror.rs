@@ -55,7 +55,7 @@ impl Mirror {
 
     pub(crate) async fn look(&mut self) -> Result<(Catalog, Plan)> {
         let Options { selection, with_access, .. } = &self.planner.options;
-        let catalog = self.source.catalog(selection, *with_access).await?;
+        let catalog = self.source.standing_catalog(selection, *with_access).await?;
         let own =
             self.target.needed("ask for its id", self.target.client.metadata(Some(&[])).await)?.cluster_id;
         ensure!(own.as_deref() != Some(&catalog.cluster), "--from and --bootstrap name the same cluster");
@@ -81,12 +81,6 @@ impl Mirror {
         self.planner.options.selection.check_names("the source", catalog.topics.keys())?;
         plan.preview.differences.extend(uncopied.into_iter().chain(self.target.released_groups().await?));
         Ok((catalog, plan))
-    }
-
-    /// Gives the target the source's topics, configs and rights. Gives the plan as it is afterwards.
-    pub(crate) async fn follow_configs(&mut self) -> Result<Plan> {
-        let (catalog, plan) = self.look().await?;
-        self.planner.carry_out(&catalog, plan).await
     }
 
     /// Copies what the source has now, and ends once a cut has all that.

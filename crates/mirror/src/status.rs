@@ -1,6 +1,6 @@
 //! How far each copy is, whether or not a mirror runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -10,10 +10,11 @@ use shoal_cuts::{Objection, Writer};
 use uuid::Uuid;
 
 use crate::catalog::Selection;
-use crate::cluster::{Cluster, Staged};
+use crate::cluster::{Cluster, Staged, called_off};
 use crate::ends::Bounds;
 use crate::flow::rehearsal::stops;
-use crate::session::{Intake, MADE_UP};
+use crate::plan::{Moves, alarm_in_words};
+use crate::session::{Intake, LOST, MADE_UP};
 
 /// A group that has moved waits for each cut, and that is no trouble while cuts come.
 const LATE_CUT: Duration = Duration::from_secs(5);
@@ -24,6 +25,8 @@ pub struct Status {
     pub waiting_groups: Vec<String>,
     /// A sentence for each group of the source that no mirror copies, if the source was asked.
     pub uncopied_groups: Vec<String>,
+    /// What needs an operator, and is about no single topic.
+    pub troubles: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -56,7 +59,11 @@ pub async fn status(
         Some(source) => source.uncopied_groups_if_told().await,
         None => Vec::new(),
     };
-    Ok(Status { topics, waiting_groups, uncopied_groups })
+    let troubles = match source.filter(|_| topics.iter().any(|it| !it.is_promoted)) {
+        Some(source) => alarm_in_words(source.alarm().await?).into_iter().collect(),
+        None => Vec::new(),
+    };
+    Ok(Status { topics, waiting_groups, uncopied_groups, troubles })
 }
 
 async fn status_of_topics(
@@ -66,9 +73,12 @@ async fn status_of_topics(
 ) -> Result<Vec<TopicStatus>> {
     let (ours, mirrored) = (target.catalog(selection, false).await?, target.mirrored().await?);
     let mirrors = &mirrored.topics;
-    let mut topics = BTreeMap::new();
+    let (mut topics, mut keys) = (BTreeMap::new(), Vec::new());
     for (name, copy) in mirrors {
         let Some(topic) = ours.topics.get(name) else { continue };
+        if mirrored.of(copy).lost.as_ref() == Some(name) && !copy.mirror.is_promoted {
+            keys.extend(topic.keys(name, copy.id));
+        }
         let verdict = mirrored.verdict(Some(copy).filter(|it| !it.mirror.is_promoted));
         let flaws = verdict.objections.iter().filter(|it| matches!(it, Objection::Flaw(_)));
         // The next cut mends these, and until then the last one vouches for nothing.
@@ -82,14 +92,38 @@ async fn status_of_topics(
             partitions: topic.partitions,
             lag: None,
             cut_unix_ms: verdict.unix_ms.filter(|_| passing.is_empty()),
-            troubles: flaws,
+            troubles: flaws
+                .into_iter()
+                .chain(mirrored.is_called_off(copy).then(|| called_off(name)))
+                .collect(),
         };
         topics.insert(name.clone(), status);
     }
+    let staged = Staged::new(target.clone(), &mirrored);
+    let holes = staged.holes(&keys).await?;
+    for key in holes.keys() {
+        topics
+            .get_mut(&key.topic.text)
+            .expect("it is listed")
+            .troubles
+            .push(format!("{key} is not copied: {LOST}"));
+    }
     let Some(source) = source else { return Ok(topics.into_values().collect()) };
 
-    let (theirs, mut keys, mut copied) = (source.catalog(selection, false).await?, Vec::new(), Vec::new());
-    for (name, topic) in &theirs.topics {
+    let (theirs, mut keys, mut copied) =
+        (source.standing_catalog(selection, false).await?, Vec::new(), Vec::new());
+    let (moves, holed) = (
+        Moves::of(&theirs, &mirrored, selection),
+        BTreeSet::from_iter(holes.keys().map(|it| &it.topic.text)),
+    );
+    for (name, status) in &mut topics {
+        if status.is_promoted {
+            status.troubles = Vec::from_iter(moves.called_off.contains(name).then(|| called_off(name)));
+        }
+    }
+    for (name, topic) in
+        theirs.topics.iter().filter(|(it, _)| !moves.deleted.contains_key(*it) && !holed.contains(it))
+    {
         let copy = mirrors.get(name).filter(|copy| theirs.is_copied_as(topic, copy));
         let status = topics.entry(name.clone()).or_insert_with(|| TopicStatus {
             name: name.clone(),
@@ -110,7 +144,7 @@ async fn status_of_topics(
     }
     // The copy is asked first, since it follows the source.
     let reached = BTreeMap::from_iter(copied.iter().zip(target.ends(&copied).await?));
-    let sink = &Intake::new(Staged::new(target.clone(), &mirrored), Writer::default());
+    let sink = &Intake::new(staged, Writer::default());
     let stops = source.insist(&copied, |keys| async move { stops(source, sink, &keys).await }).await?;
     let mut stops = BTreeMap::from_iter(copied.iter().zip(stops));
     for (key, located) in keys.iter().zip(source.locate_all(&keys).await?) {

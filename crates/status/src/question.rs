@@ -113,6 +113,8 @@ pub enum Question {
     Obstacles {
         broker: i32,
     },
+    /// Gives the gravest open [`Alarm`](shoal_metadata::Alarm), at less cost than a status.
+    Alarm,
 }
 
 /// A tagged field of ListGroups, by which Shoal's own tools learn whether the brokers' lists add up to the whole. In the

@@ -186,6 +186,13 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
                     Vec::from_iter(topics.iter().map(|&it| named(it))).join(", ")
                 )
             }
+            Copying::CallOff { sources, is_called_off } => {
+                format!(
+                    "{} the move of {} topics",
+                    if *is_called_off { "call off" } else { "resume" },
+                    sources.len()
+                )
+            }
             Copying::Release { group, is_released: true } => {
                 format!("release group {group:?} from the mirror")
             }

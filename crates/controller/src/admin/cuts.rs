@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use rand::rngs::SmallRng;
-use shoal_base::{Offset, mark};
+use shoal_base::{Offset, TopicId, Version, mark};
 use shoal_metadata::{
-    Closure, Copies, CopyRecord, CopyState, Copying, Cut, CutHead, CutPart, Fact, Promotion, Purpose,
+    Closure, Copies, CopyRecord, CopyState, Copying, Cut, CutHead, CutPart, Fact, Move, Promotion, Purpose,
     RefusalKind, Step, Tenure, Term, Topic,
 };
 use uuid::Uuid;
@@ -19,7 +19,7 @@ use crate::layout::Layout;
 const LONGEST_TEXT: usize = 4096;
 
 pub fn change(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng, change: Copying) -> Answer {
-    Copies::check_exist_in(draft.image().version)?;
+    Copies::check_version(draft.image().version, change.since())?;
     let (term, step) = match change {
         Copying::InTerm(term, step) => (term, step),
         Copying::TakeTerm { term, purpose, topics } => return terms::take(draft, term, purpose, &topics),
@@ -35,6 +35,10 @@ pub fn change(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng
             return Ok(());
         }
         Copying::Release { group, is_released } => return release(draft, group, is_released),
+        Copying::CallOff { sources, is_called_off } => {
+            call_off(draft, sources, is_called_off);
+            return Ok(());
+        }
     };
     let tenure = terms::tenure(draft.image(), term)?;
     match step {
@@ -128,7 +132,7 @@ fn record(draft: &mut Draft, term: Term, tenure: Tenure, cut: Cut, serial: u64) 
 /// The other copies of its last cut may hold commits or deletions that rest on its records.
 pub fn void_last_cut_of(draft: &mut Draft, deleted: &Topic) {
     let copies = draft.image().copies.clone();
-    let state = copies.state(deleted.uuid).filter(|it| deleted.is_mirrored() && it.lost.is_none());
+    let state = copies.state(deleted.uuid).filter(|_| deleted.is_mirrored());
     let Some(cut) = state.and_then(|it| copies.cut_of(it)) else { return };
     mark!("controller: a deleted copy voids its cut");
     // An earlier mirror may have named it too, and left its other copies behind.
@@ -144,6 +148,57 @@ pub fn void_last_cut_of(draft: &mut Draft, deleted: &Topic) {
     });
     for (topic, _) in voided {
         edit(draft, topic, |state| state.lost = Some(deleted.name.clone()));
+    }
+}
+
+/// A partition of this topic has been given a leader by force, and may have lost what cuts rest on: records, or the groups' commits.
+///
+/// The terms end too. Their holders know the logs' old ends, and would vouch for those with their next cuts.
+pub fn void_cuts_after_override(draft: &mut Draft, overridden: TopicId) {
+    let image = draft.image().clone();
+    let Some(name) = image.topic(overridden).map(|it| Topic::name_without_stage(&it.name)) else { return };
+    let copies = image.listed_topics().filter(|it| it.is_mirrored());
+    for copy in copies.filter(|it| it.name == name || name == Topic::OF_GROUPS) {
+        if copy.name == name {
+            void_last_cut_of(draft, copy);
+            edit(draft, copy.uuid, |state| state.lost = Some(name.into()));
+        } else {
+            edit(draft, copy.uuid, |state| _ = state.lost.get_or_insert_with(|| name.into()));
+        }
+        image.copies.state(copy.uuid).and_then(|it| it.term).into_iter().for_each(|it| terms::end(draft, it));
+    }
+}
+
+/// A mirror copies whatever lacks a copy, so the deletion of a promoted topic must be remembered without it.
+pub fn remember_deletion(draft: &mut Draft, deleted: &Topic) {
+    let Some(mirror) = deleted.mirror.as_ref().filter(|it| it.is_promoted) else { return };
+    let copies = &draft.image().copies;
+    let state = copies.state(deleted.uuid).cloned().unwrap_or_default();
+    let deletion = match state.is_sealed {
+        true => Move::DeletedAfterForce,
+        // It was restored.
+        false if !state.reused.is_empty() => return,
+        false => Move::Deleted,
+    };
+    if draft.image().version >= Version::V13 && !copies.moves.contains_key(&mirror.source) {
+        push(draft, CopyRecord::Move(mirror.source.clone(), Some(deletion)));
+    }
+}
+
+/// Only a topic that has been promoted has a move to call off.
+fn call_off(draft: &mut Draft, sources: Vec<String>, is_called_off: bool) {
+    let image = draft.image().clone();
+    let mirrors = image.topics().filter_map(|it| it.mirror.as_ref());
+    let promoted = BTreeSet::from_iter(mirrors.filter(|it| it.is_promoted).map(|it| &it.source));
+    for source in sources {
+        let (before, exists) = (image.copies.moves.get(&source).copied(), promoted.contains(&source));
+        let after = match is_called_off {
+            true => (exists || before.is_some()).then_some(Move::CalledOff),
+            false => before.filter(|_| !exists),
+        };
+        if after != before {
+            push(draft, CopyRecord::Move(source, after));
+        }
     }
 }
 
@@ -200,7 +255,7 @@ fn check_ends(topic: &Topic, ends: &[Offset]) -> Answer {
 fn note(draft: &mut Draft, fact: Fact) {
     let exists = |topic| draft.image().topic_with_uuid(topic).is_some();
     match fact {
-        Fact::Flaw { topic, .. } | Fact::Alone(topic) if !exists(topic) => {}
+        Fact::Flaw { topic, .. } | Fact::Alone(topic) | Fact::Unborn(topic, _) if !exists(topic) => {}
         Fact::Flaw { topic, index, words } => edit(draft, topic, |state| match words {
             Some(words) => {
                 _ = state.flaws.insert(index, words[..words.floor_char_boundary(LONGEST_TEXT)].into())
@@ -208,6 +263,7 @@ fn note(draft: &mut Draft, fact: Fact) {
             None => _ = state.flaws.remove(&index),
         }),
         Fact::Alone(topic) => edit(draft, topic, |state| state.is_alone = true),
+        Fact::Unborn(topic, unix_ms) => push(draft, CopyRecord::Unborn(topic, unix_ms)),
         Fact::Restored => push(draft, CopyRecord::Restored),
         Fact::Right { source, mark, state } => push(draft, CopyRecord::Right { source, mark, state }),
     }

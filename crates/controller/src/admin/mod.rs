@@ -223,6 +223,9 @@ impl<'a> Desk<'a> {
                 draft.note(format!("{} {deed}", words::partitions(draft.image(), &ids)));
             }
         }
+        for topic in std::collections::BTreeSet::from_iter(self.overridden.iter().map(|it| it.topic)) {
+            cuts::void_cuts_after_override(draft, topic);
+        }
         if !self.overridden.is_empty() {
             let forced = words::partitions(draft.image(), &self.overridden);
             draft.raise_loss(format!(

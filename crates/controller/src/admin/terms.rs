@@ -123,7 +123,7 @@ pub fn check_deletion(image: &Image, warrant: Warrant, admin: &Admin) -> Answer 
     };
     let topic = find_topic(image, partition.topic)?;
     let state = image.held_under(warrant, topic)?;
-    if warrant.cut.is_none() && !topic.is_stage() && image.copies.cut_of(state).is_some() {
+    if warrant.cut.unwrap_or(0) == 0 && !topic.is_stage() && image.copies.cut_of(state).is_some() {
         return refuse(RefusalKind::InvalidRequest, format!("Records of {} go only with a cut.", topic.name));
     }
     Ok(())

@@ -131,6 +131,7 @@ pub fn grow(
 pub fn delete(draft: &mut Draft, id: TopicId) -> Answer {
     let topic = find_topic(draft.image(), id)?.clone();
     super::cuts::void_last_cut_of(draft, &topic);
+    super::cuts::remember_deletion(draft, &topic);
     let stage = super::mirrors::stage_of(draft.image(), &topic).cloned();
     [Some(topic), stage].iter().flatten().for_each(|topic| remove(draft, topic));
     Ok(())

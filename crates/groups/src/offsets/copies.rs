@@ -32,8 +32,8 @@ impl Offsets {
     /// An offset of -1 deletes a copied commit. It is all done, or nothing is.
     pub fn copy(&mut self, cx: &mut Context, warrant: Warrant, copies: Committed) -> Result<(), Refusal> {
         let image = cx.world.image;
-        let last_cut = image.copies.terms.get(&warrant.term).map(|it| it.cut.map(|it| it.id.number));
-        if warrant.term > image.copies.last_term || last_cut.is_some_and(|last| last < warrant.cut) {
+        let last_cut = image.copies.terms.get(&warrant.term).map(|it| it.cut.map_or(0, |it| it.id.number));
+        if warrant.term > image.copies.last_term || last_cut.is_some_and(|last| Some(last) < warrant.cut) {
             return Err(Refusal::Loading);
         }
         let is_warranted = |id: &PartitionId| {
@@ -52,7 +52,14 @@ impl Offsets {
         self.check_room(cx, copies.iter())?;
         for (id, new) in copies {
             // A group that has moved keeps its own commit, unless a promotion without a cut takes it back.
-            if warrant.cut.is_none() || self.entries.get(&id).is_none_or(|old| old.is_copied()) {
+            let is_due = match (warrant.cut, self.entries.get(&id)) {
+                (None, _) => true,
+                (Some(0), old) => {
+                    old.is_some_and(|old| old.is_copied() && (0..old.position.offset).contains(&new.offset))
+                }
+                (Some(_), old) => old.is_none_or(|old| old.is_copied()),
+            };
+            if is_due {
                 self.put_copy(cx, id, new);
             }
         }

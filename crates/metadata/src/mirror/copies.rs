@@ -12,7 +12,7 @@ use shoal_base::{Offset, Version};
 use uuid::Uuid;
 
 use super::old_notes::OldNotes;
-use super::{ClosedLimit, Closure, CutHead, CutPart, CutScope, Purpose, RightState, Term, Warrant};
+use super::{ClosedLimit, Closure, CutHead, CutPart, CutScope, Move, Purpose, RightState, Term, Warrant};
 use crate::{Image, Record, Refusal, RefusalKind, Topic};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,6 +29,10 @@ pub struct Copies {
     /// By source and mark.
     pub rights: OrdMap<(String, String), RightState>,
     pub is_restored: bool,
+    /// See [`CopyView::unborn_unix_ms`].
+    pub(super) unborn: OrdMap<Uuid, i64>,
+    /// By [`Mirror::source`](super::Mirror::source), so each outlasts its copy.
+    pub moves: OrdMap<String, Move>,
     pub(super) old_notes: OldNotes,
 }
 
@@ -56,7 +60,8 @@ pub struct CopyState {
     pub earlier_cut: Option<CutHead>,
     /// Likewise, the last that was done.
     pub earlier_done: Option<CutHead>,
-    /// The name of another copy of its last cut, which has been deleted since. What rests on that one is not whole.
+    /// The name of a topic on which its last cut rests, and which has been deleted or given a leader by force since. It is the
+    /// copy's own name if that has had such a leader, so that it may lack what its stage goes on from.
     pub lost: Option<String>,
     pub stage: Option<Uuid>,
     pub is_sealed: bool,
@@ -90,6 +95,14 @@ pub enum CopyRecord {
         state: Option<RightState>,
     },
     Restored,
+    Unborn(Uuid, i64),
+    Move(String, Option<Move>),
+}
+
+impl CopyRecord {
+    pub fn since(&self) -> Version {
+        if matches!(self, Self::Unborn(..) | Self::Move(..)) { Version::V13 } else { Copies::SINCE }
+    }
 }
 
 /// [`Copies`] as commands are told of them.
@@ -106,6 +119,18 @@ pub struct CopiesView {
     /// By source and mark.
     pub rights: BTreeMap<String, BTreeMap<String, RightState>>,
     pub is_restored: bool,
+    /// The cluster's. Release 0.5.0 does not tell it.
+    #[serde(default)]
+    pub version: Option<Version>,
+    /// By [`Mirror::source`](super::Mirror::source).
+    #[serde(default)]
+    pub moves: BTreeMap<String, Move>,
+}
+
+impl CopiesView {
+    pub fn has_version_13(&self) -> bool {
+        self.version >= Some(Version::V13)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +142,12 @@ pub struct CopyView {
     /// Of `cut`.
     pub part: CutPart,
     pub state: CopyState,
+    /// The source's topic was seen not to exist yet at this time, and so no cut that lacks it rests on its records.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unborn_unix_ms: Option<i64>,
+    /// The indexes of its partitions of which this cluster cannot read some records, or has given some up.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub damaged: BTreeSet<u32>,
 }
 
 impl std::ops::Deref for CopyView {
@@ -131,8 +162,12 @@ impl Copies {
     pub const SINCE: Version = Version::V12;
 
     pub fn check_exist_in(active: Version) -> Result<(), Refusal> {
-        let message = format!("This needs cluster version {}; see `shoal raise-version`.", Self::SINCE);
-        (active >= Self::SINCE).then_some(()).ok_or(Refusal::new(RefusalKind::InvalidRequest, message))
+        Self::check_version(active, Self::SINCE)
+    }
+
+    pub fn check_version(active: Version, needed: Version) -> Result<(), Refusal> {
+        let message = format!("This needs cluster version {needed}; see `shoal raise-version`.");
+        (active >= needed).then_some(()).ok_or(Refusal::new(RefusalKind::InvalidRequest, message))
     }
 
     /// For a request of a mirror, restore or promotion that names no term.
@@ -206,6 +241,9 @@ impl Copies {
             CopyRecord::Right { source, mark, state: Some(it) } => _ = self.rights.insert((source, mark), it),
             CopyRecord::Right { source, mark, state: None } => _ = self.rights.remove(&(source, mark)),
             CopyRecord::Restored => self.is_restored = true,
+            CopyRecord::Unborn(topic, unix_ms) => _ = self.unborn.insert(topic, unix_ms),
+            CopyRecord::Move(source, Some(state)) => _ = self.moves.insert(source, state),
+            CopyRecord::Move(source, None) => _ = self.moves.remove(&source),
         }
         None
     }
@@ -213,6 +251,7 @@ impl Copies {
     pub(crate) fn forget_topic(&mut self, topic: Uuid) {
         self.topics.remove(&topic);
         self.parts.remove(&topic);
+        self.unborn.remove(&topic);
         self.old_notes.forget_topic(topic);
     }
 
@@ -221,6 +260,7 @@ impl Copies {
     pub(crate) fn forget_terms_and_cuts(&mut self, leap: u64) {
         self.last_term.0 += leap;
         self.terms.clear();
+        self.unborn.clear();
         for (topic, state) in self.topics.clone() {
             let (term, named_since, earlier_cut, earlier_done) = Default::default();
             let state =
@@ -248,6 +288,8 @@ impl Copies {
             state: Some(state),
         }));
         records.extend(self.is_restored.then_some(CopyRecord::Restored));
+        records.extend(self.unborn.iter().map(|(&topic, &unix_ms)| CopyRecord::Unborn(topic, unix_ms)));
+        records.extend(self.moves.iter().map(|(source, &it)| CopyRecord::Move(source.clone(), Some(it))));
         notes.chain(records.into_iter().map(|it| Record::Copying(it.into()))).collect()
     }
 }
@@ -265,11 +307,11 @@ impl Image {
         })
     }
 
-    /// As [`Self::held_in`], and the cut, if it names one, must be the last that has named the copy.
+    /// As [`Self::held_in`], and the cut, if it names one, must be the last that has named the copy. Until the term has one, that is 0.
     pub fn held_under(&self, warrant: Warrant, topic: &Topic) -> Result<&CopyState, Refusal> {
         let state = self.held_in(warrant.term, topic)?;
         let last = state.named_since.and(self.copies.cut_of(state)).map(|it| it.id.number);
-        if warrant.cut.is_some() && warrant.cut != last {
+        if warrant.cut.is_some_and(|cut| cut != last.unwrap_or(0)) {
             return Err(Refusal::new(RefusalKind::Displaced, format!("{} is at another cut.", topic.name)));
         }
         Ok(state)
@@ -277,11 +319,14 @@ impl Image {
 
     pub fn copies_view(&self) -> CopiesView {
         let (copies, blank) = (&self.copies, CopyState::default());
+        let mut damaged = self.damaged_copies();
         let topics = self.listed_topics().filter_map(|topic| {
             let state = copies.state(topic.uuid).or(topic.mirror.as_ref().map(|_| &blank))?;
             let part = CutPart { topic: topic.uuid, ..copies.part(topic.uuid).cloned().unwrap_or_default() };
             let (cut, done) = (copies.cut_of(state), copies.done_of(state));
-            Some((topic.uuid, CopyView { cut, done, part, state: state.clone() }))
+            let unborn_unix_ms = copies.unborn.get(&topic.uuid).copied();
+            let damaged = damaged.remove(topic.name.as_str()).unwrap_or_default();
+            Some((topic.uuid, CopyView { cut, done, part, state: state.clone(), unborn_unix_ms, damaged }))
         });
         let mut rights = BTreeMap::<_, BTreeMap<_, _>>::new();
         for ((source, mark), &state) in &copies.rights {
@@ -295,6 +340,23 @@ impl Image {
             released: copies.released.iter().cloned().collect(),
             rights,
             is_restored: copies.is_restored,
+            version: Some(self.version),
+            moves: copies.moves.iter().map(|(source, &it)| (source.clone(), it)).collect(),
         }
+    }
+
+    /// See [`CopyView::damaged`]. A stage's damage counts as its copy's.
+    fn damaged_copies(&self) -> BTreeMap<&str, BTreeSet<u32>> {
+        let unreadable = self.brokers().flat_map(|it| &it.unreadable.lost);
+        let unreadable = unreadable.filter_map(|(id, _)| Some((self.topic(id.topic)?, id.index)));
+        let given_up = self.topics().flat_map(|topic| {
+            let histories = topic.election_histories.iter().filter(|(_, it)| !it.skips().is_empty());
+            histories.map(move |(&index, _)| (topic, index))
+        });
+        let mut damaged = BTreeMap::<_, BTreeSet<_>>::new();
+        for (topic, index) in unreadable.chain(given_up).filter(|(topic, _)| topic.is_mirrored()) {
+            damaged.entry(Topic::name_without_stage(&topic.name)).or_default().insert(index);
+        }
+        damaged
     }
 }

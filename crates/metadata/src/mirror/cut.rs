@@ -63,7 +63,8 @@ pub struct Cut {
     pub parts: Vec<CutPart>,
 }
 
-/// The patterns by which a term's mirror chooses its source's topics. One that fits, and that a cut does not name, is younger than the cut.
+/// The patterns by which a term's mirror chooses its source's topics. One that fits, and that a cut does not name, was younger than the cut,
+/// or hidden from the mirror, or had been promoted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CutScope {
     pub included: Vec<String>,

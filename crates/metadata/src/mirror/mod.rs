@@ -23,7 +23,9 @@ use uuid::Uuid;
 pub use self::copies::{Copies, CopiesView, CopyRecord, CopyState, CopyView, Tenure};
 pub use self::cut::{Allowance, Bound, Cut, CutHead, CutId, CutPart, CutScope, Purpose, Term};
 pub use self::old_notes::{CommitCopy, CopyNote};
-pub use self::requests::{ClosedLimit, Closure, Copying, Fact, Promotion, RightState, Stamp, Step, Warrant};
+pub use self::requests::{
+    ClosedLimit, Closure, Copying, Fact, Move, Promotion, RightState, Stamp, Step, Warrant,
+};
 
 /// A tagged field by which a mirror marks its own requests. Each is refused unless the topic is mirrored.
 ///

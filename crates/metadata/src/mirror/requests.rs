@@ -1,10 +1,10 @@
 //! What mirrors, restores and promotions ask for from cluster version 12 on. Each request names its term.
 
 use serde::{Deserialize, Serialize};
-use shoal_base::{LeaderEpoch, Offset, decode, encode};
+use shoal_base::{LeaderEpoch, Offset, Version, decode, encode};
 use uuid::Uuid;
 
-use super::{Cut, CutId, Promotions, Purpose, Term};
+use super::{Copies, Cut, CutId, Promotions, Purpose, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Copying {
@@ -19,6 +19,34 @@ pub enum Copying {
     NoteLimit { topic: Uuid, limit: Option<ClosedLimit> },
     /// A released group belongs to this cluster. It waits for no cut, and no mirror writes its commits.
     Release { group: String, is_released: bool },
+    /// The topics with these [sources](super::Mirror::source) have been [reopened](Move::CalledOff) there, or else closed again.
+    CallOff { sources: Vec<String>, is_called_off: bool },
+}
+
+impl Copying {
+    /// An older controller could not even read the request.
+    pub fn since(&self) -> Version {
+        match self {
+            Self::CallOff { .. } => Version::V13,
+            Self::InTerm(_, Step::Note { facts, .. })
+                if facts.iter().any(|it| matches!(it, Fact::Unborn(..))) =>
+            {
+                Version::V13
+            }
+            _ => Copies::SINCE,
+        }
+    }
+}
+
+/// What has become of a topic's move to this cluster since its promotion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Move {
+    /// It was promoted as planned, and has been deleted. No mirror copies it again.
+    Deleted,
+    /// It was promoted by force, which may have been a drill, and has been deleted.
+    DeletedAfterForce,
+    /// The source's topic is in use again. The promoted one is no copy of it, and a mirror makes a new one once that is deleted.
+    CalledOff,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +97,8 @@ pub enum Fact {
     Restored,
     /// A right, known by a hash, that was seen at the source with this cluster id. `None` forgets it.
     Right { source: String, mark: String, state: Option<RightState> },
+    /// See [`CopyView::unborn_unix_ms`](super::CopyView::unborn_unix_ms).
+    Unborn(Uuid, i64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +151,7 @@ pub struct Warrant {
     pub term: Term,
     /// The number of the term's last cut, which must name the topic. Without one, records go only from a stage or from a copy
     /// that has had no cut, and commits are written only to a sealed copy, where they replace even a moved group's own.
+    /// With 0, before the term's first cut, no records go, and copied commits are only lowered.
     pub cut: Option<u64>,
 }
 

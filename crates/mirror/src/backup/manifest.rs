@@ -3,6 +3,7 @@
 //! ```text
 //! backups/NAME.json    a manifest on one line, and its hash on the next
 //! records/NAME/N       batches of many partitions, as their leaders gave them. Later backups may use them too.
+//! running/NAME.json    the objects of earlier backups that one [which is being made](super::pruning) needs
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};

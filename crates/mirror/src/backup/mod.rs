@@ -4,6 +4,7 @@ mod cut;
 mod inheriting;
 mod making;
 mod manifest;
+mod pruning;
 mod records;
 mod restoring;
 mod sifting;
@@ -100,17 +101,46 @@ impl Store {
         source: Arc<Cluster>,
         options: &Options,
         full: bool,
+        report: impl FnMut(News),
+    ) -> Result<Summary> {
+        let (name, last) = loop {
+            let last_name = self.names().await?.pop();
+            let last = match &last_name {
+                Some(name) if full => self.read(name).await.ok(),
+                Some(name) => {
+                    match self.read_if_kept(name).await.context("add --full to do without the last backup")? {
+                        None => continue,
+                        last => last,
+                    }
+                }
+                None => None,
+            };
+            let number = last_name.and_then(|name| number_of(&name)).map_or(1, |last| last.saturating_add(1));
+            let name = format!("{number}-{:08x}", getrandom::u32().map_err(|error| anyhow::anyhow!(error))?);
+            if self.claim(&name, last.as_ref().filter(|_| !full)).await.context("no backup was made")? {
+                break (name, last);
+            }
+            self.release(&name).await;
+        };
+        let outcome = self.make(name.clone(), last, source, options, full, report).await;
+        self.release(&name).await;
+        outcome
+    }
+
+    async fn make(
+        &self,
+        name: String,
+        last: Option<Manifest>,
+        source: Arc<Cluster>,
+        options: &Options,
+        full: bool,
         mut report: impl FnMut(News),
     ) -> Result<Summary> {
         let began_unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64;
-        let last_name = self.names().await?.pop();
-        let last = match &last_name {
-            Some(name) if full => self.read(name).await.ok(),
-            Some(name) => Some(self.read(name).await.context("add --full to do without the last backup")?),
-            None => None,
-        };
         let catalog = source.catalog(&options.selection, options.with_access).await?;
-        options.selection.check_names("the cluster", catalog.topics.keys())?;
+        // A named topic of the last backup may have been deleted since, and must not be left out of --topics either.
+        let named_before = last.iter().flat_map(|last| last.logs.keys());
+        options.selection.check_names("the cluster", catalog.topics.keys().chain(named_before))?;
         source
             .idle_exclusions(&options.selection)
             .await?
@@ -140,9 +170,8 @@ impl Store {
             );
         }
 
-        let number = last_name.and_then(|name| number_of(&name)).map_or(1, |last| last.saturating_add(1));
         let mut manifest = Manifest {
-            name: format!("{number}-{:08x}", getrandom::u32().map_err(|error| anyhow::anyhow!(error))?),
+            name,
             began_unix_ms,
             settings: source.settings().await?,
             quotas: source.needed("read the quotas", source.quotas().await)?,
@@ -176,13 +205,7 @@ impl Store {
         source.check_topics(&earlier_topics, &manifest).await.context("no backup was made")?;
         manifest.lineage = source.check_gone_topics(&last, &manifest).await.context("no backup was made")?;
         self.check_objects(&manifest, &all).await.context("no backup was made")?;
-        self.write(&manifest).await?;
-        // Until now, another's pruning could not know what this one needs.
-        let objects = self.objects().await?;
-        if !manifest.extents().all(|extent| objects.hold(extent)) {
-            self.delete(std::slice::from_ref(&manifest.name)).await?;
-            bail!("no backup was made: another backup's --keep has deleted objects that this one needs");
-        }
+        self.publish(&manifest).await?;
         Ok(Summary::of(&manifest, &all))
     }
 

@@ -1,6 +1,6 @@
 //! One folder of an object store, which holds the backups of one cluster.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::io;
 
 use anyhow::{Context, Result, anyhow};
@@ -10,7 +10,7 @@ use shoal_bucket::Bucket;
 
 use super::manifest::{Extent, Manifest};
 
-const MANIFESTS: &str = "backups";
+pub const MANIFESTS: &str = "backups";
 pub const RECORDS: &str = "records";
 
 #[derive(Clone)]
@@ -20,6 +20,10 @@ pub struct Store(Bucket);
 pub struct Objects(HashMap<String, u64>);
 
 impl Objects {
+    pub fn into_keys(self) -> impl Iterator<Item = String> {
+        self.0.into_keys()
+    }
+
     pub fn hold(&self, extent: &Extent) -> bool {
         self.0.get(&extent.object).is_some_and(|&size| extent.position + extent.bytes <= size)
     }
@@ -39,25 +43,26 @@ impl Store {
         outcome.map_err(|error| anyhow!("{}: {error}", self.0))
     }
 
-    /// The oldest first.
-    pub(super) async fn names(&self) -> Result<Vec<String>> {
+    /// Of the backups that have a file in this folder.
+    pub(super) async fn names_in(&self, folder: &'static str) -> Result<Vec<String>> {
         let entries = self
-            .call(|bucket| bucket.list(MANIFESTS, "", usize::MAX))
+            .call(move |bucket| bucket.list(folder, "", usize::MAX))
             .await
             .context("cannot list the backups")?;
         let names = entries.iter().filter_map(|it| it.key.rsplit('/').next()?.strip_suffix(".json"));
-        let mut names = Vec::from_iter(names.filter(|name| number_of(name).is_some()).map(str::to_owned));
+        Ok(names.filter(|name| number_of(name).is_some()).map(str::to_owned).collect())
+    }
+
+    /// The oldest first.
+    pub(super) async fn names(&self) -> Result<Vec<String>> {
+        let mut names = self.names_in(MANIFESTS).await?;
         names.sort_by_key(|name| number_of(name));
         // Backups that overlap get the same number. The one that began later promises more.
         for twins in names.chunk_by_mut(|a, b| number_of(a) == number_of(b)).filter(|it| it.len() > 1) {
             let mut began = HashMap::new();
             for name in twins.iter() {
-                let key = key_of(name);
-                let bytes = self.call(move |bucket| match bucket.get(&key) {
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
-                    outcome => outcome,
-                });
-                began.insert(name.clone(), Manifest::decode(&bytes.await?).ok().map(|it| it.began_unix_ms));
+                let bytes = self.get_if_kept(key_of(name)).await?.unwrap_or_default();
+                began.insert(name.clone(), Manifest::decode(&bytes).ok().map(|it| it.began_unix_ms));
             }
             twins.sort_by_key(|name| began[name]);
         }
@@ -97,33 +102,6 @@ impl Store {
             .context("cannot list the records")?;
         Ok(Objects(entries.into_iter().map(|it| (it.key, it.bytes)).collect()))
     }
-
-    /// Deletes what is older than so many whole backups, and then the objects that no other needs. Gives how many backups went.
-    pub async fn prune(&self, keep: usize) -> Result<usize> {
-        let mut old = self.names().await?;
-        let (mut needed, mut whole, mut oldest) = (BTreeSet::new(), 0, None);
-        while let Some(name) = old.pop_if(|_| whole < keep) {
-            let manifest = self.read(&name).await?;
-            needed.extend(manifest.extents().map(|extent| extent.object.clone()));
-            (whole, oldest) = (whole + usize::from(!manifest.may_be_torn), number_of(&name));
-        }
-        self.delete(&old).await?;
-        // A backup with any later number may still be under way, and would be among those that are kept.
-        let deleted = old.len();
-        let is_of_earlier = move |key: &str| {
-            let maker = key.split('/').nth(1).unwrap_or_default();
-            number_of(maker).is_some_and(|it| Some(it) < oldest) || old.iter().any(|name| name == maker)
-        };
-        let objects = self.objects().await?.0.into_keys();
-        let unneeded = Vec::from_iter(objects.filter(|key| is_of_earlier(key) && !needed.contains(key)));
-        let delete = move |bucket: &Bucket| {
-            [RECORDS, MANIFESTS]
-                .iter()
-                .try_for_each(|it| bucket.discard_unfinished_if(it, &is_of_earlier))?;
-            bucket.delete(&unneeded)
-        };
-        self.call(delete).await.map(|()| deleted)
-    }
 }
 
 impl std::fmt::Display for Store {
@@ -132,7 +110,7 @@ impl std::fmt::Display for Store {
     }
 }
 
-fn key_of(name: &str) -> String {
+pub fn key_of(name: &str) -> String {
     format!("{MANIFESTS}/{name}.json")
 }
 

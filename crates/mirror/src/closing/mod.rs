@@ -14,7 +14,7 @@ use shoal_status::Question;
 use uuid::Uuid;
 
 pub(crate) use self::kafka::leave_out_closing;
-use crate::catalog::Selection;
+use crate::catalog::{Catalog, Selection};
 use crate::cluster::Cluster;
 use crate::ends::{Key, Name};
 
@@ -82,11 +82,25 @@ impl Cluster {
     /// Lets the topics that a promotion elsewhere has closed take writes and commits again. Gives their names.
     ///
     /// Kafka's get back the configs that their copies at the `target` remember.
+    ///
+    /// The target notes that their moves are called off, and so are those of deleted topics that the selection names in full.
     pub async fn reopen(&self, target: &Self, selection: &Selection) -> Result<Vec<String>> {
         let catalog = self.catalog(selection, false).await?;
         selection.check_names(self.role(), catalog.topics.keys())?;
+        let opened = self.open_closed(target, &catalog).await?;
+        if !std::ptr::eq(self, target) {
+            let (mirrors, named) = (target.mirrors().await?, selection.included.iter().map(|it| it.trim()));
+            let is_gone = |name: &&str| !mirrors.contains_key(*name);
+            let names = opened.iter().map(String::as_str).chain(named.filter(is_gone));
+            let sources = names.filter_map(|name| Some(catalog.source_of(catalog.topics.get(name)?)));
+            target.call_off(sources.collect(), true).await?;
+        }
+        Ok(opened)
+    }
+
+    async fn open_closed(&self, target: &Self, catalog: &Catalog) -> Result<Vec<String>> {
         if !self.is_kafka().await {
-            let (mut topics, closures) = (catalog.topics, self.closures().await?);
+            let (mut topics, closures) = (catalog.topics.clone(), self.closures().await?);
             topics.retain(|_, topic| closures.get(&topic.id) == Some(&Closure::Closed));
             let opened = self.set_closure(topics.values().map(|it| it.id).collect(), Closure::Reopened).await;
             return self.needed("open the topics again", opened).map(|()| topics.into_keys().collect());

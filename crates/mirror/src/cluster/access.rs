@@ -23,13 +23,16 @@ const ANY: i8 = 1;
 const ACLS_A_REQUEST: usize = 500;
 
 impl Cluster {
+    /// `None` if the cluster lets everybody do everything.
+    pub(crate) async fn enforced_acls(&self) -> Result<Option<BTreeSet<Acl>>> {
+        match self.acls().await {
+            Err(error) if error.code() == Some(SecurityDisabled) => Ok(None),
+            outcome => self.needed("read the ACLs", outcome).map(Some),
+        }
+    }
+
     pub(super) async fn access(&self) -> Result<Access> {
-        let acls = match self.acls().await {
-            Err(error) if error.code() == Some(SecurityDisabled) => None,
-            outcome => Some(
-                self.needed("read the ACLs", outcome).context("add --without-access to leave them out")?,
-            ),
-        };
+        let acls = self.enforced_acls().await.context("add --without-access to leave them out")?;
         let users = self.needed("list the users", self.users().await)?;
         Ok(Access { is_enforced: acls.is_some(), acls: acls.unwrap_or_default(), users })
     }
@@ -75,7 +78,11 @@ impl Cluster {
             },
             |a, b| a.keys().eq(b.keys()),
         );
-        let names = listing.await?;
+        let names = match listing.await {
+            // KRaft has no users before Kafka 3.5.
+            Err(Error::Unsupported(_)) => BTreeMap::new(),
+            outcome => outcome?,
+        };
         if names.is_empty() {
             return Ok(names);
         }

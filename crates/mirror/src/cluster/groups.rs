@@ -11,7 +11,7 @@ use kafka_protocol::messages::offset_fetch_request::{OffsetFetchRequestGroup, Of
 use kafka_protocol::messages::{GroupId, OffsetCommitRequest, OffsetFetchRequest};
 use kafka_protocol::protocol::Request;
 use shoal_client::{Error, Target, check, topic_name};
-use shoal_metadata::{MIRROR_TAG, Mirror, Warrant};
+use shoal_metadata::{Alarm, MIRROR_TAG, Mirror, Warrant};
 use shoal_status::Question;
 use tokio::time::{Instant, sleep};
 
@@ -131,7 +131,7 @@ impl Cluster {
     }
 
     /// An offset of -1 deletes a copied commit.
-    pub(super) async fn commit_under(&self, warrant: Warrant, groups: &Groups) -> Result<()> {
+    pub(crate) async fn commit_under(&self, warrant: Warrant, groups: &Groups) -> Result<()> {
         let write = async |name: &String, piece: &[(&String, i32, &Commit)]| {
             let topics = piece.chunk_by(|a, b| a.0 == b.0).map(|commits| {
                 let partitions = commits.iter().map(|&(_, index, commit)| {
@@ -168,7 +168,8 @@ impl Cluster {
 
     /// The removals of copied commits that this source, whose groups are `listed`, has deleted.
     ///
-    /// A list also lacks what we may not see, and the commits of a deleted topic, whose copy is kept. So both are ruled out.
+    /// A list also lacks what we may not see, what the source has lost, and the commits of a deleted topic, whose copy is kept.
+    /// So all those are ruled out.
     pub(crate) async fn deleted_commits(&self, listed: &Groups, present: &Groups, keys: &[Key]) -> Groups {
         let unlisted = commits::surplus(listed, present, &without_ends(keys));
         let has_none = async |(name, group): (&String, &Group)| {
@@ -200,6 +201,9 @@ impl Cluster {
         let meant = Vec::from_iter(keys.iter().filter(is_meant).cloned());
         if meant.is_empty() {
             return gone;
+        }
+        if !matches!(self.alarm().await, Ok(Alarm::None)) {
+            return Groups::new();
         }
         let found = meant.iter().zip(self.ends_now(&meant, false).await).filter(|(_, end)| end.is_ok());
         let found = without_ends(&Vec::from_iter(found.map(|(key, _)| key.clone())));

@@ -1,11 +1,13 @@
 //! The topics that are mirrored into a cluster, and what their cuts vouch for.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, bail};
+use serde::Deserialize;
 use shoal_base::Offset;
-use shoal_cuts::{Candidate, Upstream, Verdict, judge};
-use shoal_metadata::{CopiesView, CopyNote, CopyView, Fact, Tenure, Term};
+use shoal_cuts::{Candidate, Objection, Upstream, Verdict, judge};
+use shoal_metadata::{Alarm, CopiesView, CopyNote, CopyView, Fact, Move, Tenure, Term};
 use shoal_status::{MirroredTopic, Question};
 use uuid::Uuid;
 
@@ -19,6 +21,8 @@ pub(crate) struct Mirrored {
     pub topics: BTreeMap<String, MirroredTopic>,
     /// It has each of those.
     pub view: CopiesView,
+    /// For each source's cluster and each term, a copy with that term's latest done cut.
+    elders: OnceLock<BTreeMap<(String, Term), Uuid>>,
 }
 
 impl Mirrored {
@@ -36,18 +40,28 @@ impl Mirrored {
         terms.filter_map(|term| Some((term, *self.view.terms.get(&term)?))).collect()
     }
 
-    /// See [`Candidate::elder`]. Only a copy without a done cut of its own has one.
-    pub fn elder_of(&self, copy: &MirroredTopic) -> Option<&CopyView> {
-        let cluster_of = |copy: &MirroredTopic| copy.mirror.source.split('/').next().map(str::to_owned);
-        let would_name_it = |view: &&CopyView| {
-            view.done
-                .and_then(|done| self.view.scopes.get(&done.id.term))
-                .is_some_and(|it| it.has(&copy.name))
-        };
-        self.of(copy).done.is_none().then_some(())?;
-        let siblings =
-            self.topics.values().filter(|it| cluster_of(it) == cluster_of(copy)).map(|it| self.of(it));
-        siblings.filter(would_name_it).max_by_key(|view| view.done.map(|done| done.id))
+    /// See [`Candidate::elder`].
+    fn elder_of(&self, copy: &MirroredTopic) -> Option<&CopyView> {
+        let cluster_of =
+            |copy: &MirroredTopic| copy.mirror.source.split('/').next().unwrap_or_default().to_owned();
+        let elders = self.elders.get_or_init(|| {
+            let mut done =
+                Vec::from_iter(self.topics.values().filter_map(|it| Some((self.of(it).done?.id, it))));
+            done.sort_by_key(|&(cut, _)| cut);
+            done.into_iter().map(|(cut, it)| ((cluster_of(it), cut.term), it.id)).collect()
+        });
+        let mut siblings = elders.range((cluster_of(copy), Term(0))..=(cluster_of(copy), Term(u64::MAX)));
+        let fits = |term| self.view.scopes.get(term).is_some_and(|it| it.has(&copy.name));
+        siblings.rfind(|((_, term), _)| fits(term)).map(|(_, elder)| &self.view.topics[elder])
+    }
+
+    pub fn candidate<'a>(&'a self, copy: &'a MirroredTopic) -> Candidate<'a> {
+        Candidate { name: &copy.name, view: self.of(copy), elder: self.elder_of(copy) }
+    }
+
+    /// Whether the topic has been promoted, and its source is in use again.
+    pub fn is_called_off(&self, copy: &MirroredTopic) -> bool {
+        copy.mirror.is_promoted && self.view.moves.get(&copy.mirror.source) == Some(&Move::CalledOff)
     }
 
     /// Whether the last cuts of these topics have different scopes.
@@ -57,15 +71,40 @@ impl Mirrored {
         scopes.next().is_some_and(|first| scopes.any(|scope| scope != first))
     }
 
+    /// The chosen topics that a forced promotion speaks for, and those that had been promoted before it. An interrupted run
+    /// has promoted some of the former, and those are sealed, and have one of their cuts.
+    pub fn promoted_together<'a>(
+        &'a self,
+        selection: &Selection,
+    ) -> (Vec<&'a MirroredTopic>, Vec<&'a MirroredTopic>) {
+        let chosen = self.topics.values().filter(|it| selection.has(&it.name));
+        let cut_of = |copy: &MirroredTopic| self.of(copy).done.map(|it| it.id);
+        let cuts = BTreeSet::from_iter(self.unpromoted(selection).map(cut_of));
+        let is_of_it =
+            |it: &&MirroredTopic| self.of(it).is_sealed && (cuts.is_empty() || cuts.contains(&cut_of(it)));
+        chosen.partition(|it| !it.mirror.is_promoted || is_of_it(it))
+    }
+
+    /// What a forced promotion of the chosen topics holds.
+    pub fn forced_verdict(&self, selection: &Selection) -> Verdict {
+        let (topics, earlier) = self.promoted_together(selection);
+        let mut verdict = self.verdict(topics);
+        let stale = earlier.into_iter().filter(|it| self.is_called_off(it));
+        verdict.objections.extend(stale.map(|it| Objection::Flaw(called_off(&it.name))));
+        verdict
+    }
+
     /// What a forced promotion of these would hold.
     pub fn verdict<'a>(&'a self, copies: impl IntoIterator<Item = &'a MirroredTopic>) -> Verdict {
-        let candidate = |copy: &'a MirroredTopic| Candidate {
-            name: &copy.name,
-            view: self.of(copy),
-            elder: self.elder_of(copy),
-        };
-        judge(copies.into_iter().map(candidate))
+        judge(copies.into_iter().map(|copy| self.candidate(copy)))
     }
+}
+
+/// Of a topic whose move [has been called off](Mirrored::is_called_off).
+pub(crate) fn called_off(name: &str) -> String {
+    format!(
+        "{name} was promoted and then reopened at the source, so it gets none of the source's new records: delete it here to have it copied again"
+    )
 }
 
 pub(crate) fn objections(verdict: &Verdict) -> String {
@@ -79,13 +118,38 @@ impl Cluster {
         // In this order a topic that is listed as mirrored was so when its cut was read.
         let (mut view, topics) = (self.copies().await?, self.mirrors().await?);
         topics.values().for_each(|copy| _ = view.topics.entry(copy.id).or_default());
-        Ok(Mirrored { topics, view })
+        Ok(Mirrored { topics, view, elders: OnceLock::new() })
     }
 
-    /// Of a source. It is empty unless some of these topics are mirrored into it, and then fails unless they have a valid cut.
+    /// Of a source. Kafka has none.
+    pub(crate) async fn alarm(&self) -> Result<Alarm> {
+        #[derive(Default, Deserialize)]
+        struct Status {
+            losses: shoal_status::Losses,
+        }
+        let what = "ask for loss alarms";
+        if let Some(alarm) = self.needed(what, self.ask_if_known(&Question::Alarm).await)? {
+            return Ok(alarm);
+        }
+        // Release 0.5.0 tells only in its status.
+        let status: Status = self.needed(what, self.ask_if_known(&Question::Status).await)?;
+        Ok(Alarm::gravest(&status.losses.alarms))
+    }
+
+    /// Of a source: its topics that are copies, each with [the time](CopyView::unborn_unix_ms) at which its origin did not exist.
+    pub(crate) async fn origins(&self) -> Result<BTreeMap<Uuid, Option<i64>>> {
+        if self.mirrors_if_any().await?.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let mirrored = self.mirrored().await?;
+        Ok(mirrored.topics.values().map(|it| (it.id, mirrored.of(it).unborn_unix_ms)).collect())
+    }
+
+    /// Of a source. It has no cut unless some of these topics are mirrored into it, and then fails unless they have a valid one.
     pub(crate) async fn upstream(&self, selection: &Selection) -> Result<Upstream> {
-        if self.mirrors_if_any().await?.iter().all(|it| it.mirror.is_promoted || !selection.has(&it.name)) {
-            return Ok(Upstream::default());
+        let (mirrors, alarm) = tokio::try_join!(self.mirrors_if_any(), self.alarm())?;
+        if mirrors.iter().all(|it| it.mirror.is_promoted || !selection.has(&it.name)) {
+            return Ok(Upstream { alarm, ..Upstream::default() });
         }
         let mirrored = self.mirrored().await.context("the source is a standby")?;
         let verdict = mirrored.verdict(mirrored.unpromoted(selection));
@@ -93,7 +157,7 @@ impl Cluster {
             bail!("the source is a standby, where {}", objections(&verdict));
         }
         let parts = mirrored.unpromoted(selection).map(|copy| (copy.id, mirrored.of(copy).part.clone()));
-        Ok(Upstream { unix_ms: verdict.unix_ms, parts: parts.collect() })
+        Ok(Upstream { unix_ms: verdict.unix_ms, parts: parts.collect(), alarm })
     }
 
     /// Of a source: the names of the topics that may keep records for a group which their configs would let go.

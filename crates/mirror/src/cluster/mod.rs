@@ -4,6 +4,7 @@ mod access;
 mod cuts;
 mod groups;
 mod informed;
+mod inherited;
 mod listing;
 mod mirrored;
 mod promoting;
@@ -31,7 +32,7 @@ use uuid::Uuid;
 use crate::ends::{Key, Outcome};
 
 pub(crate) use self::cuts::Arrived;
-pub(crate) use self::mirrored::{Mirrored, objections};
+pub(crate) use self::mirrored::{Mirrored, called_off, objections};
 pub(crate) use self::staged::Staged;
 pub(crate) use self::transactions::Coordinators;
 
@@ -45,6 +46,8 @@ pub struct Cluster {
     round_trip_us: AtomicU64,
     /// As of the last look at any topics.
     brokers: RwLock<Vec<BrokerId>>,
+    /// Of Kafka's brokers, as each has last told them.
+    defaults: RwLock<BTreeMap<BrokerId, inherited::Defaults>>,
 }
 
 struct Routes {
@@ -96,8 +99,8 @@ impl Cluster {
     }
 
     fn with(client: Client, role: &'static str, held: Option<terms::Held>) -> Arc<Self> {
-        let (routes, brokers) = Default::default();
-        Arc::new(Self { client, role, held, routes, round_trip_us: u64::MAX.into(), brokers })
+        let (routes, brokers, defaults) = Default::default();
+        Arc::new(Self { client, role, held, routes, round_trip_us: u64::MAX.into(), brokers, defaults })
     }
 
     pub(crate) fn role(&self) -> &str {

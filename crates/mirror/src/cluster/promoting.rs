@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use super::Cluster;
+use crate::catalog::{Selection, Topic};
 use crate::commits::{self, Commit, Group, end_in, ends_of};
 use crate::ends::{Key, Source};
 use crate::first_and_count;
@@ -138,6 +139,21 @@ impl Cluster {
         };
         crate::at_once(promotions, promote).await.into_iter().collect::<Result<()>>()?;
         self.await_leaders(keys).await
+    }
+
+    /// Of a mirror's partitions: the names of the topics whose retention must begin anew with their promotion.
+    ///
+    /// Nothing has expired here by itself. A source serves overdue records until their whole segment is, and a standby
+    /// holds them while no cut comes, so these would go at once. Compaction need wait only for groups.
+    pub(crate) async fn topics_to_renew(
+        &self,
+        keys: &[Key],
+        selection: &Selection,
+    ) -> Result<BTreeSet<String>> {
+        let expires =
+            |topic: &Topic| topic.configs.get("cleanup.policy").is_none_or(|it| it.contains("delete"));
+        let expiring = self.catalog(selection, false).await?.topics.into_iter().filter(|(_, it)| expires(it));
+        Ok(expiring.map(|(name, _)| name).chain(self.unread_topics(keys).await?).collect())
     }
 
     /// The names of the topics in which some group has yet to read to these partitions' ends.

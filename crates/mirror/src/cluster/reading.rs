@@ -1,19 +1,24 @@
 //! A cluster as a source. It is read as any consumer reads it, so only up to the high watermark.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use kafka_protocol::ResponseError::InconsistentTopicId;
 use kafka_protocol::messages::describe_producers_request::TopicRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::offset_for_leader_epoch_request::{
     OffsetForLeaderPartition, OffsetForLeaderTopic,
 };
 use kafka_protocol::messages::{
-    DescribeProducersRequest, FetchRequest, ListOffsetsRequest, OffsetForLeaderEpochRequest,
+    DescribeProducersRequest, FetchRequest, FetchResponse, ListOffsetsRequest, MetadataRequest,
+    OffsetForLeaderEpochRequest, TopicName,
 };
 use shoal_base::{Offset, ProducerEpoch};
-use shoal_client::{BrokerId, Edge, Scope, check};
+use shoal_client::{BrokerId, Edge, Scope, Target, check};
 use shoal_metadata::MIRROR_TAG;
 use tokio::time::{Instant, sleep};
 
@@ -109,11 +114,16 @@ impl Cluster {
                 .with_topics(topics.collect());
             let response = self.client.call_once(leader, &request).await?;
             check(response.error_code, None)?;
+            let replaced = self.replaced_topics(leader, &asked, &response).await?;
             // One that is left out has nothing for now.
             let mut answers = Vec::from_iter(
                 asked.iter().map(|it| Answer::named(&it.name, it.index, 0, Default::default())),
             );
-            for topic in response.responses {
+            for mut topic in response.responses {
+                // Before Kafka 3.1 a fetch goes by name, and a topic that is made anew begins in the same leader epoch.
+                if replaced.contains(&topic.topic) {
+                    topic.partitions.iter_mut().for_each(|it| it.error_code = InconsistentTopicId.code());
+                }
                 answers.extend(topic.partitions.into_iter().map(|it| {
                     let (index, code) = (it.partition_index, it.error_code);
                     Answer { id: topic.topic_id, ..Answer::named(&topic.topic, index, code, it) }
@@ -137,6 +147,36 @@ impl Cluster {
             Ok(Fetched { density: Density::of(&fetched, bytes, took), ..fetched })
         });
         fetched.collect()
+    }
+
+    /// Of those whose records a leader has given by name, the topics that it does not have by the asked id any more.
+    async fn replaced_topics(
+        &self,
+        leader: Target<'_>,
+        asked: &[Asked<'_, Cursor>],
+        response: &FetchResponse,
+    ) -> shoal_client::Result<BTreeSet<TopicName>> {
+        let has_records = |it: &PartitionData| it.records.as_ref().is_some_and(|it| !it.is_empty());
+        let named = response
+            .responses
+            .iter()
+            .filter(|it| !it.topic.is_empty() && it.partitions.iter().any(has_records));
+        let mut names = BTreeSet::from_iter(named.map(|it| it.topic.clone()));
+        if !names.is_empty() {
+            let topics = names.iter().map(|it| MetadataRequestTopic::default().with_name(Some(it.clone())));
+            let request = MetadataRequest::default()
+                .with_topics(Some(topics.collect()))
+                .with_allow_auto_topic_creation(false);
+            let ids = BTreeSet::from_iter(asked.iter().map(|it| it.id));
+            for topic in self.client.call_once(leader, &request).await?.topics {
+                topic
+                    .name
+                    .iter()
+                    .filter(|_| ids.contains(&topic.topic_id))
+                    .for_each(|it| _ = names.remove(it));
+            }
+        }
+        Ok(names)
     }
 
     /// Each comes with the leader that gave it, and that leader's epoch.

@@ -1,6 +1,7 @@
 //! A standby's partitions as whole logs: each is its copy, and from the copy's end on its stage.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
@@ -20,12 +21,15 @@ pub(crate) struct Staged {
     pub cluster: Arc<Cluster>,
     /// By the ids of their copies.
     stages: RwLock<HashMap<Uuid, Arc<Name>>>,
+    /// The ids of the copies that have had a leader by force since their last cut.
+    overridden: RwLock<HashSet<Uuid>>,
     searched: Mutex<BTreeMap<Key, Searched>>,
 }
 
 impl Staged {
     pub fn new(cluster: Arc<Cluster>, mirrored: &Mirrored) -> Self {
-        let staged = Self { cluster, stages: RwLock::default(), searched: Mutex::default() };
+        let (stages, overridden, searched) = Default::default();
+        let staged = Self { cluster, stages, overridden, searched };
         staged.learn(mirrored);
         staged
     }
@@ -37,6 +41,43 @@ impl Staged {
             Some((copy.id, Name { text: Topic::stage_name(&copy.name), source_id: id, copy_id: id }.into()))
         });
         self.stages.write().expect("nobody panics with the lock").extend(stages);
+        let overridden =
+            mirrored.topics.values().filter(|it| mirrored.of(it).lost.as_ref() == Some(&it.name));
+        *self.overridden.write().expect("nobody panics with the lock") = overridden.map(|it| it.id).collect();
+    }
+
+    /// Where the stage goes on, if the copy has lost the records before that. The stage's bounds were read before the copy's end.
+    ///
+    /// A stage starts at 0 until it is first trimmed, wherever its first batch lies. A gap before that is the source's own,
+    /// unless the copy has had a leader by force.
+    pub async fn end_of_hole(&self, key: &Key, copy_end: Offset, stage: Bounds) -> Outcome<Option<Offset>> {
+        let from = copy_end.max(stage.start);
+        let is_overridden =
+            self.overridden.read().expect("nobody panics with the lock").contains(&key.topic.copy_id);
+        let goes_on = match self.stage_of(key).filter(|_| is_overridden && from < stage.end) {
+            None => from,
+            Some(key) => {
+                let probe =
+                    Probe { end: &*self.cluster, key: &key, epoch: -1, start: 0, bytes: &AtomicU64::new(0) };
+                probe.read(from).await?.headers().next().map_or(from, |it| it.base_offset().max(from))
+            }
+        };
+        Ok((copy_end < goes_on).then_some(goes_on))
+    }
+
+    /// The partitions with a [hole](Self::end_of_hole), each with its offsets.
+    pub async fn holes(&self, keys: &[Key]) -> anyhow::Result<BTreeMap<Key, Range<Offset>>> {
+        let (keys, stages): (Vec<_>, Vec<_>) =
+            keys.iter().filter_map(|key| Some((key.clone(), self.stage_of(key)?))).unzip();
+        let (stages, ends) = (self.cluster.locate_all(&stages).await?, self.cluster.ends(&keys).await?);
+        let mut holes = BTreeMap::new();
+        for (key, (stage, end)) in keys.into_iter().zip(stages.into_iter().zip(ends)) {
+            let ask =
+                |keys: Vec<Key>| async move { vec![self.end_of_hole(&keys[0], end, stage.bounds).await] };
+            let found = self.cluster.insist(std::slice::from_ref(&key), ask).await?[0];
+            holes.extend(found.map(|goes_on| (key, end..goes_on)));
+        }
+        Ok(holes)
     }
 
     /// The cluster may be either end of the key.

@@ -180,6 +180,14 @@ impl Cluster {
         self.needed("note how the source is closed", self.copying(Copying::NoteLimit { topic, limit }).await)
     }
 
+    /// See [`Copying::CallOff`]. It needs no term, and does nothing before cluster version 13.
+    pub(crate) async fn call_off(&self, sources: Vec<String>, is_called_off: bool) -> Result<()> {
+        if sources.is_empty() || !self.copies().await?.has_version_13() {
+            return Ok(());
+        }
+        self.needed("note what is reopened", self.copying(Copying::CallOff { sources, is_called_off }).await)
+    }
+
     /// See [`Copying::Release`].
     pub async fn release_group(&self, group: &str, is_released: bool) -> Result<()> {
         self.copies().await?;

@@ -1,8 +1,8 @@
 //! A cluster's topics, with their configs and what they are copies of.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
@@ -20,7 +20,7 @@ use crate::catalog::{Catalog, Outline, Selection, Topic};
 const TOPIC: i8 = 2;
 const DESCRIBE_ATTEMPTS: u32 = 5;
 pub(crate) const GIVEN_TO_THE_TOPIC: i8 = 1;
-const GIVEN_TO_ALL_BROKERS: i8 = 3;
+pub(super) const GIVEN_TO_ALL_BROKERS: i8 = 3;
 pub(crate) const TOPICS_A_REQUEST: usize = 500;
 
 pub(crate) fn configs_of(topic: &str) -> DescribeConfigsResource {
@@ -40,10 +40,17 @@ fn shared_configs(results: &[DescribeConfigsResult]) -> BTreeMap<(&str, &str), O
 impl Cluster {
     pub(crate) async fn catalog(&self, selection: &Selection, with_access: bool) -> Result<Catalog> {
         let metadata = self.list_topics(selection).await?;
-        let mut topics = BTreeMap::new();
+        let (mut topics, mut ids) = (BTreeMap::new(), BTreeSet::new());
         for topic in metadata.topics.iter().filter(|topic| !topic.is_internal) {
             let Some(name) = topic.name.as_ref().filter(|name| selection.has(name)) else { continue };
             self.needed(&format!("describe {}", name.0), check(topic.error_code, None))?;
+            ensure!(
+                !topic.topic_id.is_nil() && ids.insert(topic.topic_id),
+                "{} gives {} no topic id of its own, so it cannot be told from other topics; Kafka needs \
+                 inter.broker.protocol.version=2.8 or later",
+                self.role,
+                name.0
+            );
             let partitions = || topic.partitions.iter();
             let described = Topic {
                 id: topic.topic_id,
@@ -51,19 +58,28 @@ impl Cluster {
                 // One that is being moved has more for a while.
                 copies: partitions().map(|it| it.replica_nodes.len()).min().unwrap_or(1),
                 epoch: partitions().map(|it| it.leader_epoch).fold(0, i32::max),
-                configs: BTreeMap::new(),
-                given: Default::default(),
+                ..Topic::default()
             };
             topics.insert(name.to_string(), described);
         }
-        let topics = self.with_configs(topics, selection).await?;
+        let mut topics = self.with_configs(topics, selection).await?;
+        if self.role == super::SOURCE && self.is_kafka().await {
+            self.inherit_from_replicas(&metadata, &mut topics).await?;
+        }
         Ok(Catalog {
             cluster: metadata.cluster_id.as_deref().unwrap_or_default().to_owned(),
             brokers: metadata.brokers.len(),
-            backup: None,
             topics,
             access: if with_access { Some(self.access().await?) } else { None },
+            ..Catalog::default()
         })
+    }
+
+    /// Of a mirror's source, with its alarm and its closures.
+    pub(crate) async fn standing_catalog(&self, selection: &Selection, with_access: bool) -> Result<Catalog> {
+        let catalog = self.catalog(selection, with_access).await?;
+        let (alarm, closures) = tokio::try_join!(self.alarm(), self.closures())?;
+        Ok(Catalog { alarm, closures, ..catalog })
     }
 
     /// Leaves out those that have just been deleted. A broker that is behind says the same of a new topic, so a list must agree.

@@ -110,6 +110,15 @@ pub fn plan(seen: &Seen, source: &Access, target: &Access, in_use: &InUse, plan:
     }
 }
 
+/// For a source that has lost decisions. It may have forgotten any right, and any revocation.
+pub fn only_deny(seen: &Seen, plan: &mut Plan) {
+    plan.added_acls.retain(Acl::denies);
+    (plan.removed_acls, plan.credentials) = Default::default();
+    (plan.preview.new_acls, plan.preview.new_users) = (plan.added_acls.len(), 0);
+    let marks = seen.all().chain(plan.added_acls.iter().map(Mark::of_acl));
+    plan.marks = plan.marks.take().map(|_| marks.collect());
+}
+
 fn plan_user(user: &str, seen: &Seen, source: &Access, target: &Access, plan: &mut Plan) {
     let subject = format!("user {user:?}");
     match (source.users.get(user).map(Vec::len), target.users.get(user).map(Vec::len)) {

@@ -24,6 +24,13 @@ impl Configs {
         topic: &Topic,
         plan: &mut Plan,
     ) -> Result<Given> {
+        for config in &topic.disputed {
+            let value = &topic.configs[config];
+            plan.note(
+                format!("topic {name}"),
+                format!("its brokers differ in {config}, and the copy gets {value}"),
+            );
+        }
         let mut wanted = topic.configs.clone();
         wanted.retain(|config, value| {
             let key = TopicConfig::KEYS.iter().find(|key| key.name == config).filter(|key| key.has_effect());

@@ -2,6 +2,7 @@
 
 mod access;
 mod configs;
+mod moves;
 mod seen;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,15 +15,30 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::LeaderEpoch;
 use shoal_client::Scope;
 use shoal_metadata::words::{STOPS_IN_A_RESTART, count};
-use shoal_metadata::{MirrorChange, Settings, Stamp};
+use shoal_metadata::{Alarm, MirrorChange, Settings, Stamp};
 use shoal_status::MirroredTopic;
 use uuid::Uuid;
 
 use self::configs::Configs;
+pub(crate) use self::moves::Moves;
 use self::seen::{Mark, Seen};
 use crate::catalog::{Acl, Catalog, Outline, Selection, Topic, promotions};
-use crate::cluster::{Cluster, Mirrored};
+use crate::cluster::{Cluster, Mirrored, called_off};
 use crate::ends::Key;
+
+const STAYS_DELETED: &str = "promoted and then deleted here, so copied again only after `shoal mirror reopen --from` with its name in --topics";
+
+/// What a source's open loss alarm means for its copies.
+pub(crate) fn alarm_in_words(alarm: Alarm) -> Option<String> {
+    let held = match alarm {
+        Alarm::None => return None,
+        Alarm::Records => "no commit is deleted here",
+        Alarm::Decisions => "no config, right or deletion is followed here",
+    };
+    Some(format!(
+        "the source has a loss alarm, so {held}, and cuts vouch for no later time. Save what only this cluster has, and then run `shoal losses acknowledge` there"
+    ))
+}
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -59,6 +75,7 @@ pub(crate) struct Plan {
     pub preview: Preview,
     /// The source's topics that have a copy.
     pub copies: BTreeMap<String, (Topic, MirroredTopic)>,
+    pub moves: Moves,
     /// The target has been given some topic of this source before.
     pub is_resumed: bool,
     /// Of the source.
@@ -161,23 +178,31 @@ impl Planner {
 
         let is_of_source = |it: &MirroredTopic| source.is_origin_of(it);
         let promoted = mirrors.values().filter(|it| it.mirror.is_promoted && !self.owes_rights);
+        let moves = Moves::of(source, &mirrored, selection);
         let in_use = access::InUse {
-            topics: promoted.clone().map(|it| it.name.clone()).collect(),
-            has_moved: promoted.clone().any(is_of_source),
+            topics: promoted.clone().map(|it| &it.name).chain(moves.deleted.keys()).cloned().collect(),
+            has_moved: promoted.clone().any(is_of_source) || !moves.deleted.is_empty(),
         };
         let mut plan = Plan {
-            is_resumed: mirrors.values().any(is_of_source),
+            is_resumed: mirrors.values().any(is_of_source) || !moves.deleted.is_empty(),
+            moves,
             outline: source.outline(),
             stamp: self.target.stamp(promotions(&mirrors)),
             catalog: source.clone(),
             target: mirrored,
             ..Plan::default()
         };
+        let is_held = source.alarm == Alarm::Decisions && plan.is_resumed;
         for (name, topic) in source.topics.iter().filter(|(name, _)| selection.has(name)) {
             let (copy, present) = (mirrors.remove(name), target.topics.get(name));
             let source_epoch = LeaderEpoch(topic.epoch);
             let partitions = topic.partitions as u32;
             let obstacle = match copy {
+                _ if plan.moves.deleted.contains_key(name) => {
+                    plan.preview.promoted_topics += 1;
+                    plan.note(format!("topic {name}"), STAYS_DELETED);
+                    None
+                }
                 Some(copy) if source.is_copied_as(topic, &copy) => {
                     if let Some(present) = present.filter(|_| !copy.mirror.is_promoted) {
                         if present.partitions < topic.partitions || copy.mirror.first_epoch <= source_epoch {
@@ -186,7 +211,8 @@ impl Planner {
                         }
                         let wanted =
                             self.configs.wanted(&self.target, &settings, name, topic, &mut plan).await?;
-                        let changes = configs::changes(topic, &wanted, present);
+                        let changes =
+                            if is_held { Vec::new() } else { configs::changes(topic, &wanted, present) };
                         plan.topic_steps.extend(
                             (!changes.is_empty()).then(|| (name.clone(), TopicStep::Configure(changes))),
                         );
@@ -249,10 +275,15 @@ impl Planner {
         }
         if let Some((theirs, ours)) = source.access.as_ref().zip(target.access.as_ref()) {
             access::plan(&self.seen, theirs, ours, &in_use, &mut plan);
+            if is_held {
+                access::only_deny(&self.seen, &mut plan);
+            }
         }
         let differences = plan.differences.iter();
         plan.preview.differences =
             differences.map(|(what, subjects)| format!("{}: {what}", subjects.join(", "))).collect();
+        let called_off = plan.moves.called_off.iter().map(|name| called_off(name));
+        plan.preview.differences.extend(called_off.chain(alarm_in_words(source.alarm)));
         Ok(plan)
     }
 
@@ -269,6 +300,8 @@ impl Planner {
             plan.preview.refuse_obstacles()?;
         }
         let (target, stamp) = (&*self.target, plan.stamp);
+        target.call_off(plan.moves.to_call_off.clone(), true).await?;
+        target.call_off(plan.moves.to_resume.clone(), false).await?;
         if let Some(marks) = &plan.marks {
             self.seen.expect(target, marks).await?;
             target.add_acls(&plan.added_acls, stamp).await?;

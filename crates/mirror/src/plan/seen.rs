@@ -58,6 +58,10 @@ pub struct Seen {
 }
 
 impl Seen {
+    pub fn all(&self) -> impl Iterator<Item = Mark> {
+        self.marks.keys().cloned()
+    }
+
     pub fn has(&self, mark: &Mark) -> bool {
         self.marks.contains_key(mark)
     }

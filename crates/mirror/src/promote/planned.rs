@@ -2,20 +2,22 @@
 //!
 //! A source that cannot be [closed](crate::closing) is only seen to be quiet, before and after.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use shoal_base::Offset;
 use shoal_cuts::{Planned, PlannedStep};
-use shoal_metadata::{Closure, Purpose};
+use shoal_metadata::{Alarm, Closure, Purpose};
 use tokio::time::{Instant, sleep_until};
 
 use crate::catalog::Catalog;
 use crate::closing::{Closing, cannot_close};
+use crate::cluster::objections;
 use crate::commits::{self, Ends, Groups, end_in, ends_of, without_ends};
 use crate::ends::Key;
 use crate::mirror::{Mirror, first_and_count};
-use crate::plan::Plan;
+use crate::plan::{Plan, alarm_in_words};
 use crate::session::{Cutting, Session};
 
 /// For so long the source must take no write.
@@ -119,6 +121,15 @@ impl Mirror {
         let flaws = session.audit().await?;
         ensure!(flaws.is_empty(), "{}", flaws.join("; "));
         let plan = session.last_plan();
+        if let Some(words) =
+            alarm_in_words(plan.catalog.alarm).filter(|_| plan.catalog.alarm == Alarm::Decisions)
+        {
+            bail!(words);
+        }
+        let mirrored = self.target.mirrored().await?;
+        let copies = plan.held().filter_map(|(it, ..)| mirrored.topics.get(&it.name));
+        let verdict = mirrored.verdict(copies.filter(|it| !mirrored.of(it).damaged.is_empty()));
+        ensure!(verdict.objections.is_empty(), objections(&verdict));
         let keys = plan.mirrored();
         let (starts, ends) =
             self.target.locate_all(&keys).await?.iter().map(|it| (it.bounds.start, it.bounds.end)).unzip();
@@ -148,13 +159,11 @@ impl Mirror {
     }
 
     async fn promote_copies(&self, session: &Session, keys: &[Key]) -> Result<()> {
-        // What a standby has held for a group may be long overdue, and would go as soon as its topic is promoted.
-        let (plan, holding) = (session.last_plan(), self.source.holding_topics().await?);
-        let held = Vec::from_iter(keys.iter().filter(|key| holding.contains(&key.topic.text)).cloned());
-        let unread = session.target.unread_topics(&held).await?;
+        let plan = session.last_plan();
+        let renewed = session.target.topics_to_renew(keys, &self.planner.options.selection).await?;
         let copies = plan.copies.values().filter(|(_, copy)| !copy.mirror.is_promoted);
         let copies = Vec::from_iter(copies.map(|(topic, copy)| (copy, topic.epoch)));
-        session.target.promote_copies(&copies, keys, |copy| unread.contains(&copy.name)).await
+        session.target.promote_copies(&copies, keys, |copy| renewed.contains(&copy.name)).await
     }
 
     /// Fails if the source has taken anything since the last cut, as one that is not closed may.
@@ -217,7 +226,12 @@ impl Mirror {
         let closed =
             async { Ok((closing.close(&keys).await?, self.objection(&keys, &ends, earlier).await?)) };
         match closed.await {
-            Ok((stays_open, None)) => Ok(stays_open.or(why_spared)),
+            Ok((stays_open, None)) => {
+                let sources = keys.iter().map(|key| plan.copies[&key.topic.text].1.mirror.source.clone());
+                let sources = BTreeSet::from_iter(sources.filter(|_| stays_open.is_none()));
+                self.target.call_off(sources.into_iter().collect(), false).await?;
+                Ok(stays_open.or(why_spared))
+            }
             outcome => {
                 closing.open(&keys).await.context(MAY_BE_CLOSED)?;
                 outcome.map(|(_, objection)| objection.as_deref().map(cannot_close))

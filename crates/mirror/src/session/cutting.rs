@@ -47,6 +47,8 @@ struct Attempt {
     serial: u64,
     /// The source's, as they were last read.
     ends: BTreeMap<Place, Offset>,
+    /// Once the commits have been read, when to look whether any has gone back.
+    rewinds_due: Option<Instant>,
 }
 
 impl Attempt {
@@ -59,7 +61,16 @@ impl Session {
     /// One attempt. It gives `false` if that was void.
     pub(crate) async fn take_cut(&self, cutting: &mut Cutting) -> Result<bool> {
         let (began, arrived) = (Instant::now(), self.target.arrivals().await);
-        let mut attempt = Attempt { began, listed: began, arrived, serial: 0, ends: BTreeMap::new() };
+        let mut attempt =
+            Attempt { began, listed: began, arrived, serial: 0, ends: BTreeMap::new(), rewinds_due: None };
+        let outcome = self.take_steps(&mut attempt, cutting).await;
+        if !matches!(outcome, Ok(true)) && attempt.rewinds_due.is_some() {
+            self.copy_rewinds(cutting).await;
+        }
+        outcome
+    }
+
+    async fn take_steps(&self, attempt: &mut Attempt, cutting: &mut Cutting) -> Result<bool> {
         self.intake.writer().begin_cut(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64);
         loop {
             let step = self.intake.writer().step();
@@ -71,7 +82,7 @@ impl Session {
                 }
                 _ => false,
             };
-            match self.take_step(step, &mut attempt, cutting).await {
+            match self.take_step(step, attempt, cutting).await {
                 Ok(answer) => self.intake.writer().handle(answer),
                 Err(_) if is_read && self.leave_out_deleted().await? => {}
                 Err(error) => return Err(error),
@@ -97,6 +108,7 @@ impl Session {
             }
             Step::ReadCommits => {
                 cutting.groups = source.groups().await?;
+                attempt.rewinds_due = Some(Self::first_look_for_rewinds());
                 Answer::Done
             }
             Step::ReadStarts(places) => {
@@ -136,6 +148,11 @@ impl Session {
             Step::LookAtCopies => {
                 if self.intake.writer().awaited().is_some() {
                     attempt.pause().await;
+                    self.look_for_rewinds(
+                        cutting,
+                        attempt.rewinds_due.as_mut().expect("they are read first"),
+                    )
+                    .await;
                 }
                 if attempt.listed.elapsed() > (attempt.began.elapsed() / 4).clamp(PAUSES[1], BETWEEN_PLANS) {
                     _ = self.leave_out_deleted().await;

@@ -17,8 +17,8 @@ use crate::ends::{
 pub(crate) const MADE_UP: &str =
     "has a tombstone that was made up since the last cut, so a transaction may be here in part";
 const GONE: &str = "its copy has been deleted or promoted";
-const LOST: &str =
-    "the copy has lost records that its stage no longer has: delete the copy, and mirror the topic again";
+pub(crate) const LOST: &str =
+    "the copy has lost records that its stage does not have: delete the copy, and mirror the topic again";
 
 pub(crate) struct Intake {
     pub staged: Staged,
@@ -124,11 +124,11 @@ impl Sink for Intake {
         // The stage comes first, since what is trimmed from it is in the copy by then.
         let target = &self.staged.cluster;
         let stages = self.staged.ask_stages(keys, |stages| async move { target.tails(&stages).await }).await;
-        let tails = keys.iter().zip(stages).zip(target.tails(keys).await).map(|((key, stage), copy)| {
+        let attach = async |key: &Key, stage: Outcome<Option<Tail>>, copy: Outcome<Tail>| {
             let (stage, copy) = (stage?.unwrap_or_default(), copy?);
             let Bounds { start: copy_start, end: copy_end } = copy.bounds;
             let Bounds { start: stage_start, end: stage_end } = stage.bounds;
-            if copy_end < stage_start {
+            if self.staged.end_of_hole(key, copy_end, stage.bounds).await?.is_some() {
                 return Err(LOST.into());
             }
             self.tell(key, |it, place| {
@@ -136,8 +136,11 @@ impl Sink for Intake {
             });
             let longer = if copy_end < stage_end { stage } else { copy };
             Ok(Tail { bounds: Bounds { start: copy_start, ..longer.bounds }, ..longer })
-        });
-        let tails = tails.collect();
+        };
+        let mut tails = Vec::new();
+        for ((key, stage), copy) in keys.iter().zip(stages).zip(target.tails(keys).await) {
+            tails.push(attach(key, stage, copy).await);
+        }
         self.has_more.notify_one();
         tails
     }

@@ -6,6 +6,8 @@ mod cutting;
 mod drain;
 mod following;
 mod intake;
+mod rewinds;
+mod youth;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +25,7 @@ use uuid::Uuid;
 
 pub(crate) use self::cutting::Cutting;
 pub(crate) use self::drain::PARTITIONS_A_MOVE;
-pub(crate) use self::intake::{Intake, MADE_UP};
+pub(crate) use self::intake::{Intake, LOST, MADE_UP};
 use self::intake::{flaw_of, place_of};
 use crate::catalog::{Outline, Selection};
 use crate::cluster::{Cluster, Staged};
@@ -46,6 +48,7 @@ pub(crate) struct Session {
     selection: Selection,
     /// Plans are made one at a time, so a later one has a higher serial and newer configs.
     planning: Mutex<Mirror>,
+    sightings: RefCell<youth::Sightings>,
     /// The last, and when it was made.
     plan: RefCell<(Rc<Plan>, Instant)>,
     /// The source's topics that have their copies.
@@ -81,9 +84,10 @@ impl Session {
             .await?;
         let (source, selection) = (mirror.source.clone(), mirror.planner.options.selection.clone());
         let mut planning = mirror.writing_to(target.clone());
+        let sightings = RefCell::default();
         let planned = async {
             target.note_facts(flaws_of_earlier_releases(plan)).await?;
-            planning.follow_configs().await
+            planning.follow_topics(&sightings).await
         };
         let plan = match planned.await {
             Ok(plan) => plan,
@@ -108,6 +112,7 @@ impl Session {
             unaudited: BTreeSet::from_iter(plan.compacted()).into(),
             plan: (Rc::default(), Instant::now()).into(),
             planning: planning.into(),
+            sightings,
             purpose,
             source,
             target,
@@ -125,7 +130,7 @@ impl Session {
     /// Gives the copies the source's topics, configs and rights.
     pub async fn plan(&self) -> Result<Rc<Plan>> {
         let mut planning = self.planning.lock().await;
-        let plan = self.adopt(planning.follow_configs().await?).await;
+        let plan = self.adopt(planning.follow_topics(&self.sightings).await?).await;
         let unread = self.intake.writer().unread();
         for (topic, index) in unread {
             let name = plan.target.topics.values().find(|it| it.id == topic).map_or("", |it| &it.name);
@@ -158,7 +163,8 @@ impl Session {
         }
         self.intake.writer().handle_plan(copies_of(&plan), promoted_of(&plan));
         self.keys.replace(plan.held().flat_map(keys).map(|key| (place_of(&key), key)).collect());
-        self.outline.replace(Outline(plan.copies.values().map(|(it, _)| (it.id, it.partitions)).collect()));
+        let topics = plan.copies.values().map(|(topic, _)| topic).chain(plan.moves.deleted.values());
+        self.outline.replace(Outline(topics.map(|it| (it.id, it.partitions)).collect()));
         self.flow.copy(plan.mirrored().into_iter().map(|key| (key, None)));
         self.plan.replace((plan.clone(), Instant::now()));
         // No flow attaches a copy whose topic is gone, but its stage is still drained.
@@ -273,13 +279,23 @@ fn flaws_of_earlier_releases(plan: &Plan) -> Vec<Fact> {
 
 fn copies_of(plan: &Plan) -> Vec<Copy> {
     let copies = plan.held().map(|(copy, source, partitions)| {
-        let (view, has_elder) = (plan.target.of(copy), plan.target.elder_of(copy).is_some());
+        let (view, is_vouched_for) = (plan.target.of(copy), plan.target.candidate(copy).is_vouched_for());
+        let done_unix_ms = view.done.map(|it| it.unix_ms);
         let cut = view.cut.map(|_| view.part.clone());
-        Copy { id: copy.id, source, partitions, has_stage: view.stage.is_some(), cut, has_elder }
+        Copy {
+            id: copy.id,
+            source,
+            partitions,
+            has_stage: view.stage.is_some(),
+            cut,
+            done_unix_ms,
+            is_vouched_for,
+        }
     });
     copies.collect()
 }
 
 fn promoted_of(plan: &Plan) -> BTreeSet<Uuid> {
-    plan.copies.values().filter(|(_, copy)| copy.mirror.is_promoted).map(|(topic, _)| topic.id).collect()
+    let promoted = plan.copies.values().filter(|(_, copy)| copy.mirror.is_promoted).map(|(topic, _)| topic);
+    promoted.chain(plan.moves.deleted.values()).map(|topic| topic.id).collect()
 }

@@ -9,7 +9,8 @@ use jiff::{SignedDuration, Timestamp};
 use shoal_client::Mechanism;
 use shoal_metadata::words::{count, number};
 use shoal_mirror::{
-    Cluster, Force, Mirror, News, Promoted, Status, TopicStatus, Verdict, promote_by_force, status,
+    Cluster, Force, Mirror, News, Promoted, Status, TopicStatus, Verdict, first_and_count, promote_by_force,
+    status,
 };
 
 use super::copying::{Copies, Meter, Restarted, Scope, preview};
@@ -172,13 +173,14 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
             }
             Some(Action::Status) => {
                 let source = if from.from.is_empty() { None } else { Some(from.open().await?) };
-                let Status { topics, waiting_groups, uncopied_groups } = status(source.as_deref(), &target, &options.selection).await?;
+                let Status { topics, waiting_groups, uncopied_groups, troubles } = status(source.as_deref(), &target, &options.selection).await?;
                 format.show(&topics, |topics| table(topics))?;
                 uncopied_groups.iter().for_each(|words| eprintln!("warning: {words}"));
                 for group in &waiting_groups {
                     eprintln!("TROUBLE: group {group:?} waits: run the mirror, promote, or release it with `shoal mirror release-group`");
                 }
-                let is_well = waiting_groups.is_empty() && topics.iter().all(|it| it.troubles.is_empty());
+                troubles.iter().for_each(|words| eprintln!("TROUBLE: {words}"));
+                let is_well = waiting_groups.is_empty() && troubles.is_empty() && topics.iter().all(|it| it.troubles.is_empty());
                 if is_well { Ok(()) } else { Err(Exit(1).into()) }
             }
             Some(Action::Verify) => {
@@ -204,7 +206,7 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                     print::confirm("promote")?;
                 }
                 let force = Force { selection: &options.selection, accepts_loss: accept_loss };
-                let Promoted { topics, unix_ms, are_apart, loss } = promote_by_force(&target, force, |it| restarted.confirm(it)).await?;
+                let Promoted { topics, earlier, unix_ms, are_apart, loss } = promote_by_force(&target, force, |it| restarted.confirm(it)).await?;
                 match unix_ms.map(time_of) {
                     Some(time) => eprintln!(
                         "All that the source had confirmed before {time} is here. Groups stand as at that time: repeat any later seek."
@@ -213,6 +215,9 @@ pub fn run(Args { action, once, scope, copies, format, from, connect }: Args) ->
                     None => {}
                 }
                 eprintln!("Share groups are not copied: before their members start, set their configs, and their offsets with `shoal group seek --share`.");
+                if let Some(first) = earlier.first() {
+                    eprintln!("warning: that is not said of {}, which had been promoted before, and got nothing from the source since.", first_and_count(first, earlier.len()));
+                }
                 if are_apart {
                     eprintln!("warning: mirrors with different --topics or --exclude have copied these topics. Work that spans them may be here in part.");
                 }

@@ -154,7 +154,8 @@ impl Session {
             partitions: it.logs.len() as i32,
             has_stage: !it.stages.is_empty(),
             cut: it.view.cut.map(|_| it.view.part.clone()),
-            has_elder: site.elder().is_some(),
+            done_unix_ms: it.view.done.map(|it| it.unix_ms),
+            is_vouched_for: site.candidate(it).is_vouched_for(),
         });
         let copies = Vec::from_iter(copies);
         self.copies.replace(copies.iter().map(|it| (it.source, it.id)).collect());
@@ -168,7 +169,7 @@ impl Session {
             return Some(Upstream::default());
         }
         let parts = source.topics.values().map(|it| (it.id, it.view.part.clone())).collect();
-        Some(Upstream { unix_ms: Some(source.verdict().unix_ms?), parts })
+        Some(Upstream { unix_ms: Some(source.verdict().unix_ms?), parts, ..Upstream::default() })
     }
 
     async fn plan(&self) -> Option<Survey> {
