@@ -1,19 +1,17 @@
 # apply-deletes-records-that-the-file-keeps
 
-**Status:** open, no time. **Kind:** A.
+**Status:** fixed. **Kind:** A.
 
-**Feature:** admin. **Title:** `apply` deletes records that its file keeps.
-
-**What is left:** If one file shortens a default retention and gives topics their own, `shoal apply` can empty those topics. Apply the topics' configs first.
-
-**Met:** in one fault.
-
-**Test:** `apply-deletes-records-that-the-file-keeps`, `refused-apply-leaves-a-retention-that-deletes`.
+**The bug,** in 0.5.0. If one file shortens a default retention and gives topics their own, `shoal apply` can empty those topics.
 
 **Found by:** an independent check of 0.5.0.
 
 **How it showed.** With 800 topics, 8 to 10 of 10 sampled ones were emptied, and it exited with 0. Two topics were enough if a mistyped config stopped it midway. It breaks Q49.
 
-**The cause,** by reading. `between` puts settings first, and topics inherit them until their turn.
+**The cause.** The settings came first, and each topic inherited them until its turn. Nothing was checked ahead.
 
-**A fix to try.** Check every change before making any. Set topics' own values, then the settings, and unset last.
+**The fix.** Every step is rehearsed before the first is made. Each topic then goes from its old configs to its new ones in one request, which pins the new defaults as its own. The settings follow, and the pins go last. [The design](../safe-plans.md) says why the simpler order is wrong.
+
+**The test.** `after_every_step_a_topic_keeps_what_it_kept_at_the_start_or_will_at_the_end` tries 6,561 pairs of files, and fails both with the settings first and without pins. The cases `refused-apply-leaves-a-retention-that-deletes` and `apply-deletes-records-that-the-file-keeps` fail on 0.5.0.
+
+**The cost.** One more request for each change, and another for each changed topic if defaults change too. An interrupted run leaves pins, which the next removes.

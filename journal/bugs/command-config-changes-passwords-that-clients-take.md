@@ -1,19 +1,17 @@
 # command-config-changes-passwords-that-clients-take
 
-**Status:** open, no time. **Kind:** E.
+**Status:** fixed. **Kind:** E.
 
-**Feature:** admin. **Title:** `--command-config` changes passwords.
-
-**What is left:** `--command-config` misreads a password of librdkafka's with an umlaut or a backslash.
-
-**Met:** in one fault.
-
-**Test:** `command-config-changes-passwords-that-clients-take`.
+**The bug,** in 0.5.0. `--command-config` misreads a password of librdkafka's with an umlaut or a backslash.
 
 **Found by:** an independent check of 0.5.0.
 
 **How it showed.** librdkafka logged in with the same file, and the command said "invalid username or password". It breaks Q51.
 
-**The cause,** by reading. Every file is read as Java's, and JAAS's quotes as a shell's.
+**The cause.** Every file was read as Java's, in Latin-1 and with escapes, and JAAS's quotes as a shell's.
 
-**A fix to try.** Read each file as its own tool does.
+**The fix.** A file with a name that only librdkafka has is read as UTF-8 lines without escapes. JAAS is cut as Java's `StreamTokenizer` cuts it.
+
+**The test.** `a_password_is_what_the_files_own_client_takes_it_for`. The case of this name fails on 0.5.0.
+
+**The cost.** Whoever doubled a backslash in `sasl.password` to suit 0.5.0 must undo that.

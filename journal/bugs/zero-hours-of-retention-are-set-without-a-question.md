@@ -1,19 +1,17 @@
 # zero-hours-of-retention-are-set-without-a-question
 
-**Status:** open, no time. **Kind:** A.
+**Status:** fixed. **Kind:** A.
 
-**Feature:** admin. **Title:** A retention of zero hours is set without a question.
-
-**What is left:** `log.retention.hours=0` empties every topic without a question. Write -1 for no limit.
-
-**Met:** in one fault.
-
-**Test:** `zero-hours-of-retention-are-set-without-a-question`.
+**The bug,** in 0.5.0. `log.retention.hours=0` empties every topic without a question.
 
 **Found by:** an independent check of 0.5.0.
 
 **How it showed.** Every record was gone within 8 s. It breaks P52.
 
-**The cause,** by reading. `slip_in_retention` knows only the names with `ms` and `bytes`.
+**The cause.** Only the command looked for slips, and only under the names with `ms` and `bytes`. Kafka's tools were asked nothing.
 
-**A fix to try.** Judge the resulting retention.
+**The fix.** The controller refuses a new default retention of zero in every unit, whoever asks, as Kafka does. A stored zero still opens, and a restore may bring one back.
+
+**The test.** `a_default_retention_of_zero_is_refused_in_every_unit`. The case of this name fails on 0.5.0.
+
+**The cost.** Whoever means it sets `retention.ms` on each topic.

@@ -22,6 +22,7 @@ mod alarms;
 mod client_presence;
 mod cluster;
 mod configs;
+mod configuration;
 mod connections;
 mod copying;
 mod data;

@@ -19,7 +19,7 @@ use crate::copying::Planned;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
 use crate::security::{all_credentials, copied_credential};
-use crate::{Api, topics};
+use crate::{Api, configuration, topics};
 
 const UNCONFIRMED: &str = "waiting for the controller to confirm that its metadata is current";
 
@@ -90,6 +90,10 @@ impl Handler for EnvelopeRequest {
                 answer(&api.arrivals.handle_done_cut(call.now.at, cut, before))
             }
             Ok(_) if call.to.read_index.is_none() => refuse(unconfirmed()),
+            Ok(Question::Configuration { parts }) => {
+                configuration::of(image, &call.to.rights, parts, api.logins.policy.authenticates())
+                    .map_or_else(refuse, |it| answer(&it))
+            }
             Ok(Question::Leaderless) => answer(&Leaderless::all(image)),
             Ok(Question::Mirrors) => answer(&MirroredTopic::all(image)),
             Ok(Question::DeletedTopics) => answer(&DeletedTopics::of(image)),
@@ -256,8 +260,11 @@ fn absence_has_ended() -> Failure {
 
 pub(crate) fn needs_no_right(request: &EnvelopeRequest) -> bool {
     // Nothing long is parsed for one who may be without rights.
-    request.request_data.len() < 100
-        && matches!(read(&request.request_data), Ok(Question::Coordinators | Question::IsCurrent))
+    request.request_data.len() < 200
+        && matches!(
+            read(&request.request_data),
+            Ok(Question::Coordinators | Question::IsCurrent | Question::Configuration { .. })
+        )
 }
 
 fn read(bytes: &[u8]) -> Result<Question, Failure> {
@@ -265,10 +272,7 @@ fn read(bytes: &[u8]) -> Result<Question, Failure> {
     const LONGEST: usize = 8 << 20;
     let question =
         Some(bytes).filter(|it| it.len() <= LONGEST).and_then(|it| serde_json::from_slice(it).ok());
-    question.ok_or(Failure::new(
-        ErrorCode::InvalidRequest,
-        "This broker does not know that request; use a `shoal` of the broker's own version.",
-    ))
+    question.ok_or(Failure::new(ErrorCode::InvalidRequest, shoal_status::UNKNOWN_QUESTION))
 }
 
 /// Every question that changes the cluster comes through here, and needs the right to alter it. The answer is

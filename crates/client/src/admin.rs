@@ -31,6 +31,11 @@ pub struct NewTopic {
 
 impl Client {
     pub async fn create_topic(&self, topic: &NewTopic) -> Result<()> {
+        self.create_or_rehearse(topic, false).await
+    }
+
+    /// A rehearsal fails as the change would, and changes nothing.
+    pub async fn create_or_rehearse(&self, topic: &NewTopic, is_rehearsal: bool) -> Result<()> {
         let setting = |(name, value): &(String, String)| {
             CreatableTopicConfig::default()
                 .with_name(name.clone().into())
@@ -41,8 +46,10 @@ impl Client {
             .with_num_partitions(topic.partitions)
             .with_replication_factor(topic.copies)
             .with_configs(topic.settings.iter().map(setting).collect());
-        let request =
-            CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(self.timeout_ms());
+        let request = CreateTopicsRequest::default()
+            .with_topics(vec![topic])
+            .with_validate_only(is_rehearsal)
+            .with_timeout_ms(self.timeout_ms());
         self.change(Target::Controller, &request, |response| {
             let topic = only(&response.topics)?;
             check(topic.error_code, topic.error_message.as_deref())
@@ -51,12 +58,18 @@ impl Client {
     }
 
     pub async fn grow_topic(&self, name: &str, total: i32) -> Result<()> {
+        self.grow_or_rehearse(name, total, false).await
+    }
+
+    pub async fn grow_or_rehearse(&self, name: &str, total: i32, is_rehearsal: bool) -> Result<()> {
         let topic = CreatePartitionsTopic::default()
             .with_name(topic_name(name))
             .with_count(total)
             .with_assignments(None);
-        let request =
-            CreatePartitionsRequest::default().with_topics(vec![topic]).with_timeout_ms(self.timeout_ms());
+        let request = CreatePartitionsRequest::default()
+            .with_topics(vec![topic])
+            .with_validate_only(is_rehearsal)
+            .with_timeout_ms(self.timeout_ms());
         self.change(Target::Controller, &request, |response| {
             let topic = only(&response.results)?;
             check(topic.error_code, topic.error_message.as_deref())

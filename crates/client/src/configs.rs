@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::incremental_alter_configs_request::{AlterConfigsResource, AlterableConfig};
-use kafka_protocol::messages::{DescribeConfigsRequest, IncrementalAlterConfigsRequest};
+use kafka_protocol::messages::{
+    DescribeConfigsRequest, IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse,
+};
 use kafka_protocol::protocol::StrBytes;
 use serde::Serialize;
 
@@ -83,24 +85,36 @@ impl Client {
         changes: &[(String, Option<String>)],
         tags: BTreeMap<i32, bytes::Bytes>,
     ) -> Result<()> {
-        let change = |(name, value): &(String, Option<String>)| {
-            AlterableConfig::default()
-                .with_name(name.clone().into())
-                .with_config_operation(if value.is_some() { SET } else { DELETE })
-                .with_value(value.clone().map(Into::into))
-        };
-        let (kind, name) = scope.resource();
-        let resource = AlterConfigsResource::default()
-            .with_resource_type(kind)
-            .with_resource_name(name)
-            .with_configs(changes.iter().map(change).collect());
-        let request = IncrementalAlterConfigsRequest::default()
-            .with_resources(vec![resource])
-            .with_unknown_tagged_fields(tags);
-        self.change_at_most_once(Target::Any, &request, |response| {
-            let result = only(&response.responses)?;
-            check(result.error_code, result.error_message.as_deref())
-        })
-        .await
+        let request = alteration(scope, changes).with_unknown_tagged_fields(tags);
+        self.change_at_most_once(Target::Any, &request, outcome).await
     }
+
+    /// Fails as the change would, and changes nothing.
+    pub async fn rehearse_settings(
+        &self,
+        scope: Scope<'_>,
+        changes: &[(String, Option<String>)],
+    ) -> Result<()> {
+        self.call(Target::Any, &alteration(scope, changes).with_validate_only(true), outcome).await
+    }
+}
+
+fn alteration(scope: Scope<'_>, changes: &[(String, Option<String>)]) -> IncrementalAlterConfigsRequest {
+    let change = |(name, value): &(String, Option<String>)| {
+        AlterableConfig::default()
+            .with_name(name.clone().into())
+            .with_config_operation(if value.is_some() { SET } else { DELETE })
+            .with_value(value.clone().map(Into::into))
+    };
+    let (kind, name) = scope.resource();
+    let resource = AlterConfigsResource::default()
+        .with_resource_type(kind)
+        .with_resource_name(name)
+        .with_configs(changes.iter().map(change).collect());
+    IncrementalAlterConfigsRequest::default().with_resources(vec![resource])
+}
+
+fn outcome(response: IncrementalAlterConfigsResponse) -> Result<()> {
+    let result = only(&response.responses)?;
+    check(result.error_code, result.error_message.as_deref())
 }

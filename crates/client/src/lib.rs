@@ -39,6 +39,9 @@ pub use records::Counted;
 pub use security::{Login, Mechanism, Security};
 pub use transactions::{Transaction, Transactions};
 
+/// A request's tagged fields.
+pub type Tags = std::collections::BTreeMap<i32, bytes::Bytes>;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// `HOST:PORT` of any brokers. One live one is enough.

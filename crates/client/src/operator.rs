@@ -4,7 +4,7 @@ use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
 use kafka_protocol::messages::{ApiKey, EnvelopeRequest, EnvelopeResponse};
 use kafka_protocol::protocol::VersionRange;
 use serde::de::DeserializeOwned;
-use shoal_status::{Question, Status};
+use shoal_status::{Question, Status, UNKNOWN_QUESTION};
 use tokio::time::timeout;
 
 use crate::client::metadata_request;
@@ -21,6 +21,21 @@ impl Client {
             outcome => outcome.map(Ok),
         })
         .await?
+    }
+
+    /// As [`Self::ask`]. Amid an upgrade it goes on to a broker whose release has the question.
+    pub async fn ask_whoever_knows<T: DeserializeOwned>(&self, question: &Question) -> Result<T> {
+        let is_unknown = |outcome: &Result<T>| matches!(outcome, Err(Error::Refused { message: Some(it), .. }) if it == UNKNOWN_QUESTION);
+        let first = self.ask(question).await;
+        if is_unknown(&first) {
+            for broker in self.metadata(Some(&[])).await?.brokers {
+                let outcome = self.call(Target::Broker(broker.node_id), &seal(question), open).await;
+                if !is_unknown(&outcome) {
+                    return outcome;
+                }
+            }
+        }
+        first
     }
 
     /// See [`Self::change_at_most_once`].

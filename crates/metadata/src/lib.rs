@@ -27,6 +27,7 @@ mod packed;
 mod page;
 mod partition;
 mod partitions;
+mod plans;
 mod quotas;
 mod recalled;
 mod record;
@@ -67,6 +68,7 @@ pub use mirror::{
 };
 pub use partition::{Partition, ReassignmentRole, Replica, ReplicaState};
 pub use partitions::Partitions;
+pub use plans::{PLAN_TAG, Plan};
 pub use quotas::{EntityName, QuotaEntity, QuotaKey, Quotas, Rates};
 pub use recalled::RecalledConfigs;
 pub use record::Record;

@@ -345,13 +345,15 @@ pub enum Admin {
         changes: BTreeMap<String, Option<String>>,
         replace: bool,
     },
+    /// From cluster version 13. A step of `shoal apply`.
+    Planned(crate::Plan, Box<Admin>),
 }
 
 impl Admin {
-    /// The change itself, without the term or cut that it names.
+    /// The change itself, without the term, cut or plan that it names.
     pub fn bare(&self) -> &Self {
         match self {
-            Self::Stamped(_, admin) | Self::Warranted(_, admin) => admin.bare(),
+            Self::Stamped(_, admin) | Self::Warranted(_, admin) | Self::Planned(_, admin) => admin.bare(),
             admin => admin,
         }
     }

@@ -13,7 +13,7 @@ use crate::{
 
 /// Their hashes are on record, so new kinds go at the end.
 #[derive(Serialize)]
-enum Subject<'a> {
+pub(crate) enum Subject<'a> {
     Setting(&'a str),
     Config(TopicId, &'a str),
     CreatedTopic(&'a str),
@@ -33,10 +33,15 @@ enum Subject<'a> {
     WholeList(TopicId, &'a str),
     Maintenance(BrokerId),
     ConfigOfGroup(&'a str, &'a str),
+    /// This and the next two fence only [plans](crate::Plan).
+    AnySetting,
+    /// Of this topic, or of any.
+    AnyConfig(Option<TopicId>),
+    AnyAcl,
 }
 
 impl Subject<'_> {
-    fn id(self) -> SubjectId {
+    pub(crate) fn id(self) -> SubjectId {
         SubjectId(crc_fast::checksum(Crc64Nvme, &encode(&self)))
     }
 }

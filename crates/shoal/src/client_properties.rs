@@ -2,16 +2,34 @@
 //!
 //! Whoever names the file means its cluster and its user, so it beats the environment. A flag beats both.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
+use std::iter::{self, Peekable};
+use std::str::Chars;
 use std::{env, fs};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use java_properties::PropertiesIter;
 
+use crate::BYTE_ORDER_MARK;
 use crate::config_file::only_one_in;
 
 const FLAG: &str = "--command-config";
+const BOOTSTRAP: &str = "SHOAL_BOOTSTRAP";
+/// Java has only the first.
+const NAMES_OF_BROKERS: [&str; 2] = ["bootstrap.servers", "metadata.broker.list"];
+/// Those of the properties that are taken here by which a file is known to be librdkafka's.
+const ONLY_OF_LIBRDKAFKA: [&str; 7] = [
+    "metadata.broker.list",
+    "sasl.mechanisms",
+    "sasl.username",
+    "sasl.password",
+    "ssl.ca.location",
+    "ssl.certificate.location",
+    "ssl.key.location",
+];
+
+type Properties = BTreeMap<String, String>;
 
 /// `None` unsets the variable.
 type Variables = Vec<(&'static str, Option<String>)>;
@@ -23,7 +41,15 @@ type Variables = Vec<(&'static str, Option<String>)>;
 pub unsafe fn load(arguments: &[OsString]) -> Result<()> {
     let Some(path) = only_one_in(FLAG, arguments)? else { return Ok(()) };
     let text = fs::read(&path).with_context(|| format!("cannot read {FLAG} {}", path.display()))?;
-    for (name, value) in translate(&text).with_context(|| path.display().to_string())? {
+    let variables = translate(&text).with_context(|| path.display().to_string())?;
+    let has_flag = arguments.iter().any(|it| it.as_encoded_bytes().starts_with(b"--bootstrap"));
+    if !has_flag
+        && variables.iter().all(|it| it.0 != BOOTSTRAP)
+        && let Ok(brokers) = env::var(BOOTSTRAP)
+    {
+        eprintln!("{} names no brokers, so those of {BOOTSTRAP} are used: {brokers}", path.display());
+    }
+    for (name, value) in variables {
         // SAFETY: the caller promises that this is the only thread.
         unsafe { value.map_or_else(|| env::remove_var(name), |value| env::set_var(name, value)) };
     }
@@ -32,14 +58,14 @@ pub unsafe fn load(arguments: &[OsString]) -> Result<()> {
 
 /// Takes only what is about connecting, as each of Kafka's tools takes only its own. No error quotes a password.
 fn translate(text: &[u8]) -> Result<Variables> {
-    let mut properties = HashMap::new();
-    let read = PropertiesIter::new(text).read_into(|name, value| _ = properties.insert(name, value));
-    read.map_err(|it| anyhow::anyhow!("line {} is no property", it.line_number().unwrap_or(1)))?;
-    ensure!(properties.values().all(|it| !it.contains('\0')), "it is not text");
+    let properties = read(text.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(text))?;
+    ensure!(
+        properties.iter().all(|(name, value)| !name.contains('\0') && !value.contains('\0')),
+        "it is not text"
+    );
     let get = |names: &[&str]| names.iter().find_map(|name| Some(properties.get(*name)?.trim().to_owned()));
 
-    let mut variables =
-        Variables::from_iter(get(&["bootstrap.servers"]).map(|it| ("SHOAL_BOOTSTRAP", Some(it))));
+    let mut variables = Variables::from_iter(brokers(&properties)?.map(|it| (BOOTSTRAP, Some(it))));
     let (tls, sasl) = match get(&["security.protocol"]).map(|it| it.to_uppercase()).as_deref() {
         None => {
             let is_idle = |name: &String| name.starts_with("sasl.") || name.starts_with("ssl.");
@@ -97,18 +123,84 @@ fn translate(text: &[u8]) -> Result<Variables> {
     Ok(variables)
 }
 
-/// Of `MODULE required name="value" name = 'value';`, which is quoted nearly as a shell's line is.
-fn jaas_option(config: &str, name: &str) -> Option<String> {
-    let words = shlex::split(config.trim_end_matches(';'))?;
-    let mut words = words.iter().skip(2).map(String::as_str);
-    while let Some(word) = words.next() {
-        let (key, value) = word.split_once('=').or_else(|| Some((word, words.next()?.strip_prefix('=')?)))?;
-        let value = if value.is_empty() { words.next()? } else { value };
-        if key == name {
-            return Some(value.to_owned());
-        }
+/// As its own tool does. librdkafka's files are UTF-8, and have neither escapes nor continued lines.
+fn read(text: &[u8]) -> Result<Properties> {
+    let no_property = |number| anyhow!("line {number} is no property");
+    let lines = (1..).zip(str::from_utf8(text).unwrap_or_default().lines().map(str::trim_ascii));
+    let lines = lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#'));
+    let pairs = Vec::from_iter(lines.map(|(number, line)| line.split_once('=').ok_or(number)));
+    let has = |wanted: &str| pairs.iter().flatten().any(|(name, _)| name.trim_ascii() == wanted);
+    if ONLY_OF_LIBRDKAFKA.into_iter().any(has) && !has("sasl.jaas.config") {
+        let owned = |(name, value): (&str, &str)| (name.trim_ascii().to_owned(), value.to_owned());
+        return pairs.into_iter().map(|it| it.map(owned).map_err(no_property)).collect();
     }
-    None
+    let mut properties = Properties::new();
+    let read = PropertiesIter::new(text).read_into(|name, value| _ = properties.insert(name, value));
+    read.map(|()| properties).map_err(|it| no_property(it.line_number().unwrap_or(1)))
+}
+
+/// A file that tries to name its brokers and fails is refused, since the command would go to another cluster.
+fn brokers(properties: &Properties) -> Result<Option<String>> {
+    let named = NAMES_OF_BROKERS.iter().filter_map(|name| properties.get(*name));
+    let mut named = BTreeSet::from_iter(named.map(|it| it.trim()));
+    ensure!(named.len() < 2, "its bootstrap.servers and metadata.broker.list differ");
+    ensure!(!named.contains(""), "its list of brokers is empty");
+    let is_near = |(name, value): &(&String, &String)| {
+        // A word such as `export` before it puts the name into the value.
+        let line = format!("{name} {}", value.split('=').next().unwrap_or_default());
+        let is_meant = |word: &str| {
+            let letters = String::from_iter(word.chars().filter(char::is_ascii_alphabetic)).to_lowercase();
+            ["bootstrapserver", "brokerlist"].iter().any(|it| letters.contains(it))
+                || ["bootstrap", "brokers", "servers"].contains(&&*letters)
+        };
+        is_meant(name) || value.contains('=') && is_meant(&line)
+    };
+    if let Some((name, _)) = properties.iter().find(is_near).filter(|_| named.is_empty()) {
+        bail!(
+            "{name:?} names no brokers; write bootstrap.servers=HOST:PORT, with no other characters in the name"
+        );
+    }
+    Ok(named.pop_first().map(String::from))
+}
+
+/// Of `MODULE required name="value" name = 'value';`.
+fn jaas_option(config: &str, name: &str) -> Option<String> {
+    let words = jaas_words(config)?;
+    words.get(2..)?.chunks_exact(2).rfind(|option| option[0] == name).map(|option| option[1].clone())
+}
+
+/// As Java's `StreamTokenizer` cuts them, without the signs between them. `None` if a quote stays open.
+fn jaas_words(config: &str) -> Option<Vec<String>> {
+    let is_between = |it: &char| it.is_ascii_whitespace() || matches!(it, '=' | ';');
+    let (mut rest, mut words) = (config.chars().peekable(), Vec::new());
+    while let Some(first) = rest.find(|it| !is_between(it)) {
+        if !matches!(first, '"' | '\'') {
+            words.push(
+                iter::once(first).chain(iter::from_fn(|| rest.next_if(|it| !is_between(it)))).collect(),
+            );
+            continue;
+        }
+        let mut word = String::new();
+        while rest.next_if_eq(&first).is_none() {
+            word.push(match rest.next()? {
+                '\\' => unescaped(&mut rest)?,
+                plain => plain,
+            });
+        }
+        words.push(word);
+    }
+    Some(words)
+}
+
+fn unescaped(rest: &mut Peekable<Chars>) -> Option<char> {
+    Some(match rest.next()? {
+        first @ '0'..='7' => {
+            let more =
+                iter::from_fn(|| rest.next_if(|it| it.is_digit(8))).take(if first <= '3' { 2 } else { 1 });
+            u8::from_str_radix(&String::from_iter(iter::once(first).chain(more)), 8).ok()?.into()
+        }
+        other => "abfnrtv".find(other).map_or(other, |at| b"\x07\x08\x0c\n\r\t\x0b"[at].into()),
+    })
 }
 
 #[cfg(test)]
@@ -140,6 +232,35 @@ mod tests {
     }
 
     #[test]
+    fn a_file_that_means_to_name_its_brokers_leads_to_them_or_is_refused() {
+        let with_protocol = |line| format!("{line}\r\nsecurity.protocol=plaintext\r\n");
+        for line in [
+            "metadata.broker.list=a:1",
+            "\u{feff}bootstrap.servers=a:1",
+            "\u{feff}# c\n bootstrap.servers : a:1 ",
+        ] {
+            assert_eq!(set_by(&with_protocol(line)), "BOOTSTRAP=a:1", "{line}");
+        }
+        let near = "Bootstrap.Servers=a:1|bootstrap.servers\u{a0}=a:1|\u{a0}bootstrap.servers=a:1|bootstrap.server=a:1|\
+                    BOOTSTRAP_SERVERS=a:1|export BOOTSTRAP_SERVERS=a:1|kafka.bootstrap.servers=a:1|broker.list=a:1|\
+                    bootstrap.servers=|bootstrap.servers=a:1\nmetadata.broker.list=b:1";
+        near.split('|').for_each(|it| assert!(translate(with_protocol(it).as_bytes()).is_err(), "{it}"));
+        assert_eq!(set_by(&with_protocol("metadata.recovery.rebootstrap.trigger.ms=1")), "");
+    }
+
+    #[test]
+    fn a_password_is_what_the_files_own_client_takes_it_for() {
+        for (lines, password) in [
+            ("sasl.username=ann\nsasl.password=pässwört", "pässwört"),
+            ("sasl.password=back\\slash\\u12\\\nsasl.username=ann", "back\\slash\\u12\\"),
+            (r"sasl.jaas.config=M required username=ann password='it\\'s\\\\\\101\\t$';", "it's\\A\t$"),
+        ] {
+            let set = set_by(&format!("security.protocol=sasl_plaintext\nsasl.mechanism=PLAIN\n{lines}"));
+            assert_eq!(set, format!("MECHANISM=PLAIN USER=ann PASSWORD={password}"));
+        }
+    }
+
+    #[test]
     fn what_cannot_be_followed_is_refused_without_a_password_in_the_reason() {
         for (text, reason) in [
             ("security.protocol=SSL\nssl.truststore.location=a.jks", "ssl.truststore.type=PEM"),
@@ -151,7 +272,8 @@ mod tests {
             ),
             ("sasl.password=secret", "security.protocol"),
             ("SHOAL_PASSWORD=secret", "neither"),
-            ("sasl.password=secret\\u12", "line 1"),
+            ("sasl.jaas.config=secret\\u12", "line 1"),
+            ("sasl.password=a\nsecret", "line 2"),
         ] {
             let refusal = format!("{:#}", translate(text.as_bytes()).unwrap_err());
             assert!(refusal.contains(reason) && !refusal.contains("secret"), "{refusal}");

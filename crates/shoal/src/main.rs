@@ -57,6 +57,9 @@ fn use_only_built_in_resolvers() {
     unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
 }
 
+/// Editors and shells of Windows put it at the start of a text.
+const BYTE_ORDER_MARK: &str = "\u{feff}";
+
 fn main() -> ExitCode {
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     use_only_built_in_resolvers();

@@ -4,6 +4,7 @@
 //! The types travel as JSON and are what `--json` prints: fields may be added, but not renamed.
 
 mod census;
+mod configuration;
 mod deleted_topics;
 mod findings;
 mod leaderless;
@@ -18,12 +19,13 @@ mod topic_loads;
 mod traffic;
 
 pub use census::{Counts, TopicSummary};
+pub use configuration::{Configuration, ConfiguredTopic, Parts};
 pub use deleted_topics::DeletedTopics;
 pub use leaderless::Leaderless;
 pub use losses::{Losses, SetAside};
 pub use mirrors::{Arrivals, MirroredTopic, Standstill, Standstills, Turnstile};
 pub use object_store::{ObjectStore, TimelineStatus};
-pub use question::{DID_NOTHING, IN_DOUBT_TAG, Question, UNLISTED_TAG};
+pub use question::{DID_NOTHING, IN_DOUBT_TAG, Question, UNKNOWN_QUESTION, UNLISTED_TAG};
 pub use roster::{Presence, Roster, RosterEntry};
 pub use sample::{Busiest, Debt, Floating, Load, Modes, Sample, Shedding, Throttling, TransactionTally};
 pub use shoal_metadata::MIRROR_TAG;

@@ -23,6 +23,10 @@ pub enum Question {
     Topics {
         named: Option<String>,
     },
+    /// Gives the [`Configuration`](crate::Configuration). Each part needs the right that Kafka's own request for it does.
+    Configuration {
+        parts: crate::Parts,
+    },
     /// Gives a sentence for each client that keeps this broker busy, or is among the furthest over a quota.
     Greedy,
     /// Gives a [`Leaderless`](crate::Leaderless) for each such partition.
@@ -124,6 +128,10 @@ pub const UNLISTED_TAG: i32 = 0x5368;
 /// in words why the outcome is not known. In EndTxn it makes the request an operator's choice of that outcome.
 /// A commit lists its partitions there, as `[["topic", 0]]`, and the others are aborted.
 pub const IN_DOUBT_TAG: i32 = 0x5364;
+
+/// What a broker says to a question that its release does not have.
+pub const UNKNOWN_QUESTION: &str =
+    "This broker does not know that request; use a `shoal` of the broker's own version.";
 
 /// See [`shoal_metadata::Refusal::DID_NOTHING`].
 pub const DID_NOTHING: &str = shoal_metadata::Refusal::DID_NOTHING;

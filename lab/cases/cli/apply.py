@@ -40,7 +40,7 @@ def old_records_under_a_long_default(cluster, names, filled):
 SHORT_DEFAULT, OWN_RETENTION = '[settings]\n"log.retention.ms" = "5s"\n', '"retention.ms" = "30d"'
 
 
-@case(fails="lost their records")
+@case
 def apply_deletes_records_that_the_file_keeps(cluster):
     """One file shortens the default retention, and gives each of 800 topics its 30 days as its own. The control applies the topics first."""
     names = [f"t{it:03}" for it in range(800)]
@@ -59,7 +59,7 @@ def apply_deletes_records_that_the_file_keeps(cluster):
     )
 
 
-@case(fails="of 100 records")
+@case(ci=True)
 def refused_apply_leaves_a_retention_that_deletes(cluster):
     """The same with two topics, of which the first has a mistyped config. In the control it is spelled right."""
     old_records_under_a_long_default(cluster, ["audit", "invoices"], ["invoices"])
@@ -88,7 +88,7 @@ def bob_reads(cluster):
     return "secret" in command_at(cluster, 1, "consume invoices-eu", SHOAL_USER="bob").stdout
 
 
-@case(fails="bob reads")
+@case(ci=True)
 def starred_deny_of_a_file_denies_nothing(cluster):
     """A file writes a deny as `shoal acl deny` takes it and `shoal acl list` shows it, as invoices*. The control has `prefixed`."""
     bob_and_a_secret(cluster)
@@ -103,7 +103,7 @@ def starred_deny_of_a_file_denies_nothing(cluster):
         return f"bob reads invoices-eu, and `acl list` is {'the same as' if must(cluster, 'acl list') == listed else 'not as'} before"
 
 
-@case(fails="which neither file allows")
+@case(ci=True)
 def apply_that_waited_at_its_question_grants_what_no_file_does(cluster):
     """One operator's apply waits for its yes, while another applies an allow with a deny. In the control they take turns."""
     bob_and_a_secret(cluster)
@@ -124,7 +124,7 @@ def apply_that_waited_at_its_question_grants_what_no_file_does(cluster):
     return bob_reads(cluster) and f"bob reads invoices-eu, which neither file allows; the first apply said '{told}'"
 
 
-@case(fails="replication_factor = 4")
+@case
 def export_during_a_drain_raises_replication_factors(cluster):
     """`shoal export` runs again and again while a broker is drained. Every topic has three replicas. The control has no drain."""
     cluster.grow(4)
@@ -153,7 +153,7 @@ def export_during_a_drain_raises_replication_factors(cluster):
     )
 
 
-@case(fails="lack a topic")
+@case(ci=True)
 def export_leaves_out_a_topic_while_a_broker_is_cut_off(cluster):
     """One broker is cut off from the others. A topic is created, and `shoal export` is run with each order of --bootstrap. The control has no cut."""
     cluster.segment(3), cluster.grow(3), cluster.create("old")

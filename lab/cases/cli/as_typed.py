@@ -12,7 +12,7 @@ from support.logins import lock
 from support.rig import FAULT, case
 
 
-@case(fails="production lost its topic")
+@case
 def librdkafkas_broker_list_leads_to_another_cluster(cluster):
     """Production is in SHOAL_BOOTSTRAP, and a file of librdkafka's names staging by metadata.broker.list. The control has bootstrap.servers."""
     cluster.grow(1), cluster.create("orders")
@@ -43,7 +43,7 @@ def librdkafkas_broker_list_leads_to_another_cluster(cluster):
     )
 
 
-@case(fails="the last values are")
+@case(ci=True)
 def produce_writes_no_tombstone_for_a_windows_file(cluster):
     """The guide's line for a tombstone is fed keys from a file with CRLF and a byte-order mark. The control's file is clean."""
     cluster.grow(1), cluster.create("positions", "--partitions 1 --set cleanup.policy=compact")
@@ -56,7 +56,7 @@ def produce_writes_no_tombstone_for_a_windows_file(cluster):
         return f"it said '{done.stderr.decode().strip()}', and the last values are {last!a}"
 
 
-@case(fails="calls them invalid")
+@case
 def command_config_changes_passwords_that_clients_take(cluster):
     """Files of librdkafka's have a password with an umlaut, and one with a backslash. The control's passwords are plain."""
     lock(cluster), cluster.grow(1)
@@ -75,7 +75,7 @@ def command_config_changes_passwords_that_clients_take(cluster):
     return refused and f"librdkafka logs in with {refused!a}, and the command calls them invalid"
 
 
-@case(fails="every record is gone")
+@case
 def zero_hours_of_retention_are_set_without_a_question(cluster):
     """A script sets log.retention.hours=0, meaning no limit. The control sets log.retention.ms=0."""
     cluster.grow(1), cluster.create("t"), must(cluster, "produce t", "invoice\n")

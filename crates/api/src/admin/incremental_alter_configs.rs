@@ -43,6 +43,7 @@ impl Handler for IncrementalAlterConfigsRequest {
                 )),
             },
         );
+        let steps = super::hold_to_plan(call.replicas.image(), &self.unknown_tagged_fields, steps);
         api.forwarded_requests.run(call.now, call.to, steps, move |_, mut outcomes| {
             let results = self.resources.into_iter().map(|asked| {
                 let outcome = outcomes.take();

@@ -11,6 +11,7 @@ mod elect_leaders;
 mod forwarded_requests;
 mod gate;
 mod incremental_alter_configs;
+mod plans;
 mod repeated_deletions;
 mod unregister_broker;
 mod update_features;
@@ -24,6 +25,7 @@ use crate::failure::Failure;
 
 pub(crate) use forwarded_requests::ForwardedRequests;
 pub(crate) use gate::{ReadIndexNeed, ReadIndexWait};
+pub(crate) use plans::hold_to_plan;
 pub(crate) use repeated_deletions::RepeatedDeletions;
 
 fn rehearsed_if(validate_only: bool, admin: Admin) -> Admin {

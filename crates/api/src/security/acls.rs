@@ -10,11 +10,11 @@ use shoal_kafka_codec::messages::{
     CreateAclsRequest, CreateAclsResponse, DeleteAclsRequest, DeleteAclsResponse, DescribeAclsRequest,
     DescribeAclsResponse,
 };
-use shoal_metadata::{Acl, AclFilter, Admin, Image, NameFilter, Operation, ResourceKind, Rule};
+use shoal_metadata::{Acl, AclFilter, Admin, Image, MIRROR_TAG, NameFilter, Operation, ResourceKind, Rule};
 
 use super::unheard::Success;
 use crate::Api;
-use crate::admin::ReadIndexNeed;
+use crate::admin::{ReadIndexNeed, hold_to_plan};
 use crate::copying::Planned;
 use crate::failure::{Failure, Outcome};
 use crate::handler::{Call, Handler};
@@ -62,8 +62,13 @@ impl Handler for CreateAclsRequest {
 
     fn handle(self: Box<Self>, api: &mut Api, call: Call<'_>) {
         let planned = Planned::read(call.replicas.image(), &self.unknown_tagged_fields);
-        let step = |asked| Ok(enforced(api).and(planned.clone())?.stamp(Admin::CreateAcl(creation(asked)?)));
+        // A mirror copies the source's ACLs as they are, also those that do nothing there.
+        let is_copied = self.unknown_tagged_fields.contains_key(&MIRROR_TAG);
+        let step = |asked| {
+            Ok(enforced(api).and(planned.clone())?.stamp(Admin::CreateAcl(creation(asked, is_copied)?)))
+        };
         let steps = self.creations.iter().map(step).collect();
+        let steps = hold_to_plan(call.replicas.image(), &self.unknown_tagged_fields, steps);
         api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
             let success = Success::despite(image, &outcomes.unheard);
             let results =
@@ -95,6 +100,7 @@ impl Handler for DeleteAclsRequest {
             .iter()
             .map(|filter| Ok(planned.clone()?.stamp(Admin::DeleteAcls(filter.clone()?))))
             .collect();
+        let steps = hold_to_plan(call.replicas.image(), &self.unknown_tagged_fields, steps);
         api.forwarded_requests.run(call.now, call.to, steps, move |image, mut outcomes| {
             let success = Success::despite(image, &outcomes.unheard);
             outcomes.deleted_acls.sort();
@@ -121,7 +127,7 @@ pub(super) fn enforced(api: &Api) -> Result<(), Failure> {
     api.logins.policy.authenticates().then_some(()).ok_or(Failure::new(ErrorCode::SecurityDisabled, message))
 }
 
-fn creation(asked: &AclCreation) -> Result<Acl, Failure> {
+fn creation(asked: &AclCreation, is_copied: bool) -> Result<Acl, Failure> {
     let acl = Acl {
         kind: known(ResourceKind::numbered(asked.resource_type))?,
         name: asked.resource_name.to_string(),
@@ -133,19 +139,8 @@ fn creation(asked: &AclCreation) -> Result<Acl, Failure> {
             allow: known(is_allow(asked.permission_type))?,
         },
     };
-    // Each of these would never match, which for a denial is a hole.
-    let flaw = match acl.kind {
-        _ if acl.name.is_empty() => "An ACL needs a resource name.",
-        ResourceKind::Cluster if acl.name != ResourceKind::CLUSTER_NAME => {
-            "The cluster is called kafka-cluster."
-        }
-        _ if acl.principal.strip_prefix("User:").is_none_or(str::is_empty) => {
-            "Write a principal as User:NAME."
-        }
-        _ if !Rule::is_host(&acl.rule.host) => "A host is one IP address, or *.",
-        _ => return Ok(acl),
-    };
-    Err(Failure::new(ErrorCode::InvalidRequest, flaw))
+    let flaw = acl.flaw().or(acl.void_denial().filter(|_| !is_copied));
+    flaw.map_or(Ok(acl), |flaw| Err(Failure::new(ErrorCode::InvalidRequest, flaw)))
 }
 
 fn filter(asked: &DeleteAclsFilter) -> Result<AclFilter, Failure> {

@@ -193,7 +193,9 @@ pub(crate) fn describe(image: &Image, admin: &Admin) -> String {
                 format!("have group {group:?} wait for the mirror")
             }
         },
-        Admin::Stamped(_, admin) | Admin::Warranted(_, admin) => describe(image, admin),
+        Admin::Stamped(_, admin) | Admin::Warranted(_, admin) | Admin::Planned(_, admin) => {
+            describe(image, admin)
+        }
         Admin::RaiseVersion(version) => format!("raise the cluster version to {version}"),
     }
 }

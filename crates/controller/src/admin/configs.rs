@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shoal_base::{BrokerId, TopicId};
 use shoal_metadata::{
     Author, ConfigKind, GroupConfig, ListEdit, RecalledConfigs, Record, RefusalKind, Settings, TopicConfig,
-    check_keys_exist_in, subject_of_config,
+    TopicDefault, check_keys_exist_in, subject_of_config,
 };
 
 use super::{Answer, find_topic, refuse};
@@ -68,6 +68,23 @@ pub fn cluster(draft: &mut Draft, changes: Changes, replace: bool) -> Answer {
         draft.note(note);
     }
     Ok(())
+}
+
+/// As Kafka does. Many programs write "no limit" as zero, and here it would empty every topic that has no retention of its own.
+pub fn refuse_zero_retention(before: &Settings, changes: &Changes) -> Answer {
+    let is_new_zero = |name| {
+        let value = changes.get(name).and_then(Option::as_ref);
+        value != before.given.get(name) && value.is_some_and(|it| it.trim().parse() == Ok(0_u64))
+    };
+    match TopicDefault::ALL.iter().find(|it| it.config.name == "retention.ms" && is_new_zero(it.name)) {
+        Some(TopicDefault { name, .. }) => refuse(
+            RefusalKind::InvalidConfig,
+            format!(
+                "{name}=0 would empty every topic that has no retention.ms of its own; give -1 for no limit."
+            ),
+        ),
+        None => Ok(()),
+    }
 }
 
 pub fn group(draft: &mut Draft, name: String, changes: Changes, replace: bool) -> Answer {

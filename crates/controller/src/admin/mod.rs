@@ -22,7 +22,7 @@ use std::net::IpAddr;
 use rand::rngs::SmallRng;
 use shoal_base::{BrokerId, PartitionId, TopicId, mark};
 use shoal_metadata::{
-    Acl, Admin, Author, Copies, Fenced, FencingToken, Image, Partition, Record, Refusal, RefusalKind,
+    Acl, Admin, Author, Copies, Fenced, FencingToken, Image, Partition, Plan, Record, Refusal, RefusalKind,
     Subjects, Topic,
 };
 
@@ -94,7 +94,16 @@ impl<'a> Desk<'a> {
             let grave_index = if is_grave(draft.image(), &after, &admin) { fenced.grave_index } else { 0 };
             return Err(Fenced { grave_index, ..fenced }.into());
         }
+        let (grounds, before) = (Plan::grounds_changed_by(&admin), draft.len());
+        let planner = if let Admin::Planned(plan, _) = &admin { plan.author } else { Author::BROKERS };
         self.answer(draft, admin)?;
+        if !grounds.is_empty() && draft.len() > before && draft.image().version >= Plan::SINCE {
+            draft.push(Record::Decided {
+                index: draft.image().index + 1,
+                author: planner,
+                subjects: grounds,
+            });
+        }
         if !subjects.decided.is_empty() {
             let (index, author) =
                 (draft.image().index + 1, fencing_token.map_or(Author::BROKERS, |it| it.author));
@@ -140,6 +149,10 @@ impl<'a> Desk<'a> {
                     Admin::Mirror(change) => {
                         mirrors::change(draft, &mut self.layout, self.rng, Some(stamp.term), *change)?
                     }
+                    // A restore brings the settings back as they were, whatever a person may no longer set.
+                    Admin::ConfigureCluster { changes, replace } => {
+                        configs::cluster(draft, changes, replace)?
+                    }
                     admin => self.answer(draft, admin)?,
                 }
                 terms::raise_serial(draft, stamp);
@@ -149,6 +162,11 @@ impl<'a> Desk<'a> {
                 terms::check_deletion(draft.image(), warrant, &admin)?;
                 self.answer(draft, *admin)
             }
+            Admin::Planned(plan, step) if plan.is_outdated(draft.image(), &step) => refuse(
+                RefusalKind::InvalidRequest,
+                "Somebody else has changed configs or ACLs since this was planned; plan it again.",
+            ),
+            Admin::Planned(_, step) => self.answer(draft, *step),
             Admin::DeleteTopic(topic) => topics::delete(draft, topic),
             Admin::ConfigureTopic { topic, changes, replace } => {
                 configs::topic(draft, topic, changes, replace)
@@ -159,7 +177,10 @@ impl<'a> Desk<'a> {
             Admin::ConfigureGroup { group, changes, replace } => {
                 configs::group(draft, group, changes, replace)
             }
-            Admin::ConfigureCluster { changes, replace } => configs::cluster(draft, changes, replace),
+            Admin::ConfigureCluster { changes, replace } => {
+                configs::refuse_zero_retention(draft.image().settings(), &changes)?;
+                configs::cluster(draft, changes, replace)
+            }
             Admin::DeleteRecords { partition, floor, .. } if draft.image().is_tiered(partition.topic) => {
                 crate::tiers::delete_records(draft, partition, floor)
             }

@@ -7,7 +7,7 @@ use shoal_auth::{Credential, Hash};
 use shoal_base::{BrokerId, Moment};
 use shoal_metadata::{
     Acl, AclFilter, Admin, Author, Caller, EntityName, FencingToken, Issued, ListEdit, NameFilter,
-    NewPartitions, Operation, QuotaEntity, QuotaKey, RefusalKind, ResourceKind, Rule,
+    NewPartitions, Operation, Plan, QuotaEntity, QuotaKey, RefusalKind, ResourceKind, Rule,
 };
 
 use crate::world::{P, World};
@@ -267,5 +267,45 @@ fn a_fenced_request_is_grave_if_it_destroys_or_grants() {
             let (_, reply) = world.controller.decide(world.now, &world.image).replies.remove(0);
             assert_eq!(reply.unwrap_err().fenced.unwrap().grave_index > 0, *late == grave, "{late:?}");
         }
+    }
+}
+
+fn default_retention(unit: &str, value: &str) -> Admin {
+    let changes = [(format!("log.retention.{unit}"), Some(value.to_owned()))].into();
+    Admin::ConfigureCluster { changes, replace: false }
+}
+
+#[test]
+fn a_plan_is_fenced_by_anothers_change_of_what_it_rests_on_and_never_by_its_own_steps() {
+    let allow = |operation| Admin::CreateAcl(right(operation));
+    for (step, other, is_fenced) in [
+        (revocation(), allow(Operation::Describe), true),
+        (allow(Operation::Alter), revocation(), true),
+        (default_retention("ms", "5000"), retention("7000"), true),
+        (retention("5000"), default_retention("hours", "1"), true),
+        (retention("5000"), retention("7000"), true),
+        (retention("5000"), revocation(), false),
+        (revocation(), default_retention("hours", "1"), false),
+    ] {
+        let mut world = World::with_one_partition(4);
+        world.admin(Admin::RaiseVersion(Plan::SINCE)).unwrap();
+        let plan = Plan { index: world.image.index, author: Author(7) };
+        let planned = |step| Admin::Planned(plan, Box::new(step));
+        for own in
+            [allow(Operation::Read), retention("9000"), default_retention("ms", "9000"), retention("8000")]
+        {
+            world.admin(planned(own)).unwrap();
+        }
+        world.admin(other).unwrap();
+        assert_eq!(world.admin(planned(step.clone())).is_err(), is_fenced, "{step:?}");
+    }
+}
+
+#[test]
+fn a_default_retention_of_zero_is_refused_in_every_unit() {
+    let mut world = World::with_one_partition(4);
+    for (unit, zero) in [("ms", "0"), ("minutes", " 00"), ("hours", "+0")] {
+        assert_eq!(world.admin(default_retention(unit, zero)), Err(RefusalKind::InvalidConfig));
+        world.admin(default_retention(unit, "-1")).unwrap();
     }
 }

@@ -4,6 +4,8 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Topic;
+
 /// As a literal name, every name. As a host, every host.
 pub(super) const ANY: &str = "*";
 
@@ -72,6 +74,34 @@ pub struct Acl {
     /// Such as `User:billing`.
     pub principal: String,
     pub rule: Rule,
+}
+
+impl Acl {
+    /// Why it is no ACL. Each of these would never match, which for a denial is a hole.
+    pub fn flaw(&self) -> Option<&'static str> {
+        Some(match self.kind {
+            _ if self.name.is_empty() => "An ACL needs a resource name.",
+            ResourceKind::Cluster if self.name != ResourceKind::CLUSTER_NAME => {
+                "The cluster is called kafka-cluster."
+            }
+            _ if self.principal.strip_prefix("User:").is_none_or(str::is_empty) => {
+                "Write a principal as User:NAME."
+            }
+            _ if !Rule::is_host(&self.rule.host) => "A host is one IP address, or *.",
+            _ => return None,
+        })
+    }
+
+    /// Why it denies nothing, though Kafka would take it.
+    pub fn void_denial(&self) -> Option<&'static str> {
+        let can_match = match self.prefixed {
+            true => Topic::is_legal_name(&self.name) || matches!(&*self.name, "." | ".."),
+            false => Topic::is_legal_name(&self.name) || self.name == ANY,
+        };
+        (self.kind == ResourceKind::Topic && !self.rule.allow && !can_match).then_some(
+            "No topic can have that name, so nothing would be denied. Write a prefix as a prefixed pattern, with no star.",
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -11,9 +11,9 @@ use kafka_protocol::messages::delete_acls_request::DeleteAclsFilter;
 use kafka_protocol::messages::describe_acls_response::DescribeAclsResource;
 use kafka_protocol::messages::{CreateAclsRequest, DeleteAclsRequest, DescribeAclsRequest};
 use serde::{Deserialize, Serialize};
-use shoal_client::{Client, Error, Target, check};
+use shoal_client::{Client, Error, Tags, Target, check};
 use shoal_metadata::words::count;
-use shoal_metadata::{Operation, ResourceKind};
+use shoal_metadata::{Acl, Operation, ResourceKind, Rule};
 
 use super::unheard::Unheard;
 use crate::print::{self, Table};
@@ -112,21 +112,70 @@ struct Entry {
     operation: String,
     allowed: bool,
     host: String,
+    /// A name may end in a star without being a prefix.
+    prefixed: bool,
 }
 
 /// One ACL, as a file declares it.
 #[derive(Clone, Serialize, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "Written", into = "Written")]
 pub struct Binding {
     principal: String,
     pub allowed: bool,
     operation: String,
     kind: String,
     name: String,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     prefixed: bool,
+    host: String,
+}
+
+/// A [`Binding`] as it is written.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    principal: String,
+    allowed: bool,
+    operation: String,
+    kind: String,
+    name: String,
+    prefixed: Option<bool>,
     #[serde(default = "any_host")]
     host: String,
+}
+
+/// The flags take such a name for a prefix, and Kafka takes it as it stands.
+fn looks_like_a_prefix(name: &str) -> bool {
+    name.len() > 1 && name.ends_with('*')
+}
+
+impl From<Binding> for Written {
+    fn from(Binding { principal, allowed, operation, kind, name, prefixed, host }: Binding) -> Self {
+        let prefixed = (prefixed || looks_like_a_prefix(&name)).then_some(prefixed);
+        Self { principal, allowed, operation, kind, name, prefixed, host }
+    }
+}
+
+impl TryFrom<Written> for Binding {
+    type Error = String;
+
+    fn try_from(
+        Written { principal, allowed, operation, kind, name, prefixed, host }: Written,
+    ) -> Result<Self, String> {
+        if prefixed.is_none() && looks_like_a_prefix(&name) {
+            let prefix = &name[..name.len() - 1];
+            return Err(format!(
+                "write a prefix as name = \"{prefix}\", prefixed = true; or add prefixed = false if the star is part of the name"
+            ));
+        }
+        Ok(Self { principal, allowed, operation, kind, name, prefixed: prefixed == Some(true), host })
+    }
+}
+
+impl From<Acl> for Binding {
+    fn from(Acl { kind, name, prefixed, principal, rule: Rule { host, operation, allow } }: Acl) -> Self {
+        let (operation, kind) = (as_typed(Some(operation)), as_typed(Some(kind)));
+        Self { principal, allowed: allow, operation, kind, name, prefixed, host }
+    }
 }
 
 fn any_host() -> String {
@@ -137,19 +186,21 @@ pub fn run(Args { action, format, connect }: Args) -> Result<()> {
     connect.run(async |client| match action.unwrap_or(Action::List { who: None }) {
         Action::List { who } => format.show(&list(&client, who).await?, |entries| {
             let mut table = Table::new(&["user", "may", "operation", "on", "name", "from"]);
-            for Entry { user, kind, name, operation, allowed, host } in entries {
+            for Entry { user, kind, name, operation, allowed, host, prefixed } in entries {
+                let is_misleading = !prefixed && looks_like_a_prefix(name);
+                let name = &if is_misleading { format!("{name} (literal)") } else { name.clone() };
                 table.row(&[user, &if *allowed { "yes" } else { "NO" }, operation, kind, name, host]);
             }
             table.or("There are no such ACLs. Add one with `shoal acl allow`.")
         }),
-        Action::Allow(grant) => format.done(add(&client, grant.acls(ALLOW)).await?),
-        Action::Deny(grant) => format.done(add(&client, grant.acls(DENY)).await?),
+        Action::Allow(grant) => format.done(add(&client, grant.acls(ALLOW), Tags::new()).await?),
+        Action::Deny(grant) => format.done(add(&client, grant.acls(DENY), Tags::new()).await?),
         Action::Remove { grant, only } => {
             let permission = match only {
                 Some(permission) => permission as i8,
                 None => only_permission(&client, grant.acls(ANY)).await?,
             };
-            format.done(remove(&client, grant.acls(permission)).await?)
+            format.done(remove(&client, grant.acls(permission), Tags::new()).await?)
         }
     })
 }
@@ -182,8 +233,8 @@ fn principal(user: &str) -> String {
     format!("User:{}", user.strip_prefix("User:").unwrap_or(user))
 }
 
-pub async fn add(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
-    let request = CreateAclsRequest::default().with_creations(acls);
+pub async fn add(client: &Client, acls: Vec<AclCreation>, tags: Tags) -> Result<String> {
+    let request = CreateAclsRequest::default().with_creations(acls).with_unknown_tagged_fields(tags);
     let unheard = Unheard::default();
     let adding = client.change_at_most_once(Target::Any, &request, |response| {
         response.results.iter().try_for_each(|it| unheard.check(it.error_code, it.error_message.as_deref()))
@@ -219,7 +270,7 @@ async fn describe(client: &Client, request: &DescribeAclsRequest) -> Result<Vec<
     Ok(listing.await?)
 }
 
-pub async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
+pub async fn remove(client: &Client, acls: Vec<AclCreation>, tags: Tags) -> Result<String> {
     let filters = acls.into_iter().map(|acl| {
         DeleteAclsFilter::default()
             .with_principal_filter(Some(acl.principal))
@@ -230,7 +281,8 @@ pub async fn remove(client: &Client, acls: Vec<AclCreation>) -> Result<String> {
             .with_resource_name_filter(Some(acl.resource_name))
             .with_pattern_type_filter(acl.resource_pattern_type)
     });
-    let request = DeleteAclsRequest::default().with_filters(filters.collect());
+    let request =
+        DeleteAclsRequest::default().with_filters(filters.collect()).with_unknown_tagged_fields(tags);
     let unheard = Unheard::default();
     let removing = client.change_at_most_once(Target::Any, &request, |response| {
         let results = response.filter_results.iter();
@@ -258,20 +310,11 @@ async fn list(client: &Client, user: Option<String>) -> Result<Vec<Entry>> {
         operation: it.operation,
         allowed: it.allowed,
         host: it.host,
+        prefixed: it.prefixed,
     });
     let mut entries = Vec::from_iter(entries);
     entries.sort();
     Ok(entries)
-}
-
-/// `None` if the cluster does not know its clients, and so has no ACLs.
-pub async fn bindings(client: &Client) -> Result<Option<BTreeSet<Binding>>> {
-    match bindings_of(client, None).await {
-        Err(error) if error.downcast_ref().and_then(Error::code) == Some(ResponseError::SecurityDisabled) => {
-            Ok(None)
-        }
-        outcome => outcome.map(Some),
-    }
 }
 
 async fn bindings_of(client: &Client, user: Option<String>) -> Result<BTreeSet<Binding>> {
@@ -299,16 +342,27 @@ async fn bindings_of(client: &Client, user: Option<String>) -> Result<BTreeSet<B
 }
 
 impl Binding {
+    pub fn to_acl(&self) -> Result<Acl> {
+        let operation = variant_of(&self.operation, Operation::numbered)?;
+        Ok(Acl {
+            kind: variant_of(&self.kind, ResourceKind::numbered)?,
+            name: self.name.clone(),
+            prefixed: self.prefixed,
+            principal: self.principal.clone(),
+            rule: Rule { host: self.host.clone(), operation, allow: self.allowed },
+        })
+    }
+
     pub fn to_wire(&self) -> Result<AclCreation> {
-        ensure!(self.principal.starts_with("User:"), "write the principal as User:NAME in: {self}");
+        let Acl { kind, name, prefixed, principal, rule } = self.to_acl()?;
         Ok(AclCreation::default()
-            .with_principal(self.principal.clone().into())
-            .with_host(self.host.clone().into())
-            .with_operation(number_of(&self.operation, Operation::numbered)?)
-            .with_permission_type(if self.allowed { ALLOW } else { DENY })
-            .with_resource_type(number_of(&self.kind, ResourceKind::numbered)?)
-            .with_resource_name(self.name.clone().into())
-            .with_resource_pattern_type(if self.prefixed { PREFIXED } else { LITERAL }))
+            .with_principal(principal.into())
+            .with_host(rule.host.into())
+            .with_operation(rule.operation as i8)
+            .with_permission_type(if rule.allow { ALLOW } else { DENY })
+            .with_resource_type(kind as i8)
+            .with_resource_name(name.into())
+            .with_resource_pattern_type(if prefixed { PREFIXED } else { LITERAL }))
     }
 }
 
@@ -322,9 +376,8 @@ impl Display for Binding {
 }
 
 /// The reverse of [`as_typed`].
-fn number_of<T: fmt::Debug>(typed: &str, numbered: fn(i8) -> Option<T>) -> Result<i8> {
-    let known = (0..i8::MAX).filter_map(|number| Some((as_typed(Some(numbered(number)?)), number)));
-    let known = BTreeMap::from_iter(known);
+fn variant_of<T: Copy + fmt::Debug>(typed: &str, numbered: fn(i8) -> Option<T>) -> Result<T> {
+    let known = BTreeMap::from_iter((0..i8::MAX).filter_map(numbered).map(|it| (as_typed(Some(it)), it)));
     known.get(typed).copied().with_context(|| format!("{typed} is none of {}", print::list(known.keys())))
 }
 

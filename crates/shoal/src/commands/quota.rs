@@ -10,6 +10,7 @@ use kafka_protocol::messages::{
 };
 use serde::{Deserialize, Serialize};
 use shoal_client::{Client, Target, check};
+use shoal_metadata::{EntityName, QuotaEntity};
 
 use crate::print::Table;
 
@@ -88,6 +89,18 @@ impl Quota {
     }
 }
 
+impl From<(QuotaEntity, shoal_metadata::Rates)> for Quota {
+    fn from((QuotaEntity { user, client_id }, rates): (QuotaEntity, shoal_metadata::Rates)) -> Self {
+        let name = |name| match name {
+            EntityName::Named(name) => Some(name),
+            EntityName::Default => Some(EACH.to_owned()),
+            EntityName::Absent => None,
+        };
+        let [producer_byte_rate, consumer_byte_rate] = rates.map(|it| it.map(NonZero::get));
+        Self { user: name(user), client_id: name(client_id), producer_byte_rate, consumer_byte_rate }
+    }
+}
+
 impl Display for Quota {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (user, client_id) = (cell(&self.user), cell(&self.client_id));
@@ -140,7 +153,7 @@ fn cell(value: &Option<impl ToString>) -> String {
     value.as_ref().map_or("-".to_owned(), ToString::to_string)
 }
 
-pub async fn quotas(client: &Client) -> shoal_client::Result<Vec<Quota>> {
+async fn quotas(client: &Client) -> shoal_client::Result<Vec<Quota>> {
     let request = DescribeClientQuotasRequest::default();
     let listing = client.call(Target::Any, &request, |response| {
         check(response.error_code, response.error_message.as_deref())?;

@@ -158,7 +158,8 @@ fn read_password(user: &str) -> Result<Password> {
         ensure!(first == ask("Again")?, "the two passwords differ");
         first
     } else {
-        io::stdin().lines().next().transpose()?.unwrap_or_default()
+        let line = io::stdin().lines().next().transpose()?.unwrap_or_default();
+        line.trim_start_matches(crate::BYTE_ORDER_MARK).to_owned()
     };
     ensure!(!password.is_empty(), "the password is empty; type it, or send it on standard input");
     Ok(Password::new(password))

@@ -80,7 +80,9 @@ pub fn note_command(admin: &Admin) {
             MirrorChange::Note(_) => {}
         },
         Admin::Copying(_) => {}
-        Admin::Stamped(_, admin) | Admin::Warranted(_, admin) => note_command(admin),
+        Admin::Stamped(_, admin) | Admin::Warranted(_, admin) | Admin::Planned(_, admin) => {
+            note_command(admin)
+        }
         Admin::DeleteAcls(_) => mark!("operator: takes rights away"),
     }
 }

@@ -1,16 +1,14 @@
-//! The steps from what a cluster has to what a file declares.
+//! How what a cluster has differs from what a file declares, in an operator's words. `steps` decides how to get there.
 
 use std::fmt::{self, Display};
 
 use anyhow::{Result, ensure};
-use shoal_client::{Client, NewTopic, Scope};
 use shoal_metadata::words::count;
 
 use super::file::{Configs, Declared, Topic};
-use crate::commands::acl::{self, Binding};
-use crate::commands::quota::{self, Quota};
+use crate::commands::acl::Binding;
+use crate::commands::quota::Quota;
 use crate::commands::settings::{Assignment, confirmed};
-use crate::commands::topic::replicas::begin_resizing;
 use crate::print::visible;
 
 pub enum Change {
@@ -34,9 +32,9 @@ pub enum Change {
 }
 
 pub struct ConfigChange {
-    name: String,
+    pub name: String,
     from: Option<String>,
-    to: Option<Assignment>,
+    pub to: Option<Assignment>,
 }
 
 pub fn between(present: &Declared, wanted: &Declared) -> Result<Vec<Change>> {
@@ -102,32 +100,6 @@ impl Change {
             _ => Vec::new(),
         };
         confirmed(assignments).map(drop)
-    }
-
-    pub async fn make(&self, client: &Client) -> Result<()> {
-        match self {
-            Self::Configs(topic, changes) => {
-                let values =
-                    changes.iter().map(|it| (it.name.clone(), it.to.as_ref().map(|it| it.value.clone())));
-                let scope = topic.as_deref().map_or(Scope::Cluster, Scope::Topic);
-                client.change_settings(scope, &Vec::from_iter(values)).await?
-            }
-            Self::Create(name, Topic { partitions, replication_factor, configs }) => {
-                let settings = configs.0.iter().map(|(name, it)| (name.clone(), it.value.clone())).collect();
-                let (partitions, copies) = (*partitions as i32, *replication_factor as i16);
-                client.create_topic(&NewTopic { name: name.clone(), partitions, copies, settings }).await?
-            }
-            Self::Grow { topic, to, .. } => client.grow_topic(topic, *to as i32).await?,
-            Self::Resize { topic, to, .. } => begin_resizing(client, topic, (*to).into()).await?,
-            Self::AddAcl(acl) => _ = acl::add(client, vec![acl.to_wire()?]).await?,
-            Self::RemoveAcl(acl) => _ = acl::remove(client, vec![acl.to_wire()?]).await?,
-            Self::SetQuota(quota) => quota::replace(client, quota).await?,
-            Self::RemoveQuota(quota) => {
-                let none = Quota { producer_byte_rate: None, consumer_byte_rate: None, ..quota.clone() };
-                quota::replace(client, &none).await?
-            }
-        }
-        Ok(())
     }
 }
 

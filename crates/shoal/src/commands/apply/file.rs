@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use shoal_client::{Client, Scope};
+use shoal_client::Client;
+use shoal_status::{Configuration, ConfiguredTopic, Parts, Question};
 use toml::{Table, Value};
 
-use crate::commands::acl::{self, Binding};
-use crate::commands::quota::{self, Quota};
+use crate::commands::acl::Binding;
+use crate::commands::quota::Quota;
 use crate::commands::settings::{Assignment, assignment};
-use crate::commands::topic::replicas::assignment_amid;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,31 +35,17 @@ pub struct Topic {
 #[derive(Clone, Default)]
 pub struct Configs(pub BTreeMap<String, Assignment>);
 
-/// A user may lack the right to see a part that its file does not have.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Parts {
-    settings: bool,
-    topics: bool,
-    acls: bool,
-    quotas: bool,
-}
-
-impl Parts {
-    pub const ALL: Self = Self { settings: true, topics: true, acls: true, quotas: true };
-    const NONE: Self = Self { settings: false, topics: false, acls: false, quotas: false };
-}
-
 impl Declared {
     pub fn parse(text: &str) -> Result<Self> {
         let declared: Self = toml::from_str(text).map_err(|it| anyhow!("{}", it.to_string().trim_end()))?;
-        ensure!(declared.parts() != Parts::NONE, "it has no settings, topics, acls or quotas");
+        ensure!(declared.parts() != Parts::default(), "it has no settings, topics, acls or quotas");
         for (name, Topic { partitions, replication_factor, .. }) in declared.topics.iter().flatten() {
             let is_in_range = |number: u32, most: u32| (1..=most).contains(&number);
             ensure!(is_in_range(*partitions, i32::MAX as u32), "{name} cannot have {partitions} partitions");
             let replicas = u32::from(*replication_factor);
             ensure!(is_in_range(replicas, i16::MAX as u32), "{name} cannot have {replicas} replicas");
         }
-        declared.acls.iter().flatten().try_for_each(|it| it.to_wire().map(drop))?;
+        declared.acls.iter().flatten().try_for_each(|it| it.to_acl().map(drop))?;
         let mut entities = BTreeSet::new();
         for quota in declared.quotas.iter().flatten() {
             ensure!(quota.entity() != (&None, &None), "a quota needs a user or a client_id");
@@ -81,37 +67,30 @@ impl Declared {
         }
     }
 
-    pub async fn of(client: &Client, parts: Parts) -> Result<Self> {
-        Ok(Self {
-            settings: if parts.settings { Some(Configs::of(client, Scope::Cluster).await?) } else { None },
-            topics: if parts.topics { Some(topics(client).await?) } else { None },
-            acls: if parts.acls { acl::bindings(client).await? } else { None },
-            quotas: if parts.quotas { Some(quota::quotas(client).await?) } else { None },
-        })
-    }
-}
-
-async fn topics(client: &Client) -> Result<BTreeMap<String, Topic>> {
-    // A broker answers this only once the controller has confirmed its metadata, so no list of topics is old.
-    let moves = client.moves().await?;
-    let mut topics = BTreeMap::new();
-    for listed in client.metadata(None).await?.topics.into_iter().filter(|it| !it.is_internal) {
-        let name = listed.name.unwrap_or_default().to_string();
-        let assignment = assignment_amid(client, &name, &moves).await?;
-        let topic = Topic {
-            partitions: assignment.len() as u32,
-            replication_factor: assignment.values().map(Vec::len).min().unwrap_or(0) as u16,
-            configs: Configs::of(client, Scope::Topic(&name)).await?,
+    /// What the cluster has, and the index by which its controller can fence a plan.
+    pub async fn of(client: &Client, parts: Parts) -> Result<(Self, Option<u64>)> {
+        let Configuration { index, settings, topics, acls, quotas } =
+            client.ask_whoever_knows(&Question::Configuration { parts }).await?;
+        let topic = |(name, ConfiguredTopic { partitions, replication_factor, configs })| {
+            (name, Topic { partitions, replication_factor, configs: Configs::stored(configs) })
         };
-        topics.insert(name, topic);
+        let declared = Self {
+            settings: settings.map(Configs::stored),
+            topics: topics.map(|all| all.into_iter().map(topic).collect()),
+            acls: acls.map(|all| all.into_iter().map(Binding::from).collect()),
+            quotas: quotas.map(|all| all.into_iter().map(Quota::from).collect()),
+        };
+        Ok((declared, index))
     }
-    Ok(topics)
 }
 
 impl Configs {
-    async fn of(client: &Client, scope: Scope<'_>) -> Result<Self> {
-        let own = client.settings(scope).await?.into_iter().filter(|it| it.is_own);
-        Ok(Self(own.map(|it| (it.name.clone(), Assignment::stored(it.name, it.value))).collect()))
+    fn stored(given: BTreeMap<String, String>) -> Self {
+        Self(given.into_iter().map(|(name, value)| (name.clone(), Assignment::stored(name, value))).collect())
+    }
+
+    pub fn given(&self) -> BTreeMap<String, String> {
+        self.0.iter().map(|(name, it)| (name.clone(), it.value.clone())).collect()
     }
 
     fn is_empty(&self) -> bool {

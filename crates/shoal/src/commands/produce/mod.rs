@@ -15,6 +15,7 @@ use shoal_metadata::words::count;
 use tokio::sync::mpsc;
 
 use self::writer::{Round, Writer};
+use crate::BYTE_ORDER_MARK;
 use crate::connect::{Connect, find_topic};
 
 const READ_BYTES: usize = 64 << 10;
@@ -40,6 +41,11 @@ pub struct Args {
     /// Write a tombstone where the value is just this text, which may be empty
     #[arg(long, value_name = "TEXT")]
     null_marker: Option<String>,
+    // It is off because a file of Windows would otherwise write other keys and values than it shows, and no tombstones.
+    // Turn it on for lines that are not text. See journal/bugs/produce-writes-no-tombstone-for-a-windows-file.md.
+    /// Keep a carriage return at the end of a line, and a byte-order mark at the start of the input
+    #[arg(long)]
+    raw: bool,
     #[command(flatten)]
     connect: Connect,
 }
@@ -50,7 +56,7 @@ fn header(typed: &str) -> Result<(String, String), &'static str> {
 }
 
 pub fn run(
-    Args { topic: name, key, key_separator, partition, headers, null_marker, connect }: Args,
+    Args { topic: name, key, key_separator, partition, headers, null_marker, raw, connect }: Args,
 ) -> Result<()> {
     let headers = Vec::from_iter(headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())));
     let header_bytes: usize =
@@ -67,13 +73,14 @@ pub fn run(
             eprintln!("Each line is a record for {name}. Ctrl-D ends.");
         }
 
-        let mut input = read_in_thread(key.as_ref().map_or(0, String::len) + header_bytes);
+        let mut input = read_in_thread(key.as_ref().map_or(0, String::len) + header_bytes, raw);
         let add = |round: &mut Round, text: Vec<u8>| -> Result<()> {
             let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as i64;
             let mut start = 0;
             for end in memchr::memchr_iter(b'\n', &text) {
-                let (own_key, value) =
-                    split(&text[mem::replace(&mut start, end + 1)..end], separator.as_deref());
+                let line = &text[mem::replace(&mut start, end + 1)..end];
+                let line = line.strip_suffix(b"\r").filter(|_| !raw).unwrap_or(line);
+                let (own_key, value) = split(line, separator.as_deref());
                 let key = own_key.or(key.as_deref().map(str::as_bytes));
                 let at = partition.or(key.map(|key| partition_of(key, partitions))).unwrap_or(keyless);
                 let value = Some(value).filter(|&it| Some(it) != null_marker.as_deref().map(str::as_bytes));
@@ -117,12 +124,16 @@ struct Input {
 }
 
 /// `added_bytes` is what the flags add to each line.
-fn read_in_thread(added_bytes: usize) -> Input {
+fn read_in_thread(added_bytes: usize, is_raw: bool) -> Input {
     let (sender, lines) = mpsc::channel(READS_AHEAD);
     let thread = thread::spawn(move || {
         let mut input = BufReader::with_capacity(READ_BYTES, io::stdin());
+        let mut may_have_mark = !is_raw;
         loop {
-            let text = next_lines(&mut input, added_bytes)?;
+            let mut text = next_lines(&mut input, added_bytes)?;
+            if mem::take(&mut may_have_mark) && text.starts_with(BYTE_ORDER_MARK.as_bytes()) {
+                text.drain(..BYTE_ORDER_MARK.len());
+            }
             if text.is_empty() || sender.blocking_send(text).is_err() {
                 return Ok(());
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use shoal_client::{Client, Moves};
+use shoal_client::Client;
 use shoal_metadata::words::count;
 use shoal_status::{Question, ShownState, Status};
 
@@ -86,10 +86,11 @@ pub async fn resize(client: &Client, Resize { topic, factor, manner }: Resize) -
     carry_out(client, &topic, &present, &wanted, &hosts, manner).await
 }
 
-/// For a caller that has asked already, and does not watch.
-pub async fn begin_resizing(client: &Client, topic: &str, factor: usize) -> Result<()> {
+/// For a caller that has asked already, and does not watch. A rehearsal only finds the brokers.
+pub async fn begin_resizing(client: &Client, topic: &str, factor: usize, is_rehearsal: bool) -> Result<()> {
     let present = assignment(client, topic).await?;
-    begin(client, topic, &present, &resized(&present, factor, &mut hosts(client).await?)?).await
+    let wanted = resized(&present, factor, &mut hosts(client).await?)?;
+    if is_rehearsal { Ok(()) } else { begin(client, topic, &present, &wanted).await }
 }
 
 async fn carry_out(
@@ -116,6 +117,10 @@ async fn carry_out(
     }
     if weakened > 0 && !yes {
         print::confirm(topic)?;
+        ensure!(
+            assignment(client, topic).await? == *present,
+            "{topic} has moved meanwhile, so nothing was changed"
+        );
     }
     begin(client, topic, present, wanted).await?;
     if no_wait {
@@ -149,12 +154,9 @@ async fn begin(client: &Client, topic: &str, present: &Assignment, wanted: &Assi
     Ok(())
 }
 
-async fn assignment(client: &Client, topic: &str) -> Result<Assignment> {
-    assignment_amid(client, topic, &client.moves().await?).await
-}
-
 /// Where each partition is, or is heading.
-pub async fn assignment_amid(client: &Client, topic: &str, moves: &Moves) -> Result<Assignment> {
+async fn assignment(client: &Client, topic: &str) -> Result<Assignment> {
+    let moves = client.moves().await?;
     let found = find_whole_topic(client, topic, client.config().patience).await?;
     let found = found.context("no controller confirms the topic's partitions; see `shoal status`")?;
     let listed = found
