@@ -12,7 +12,7 @@ from support.commands import addresses, do, said
 from support.copy_load import KEYED, OUTPUTS, PARTITIONS, TOPICS, Load, bounds, insist, read
 from support.groups import member
 from support.machines import found_anew, roll, start_all
-from support.paths import OF_VERSION_11
+from support.paths import LAST_RELEASE, OF_VERSION_11
 from support.rig import case
 from support.standbys import mirror, second_cluster, take_over
 from support.stock_clients import servers
@@ -55,23 +55,26 @@ def trim(settings, load):
     insist(delete)
 
 
-def failed_jobs(load):
-    """A restart of the last release may fail the transaction after an abort: see restart-fails-the-transaction-after-an-abort."""
+def jobs_after_aborts(load):
+    return {(worker, it + 1) for worker in OUTPUTS for it in load.aborted[worker]}
+
+
+def failed_jobs(load, excused):
     for worker in OUTPUTS:
         done, aborted = set(load.done[worker]), set(load.aborted[worker])
-        if failed := set(range(1, max(done))) - done - aborted - {it + 1 for it in aborted}:
-            yield f"jobs {sorted(failed)[:5]} of {worker} failed"
+        if failed := [it for it in range(1, max(done)) if it not in done | aborted and (worker, it) not in excused]:
+            yield f"jobs {failed[:5]} of {worker} failed"
 
 
-def journey(cluster):
+def journey(cluster, old):
     """Yields each stage, with what is wrong after it."""
-    new, cluster.shoal = cluster.shoal, OF_VERSION_11
+    new, cluster.shoal = cluster.shoal, old
     give_a_store(cluster.environment, store := cluster.folder / "store"), cluster.grow(3)
     give_a_store(os.environ, cluster.folder / "standbys-store")
     standby, settings, source = second_cluster(cluster), servers(cluster), addresses(cluster)
     for topic, configs in TOPICS.items():
         do(cluster, f"topic create {topic} --partitions 2" + "".join(f" --set {it}" for it in configs.split()))
-    # The last release's mirror is not to be overtaken, which other cases try.
+    # The mirror of 0.4.0 is not to be overtaken, which other cases try.
     [do(cluster, f"topic set {it} delete.retention.ms=1d") for it in KEYED]
     writer = Producer(settings)
     [writer.produce("input", "v", f"-{it}", 0) for it in range(10_000)]
@@ -86,18 +89,20 @@ def journey(cluster):
         told = do(cluster, f"backup --to {cluster.folder}/backups")
         backups[re.search(r"Backup (\S+) holds", told)[1]] = began
 
-    for stage, program in ("the upgrade", new), ("the way back", OF_VERSION_11), ("the second upgrade", new):
-        cluster.shoal == OF_VERSION_11 and back_up()
+    for stage, program in ("the upgrade", new), ("the way back", old), ("the second upgrade", new):
+        cluster.shoal == old and back_up()
         for site in standby, cluster:
             trim(settings, load), roll(site, program, sorted(site.running)), time.sleep(2)
             site.shoal = program
-        yield stage, failed_jobs(load)
+        # Each of these stages restarts brokers of the old release: see restart-fails-the-transaction-after-an-abort.
+        excused = jobs_after_aborts(load) if old == OF_VERSION_11 else set()
+        yield stage, failed_jobs(load, excused)
 
-    do(cluster, "raise-version 12"), claim(cluster), do(standby, "raise-version 12"), claim(standby)
+    do(cluster, "raise-version 13"), claim(cluster), do(standby, "raise-version 13"), claim(standby)
     running.kill()
     running = mirror(source, standby)
     time.sleep(5), trim(settings, load), back_up()
-    yield "the raise", failed_jobs(load)
+    yield "the raise", failed_jobs(load, excused)
 
     cluster.end(1, 2, 3), start_all(cluster, (1, 2, 3)), claim(cluster), time.sleep(5), load.stop()
     yield "the blackout", load.check_promoted(settings, time.monotonic())
@@ -119,10 +124,20 @@ def journey(cluster):
         [do(cluster, f"topic delete {it} --yes") for it in TOPICS]
 
 
+def unless_whole(cluster, old):
+    for stage, findings in journey(cluster, old):
+        if wrong := list(findings):
+            return f"after {stage}, {'; '.join(wrong[:4])}"
+
+
 @case
 def last_release_is_upgraded_taken_back_and_upgraded_whole(cluster):
     """U1 to U3, M1, M6. Both sites roll forward, back and forward, and are raised. No write may fail meanwhile. The source then has
     a blackout, and is lost. Two backups of the last release are restored, and one of this release that adds to them."""
-    for stage, findings in journey(cluster):
-        if wrong := list(findings):
-            return f"after {stage}, {'; '.join(wrong[:4])}"
+    return unless_whole(cluster, LAST_RELEASE)
+
+
+@case
+def version_11_is_upgraded_taken_back_and_upgraded_whole(cluster):
+    """The same from 0.4.0. While its brokers restart, the transaction after an abort may fail."""
+    return unless_whole(cluster, OF_VERSION_11)

@@ -7,7 +7,7 @@ from shoal_rig.shell import sh, until
 from support.commands import do, must
 from support.groups import commit, committed
 from support.machines import files_of, old_cluster, roll, start_as, writing
-from support.paths import OF_VERSION_11
+from support.paths import LAST_RELEASE, OF_VERSION_11
 from support.placement import place
 from support.requests import put
 from support.rig import FAULT, case
@@ -62,7 +62,7 @@ def new_config_value_bars_the_way_back(cluster):
 @case(ci=True)
 def upgrade_from_the_last_release_is_undone(cluster):
     """U1, U2. While every broker is new, the operator does all that the new command line allows. Then all go back."""
-    old_cluster(cluster, 3)
+    old_cluster(cluster, 3, LAST_RELEASE)
     with writing(cluster) as sent:
         roll(cluster, cluster.shoal), commit(servers(cluster), 7)
         (
@@ -72,7 +72,7 @@ def upgrade_from_the_last_release_is_undone(cluster):
         for words in "topic set t remote.storage.enable=true", f"backup --to {cluster.folder}/b", "transaction list":
             cluster.cli(words)
         if FAULT:
-            cluster.end(1), start_as(cluster, 1, OF_VERSION_11), cluster.healthy(), roll(cluster, OF_VERSION_11, (2, 3))
+            cluster.end(1), start_as(cluster, 1, LAST_RELEASE), cluster.healthy(), roll(cluster, LAST_RELEASE, (2, 3))
     found = committed(servers(cluster))
     return (
         unless_read(cluster, "t", sent)
@@ -85,19 +85,19 @@ def upgrade_from_the_last_release_is_undone(cluster):
 @case
 def raise_waits_for_every_broker(cluster):
     """U2, U3. One broker is old, and then down too. After the raise its folder is given to the old binary again."""
-    old_cluster(cluster, 4)
+    old_cluster(cluster, 4, LAST_RELEASE)
     with writing(cluster) as sent:
         roll(cluster, cluster.shoal)
-        early = cluster.cli("raise-version 12").returncode == 0
+        early = cluster.cli("raise-version 13").returncode == 0
         cluster.stop(4)
-        if early or cluster.cli("raise-version 12").returncode == 0:
+        if early or cluster.cli("raise-version 13").returncode == 0:
             return "the version is raised past an old broker"
         cluster.start(4), cluster.healthy()
-        do(cluster, "raise-version 12"), cluster.create("u")
+        do(cluster, "raise-version 13"), cluster.create("u")
         begin(writer := producer(cluster, "a"), "x", "u"), writer.commit_transaction(20)
         cluster.end(4)
         before = files_of(cluster, 4)
-        start_as(cluster, 4, OF_VERSION_11)
+        start_as(cluster, 4, LAST_RELEASE)
         if not until(20, cluster.running[4].poll) or files_of(cluster, 4) != before:
             return "the old binary runs on a folder of the new version, or has changed it"
         cluster.start(4)

@@ -69,12 +69,12 @@ fn the_cluster_version_is_a_feature() {
     cluster.tool(
         FEATURES,
         "describe",
-        &["Feature: shoal.version SupportedMinVersion: 11", "FinalizedVersionLevel: 12"],
+        &["Feature: shoal.version SupportedMinVersion: 11", "FinalizedVersionLevel: 13"],
     );
-    cluster.tool(FEATURES, "upgrade --feature shoal.version=12", &["shoal.version was upgraded to 12"]);
+    cluster.tool(FEATURES, "upgrade --feature shoal.version=13", &["shoal.version was upgraded to 13"]);
     let refusal = cluster.start_tool(FEATURES, "upgrade --feature shoal.version=99", "").fails();
     assert!(refusal.contains("Cluster version 99 is not supported by broker 0"), "{refusal}");
-    assert!(cluster.shell("shoal raise-version 12; ! shoal raise-version 11").contains("cannot be lowered"));
+    assert!(cluster.shell("shoal raise-version 13; ! shoal raise-version 12").contains("cannot be lowered"));
 }
 
 #[test]
