@@ -40,10 +40,12 @@ impl Mirror {
         // A standby's new topic may be the copy of an old one.
         let origins = if young.is_empty() { BTreeMap::new() } else { self.source.origins().await? };
 
-        let plan = self.planner.carry_out(&catalog, before).await?;
+        let mut plan = self.planner.carry_out(&catalog, before).await?;
         let facts = young.into_iter().filter_map(|(topic, unix_ms)| {
             let unix_ms = unix_ms.min(origins.get(&topic).copied().unwrap_or(Some(unix_ms))?);
-            Some(Fact::Unborn(plan.copies.get(names[&topic])?.1.id, unix_ms))
+            let copy = plan.copies.get(names[&topic])?.1.id;
+            plan.target.view.topics.get_mut(&copy)?.unborn_unix_ms = Some(unix_ms);
+            Some(Fact::Unborn(copy, unix_ms))
         });
         self.target.note_facts(facts.collect()).await?;
         Ok(plan)

@@ -6,16 +6,17 @@ use std::rc::Rc;
 
 use shoal_base::{Offset, mark};
 use shoal_cuts::{
-    Answer, Compaction, Copy, End, Outline, Piece, Place, Rivals, Route, Step, Survey, Tails, Upstream,
+    Answer, Compaction, Copy, End, Outline, Piece, Place, Rivals, Route, Sighting, Sightings, Step, Survey, Tails, Upstream,
     Writer,
 };
-use shoal_metadata::{Purpose, Term};
+use shoal_metadata::{Alarm, Purpose, Term};
 use uuid::Uuid;
 
 use super::log::{Kind, Log, Outcomes, Record};
 use super::site::{COMPACTED, Partition, Request, Topic};
 use super::{Actor, Shared, World, pause};
 use crate::ms;
+use crate::promise::broken;
 
 const WEIGHTS: &[u64] = &[0, 10, 60, 60, 60, 60, 60, 60];
 /// What a step counts as for [`Rivals`].
@@ -42,6 +43,9 @@ pub struct Session {
     attached: RefCell<BTreeMap<Place, (Uuid, Offset)>>,
     /// Plans are made one at a time.
     is_planning: std::cell::Cell<bool>,
+    has_cut: std::cell::Cell<bool>,
+    /// The rights are the topics that are hidden.
+    sightings: RefCell<Sightings<BTreeSet<Uuid>>>,
 }
 
 impl Mirror {
@@ -78,12 +82,13 @@ impl Mirror {
         let term = world.get().sites[site].take_term(purpose)?;
         let writer =
             Writer::new(term, Default::default(), Vec::new(), BTreeSet::new(), BTreeMap::new()).into();
-        let (copies, attached, is_planning) = Default::default();
-        let session = Rc::new(Session { world, site, term, writer, copies, attached, is_planning });
+        let (copies, attached, is_planning, has_cut, sightings) = Default::default();
+        let session = Rc::new(Session { world, site, term, writer, copies, attached, is_planning, has_cut, sightings });
         let outline = session.plan().await?.outline;
         let (copies, places) = (session.copies_now(&outline), places_of(&outline));
+        let moved = session.moved();
         let ends = session.read_each(places, |log| log.end).await.unwrap_or_default();
-        session.writer.replace(Writer::new(term, Default::default(), copies, BTreeSet::new(), ends));
+        session.writer.replace(Writer::new(term, Default::default(), copies, moved, ends));
         self.session.replace(Some(session.clone()));
         Some(session)
     }
@@ -138,11 +143,13 @@ impl Session {
     }
 
     fn outline(&self) -> Outline {
-        self.world.get().sites[self.site - 1]
-            .topics
-            .values()
-            .map(|it| (it.id, it.logs.len() as i32))
-            .collect()
+        let source = &self.world.get().sites[self.site - 1];
+        let visible = source.topics.values().filter(|it| !source.hidden.contains(&it.id));
+        visible.map(|it| (it.id, it.logs.len() as i32)).collect()
+    }
+
+    fn moved(&self) -> BTreeSet<Uuid> {
+        self.world.get().sites[self.site].moved()
     }
 
     /// One whose topic the source did not list goes by its own id.
@@ -166,7 +173,7 @@ impl Session {
     fn upstream(&self) -> Option<Upstream> {
         let source = &self.world.get().sites[self.site - 1];
         if self.site == 1 || source.is_promoted {
-            return Some(Upstream::default());
+            return Some(Upstream { alarm: source.alarm, ..Upstream::default() });
         }
         let parts = source.topics.values().map(|it| (it.id, it.view.part.clone())).collect();
         Some(Upstream { unix_ms: Some(source.verdict().unix_ms?), parts, ..Upstream::default() })
@@ -178,7 +185,7 @@ impl Session {
         }
         let survey = self.copy_configs().await;
         if let Some(Survey { outline, .. }) = &survey {
-            self.writer.borrow_mut().handle_plan(self.copies_now(outline), BTreeSet::new());
+            self.writer.borrow_mut().handle_plan(self.copies_now(outline), self.moved());
         }
         let unread = self.writer.borrow().unread();
         for copy in unread.into_keys() {
@@ -194,8 +201,12 @@ impl Session {
     async fn copy_configs(&self) -> Option<Survey> {
         let (outline, serial) = (self.outline(), self.world.get().now as u64);
         let compacts = self.world.get().sites[self.site - 1].compacts;
-        let mut compacted = BTreeMap::new();
-        for (&source, &partitions) in &outline {
+        pause().await;
+        let rights = Some(self.world.get().sites[self.site - 1].hidden.clone());
+        let sighting = Sighting { unix_ms: serial as i64, topics: outline.keys().copied().collect(), rights };
+        let young = self.sightings.borrow_mut().handle(sighting, |it, a, b| a.contains(&it) == b.contains(&it));
+        let (mut compacted, moved) = (BTreeMap::new(), self.moved());
+        for (&source, &partitions) in outline.iter().filter(|(it, _)| !moved.contains(it)) {
             let (name, _) = self.at_source(Place { topic: source, index: 0 })?;
             let present =
                 self.world.get().sites[self.site].topics.get(&name).map(|it| (it.source, it.logs.len()));
@@ -206,11 +217,34 @@ impl Session {
             if present != Some((source, partitions as usize)) {
                 self.send(Request::Follow { name, source, partitions: partitions as usize }).await?;
             }
+            if let Some(&unix_ms) = young.get(&source).filter(|_| present.is_none()) {
+                self.note_unborn(name, unix_ms).await?;
+            }
             let configs = Compaction { lag_ms: 0, tombstone_life_ms: 0 };
             compacted.extend((name == COMPACTED && compacts).then_some((source, configs)));
         }
         self.send(Request::Configure { serial, compacts }).await?;
         Some(Survey { outline, compacted, upstream: Upstream::default() })
+    }
+
+    async fn note_unborn(&self, name: u8, unix_ms: i64) -> Option<()> {
+        let copy = self.world.get().sites[self.site].topics.get(&name)?.id;
+        // A standby's new topic may be the copy of an old one.
+        let origin = self.world.get().sites[self.site - 1].topics.get(&name)?.view.unborn_unix_ms;
+        let Some(origin) = origin.or((self.site == 1).then_some(unix_ms)) else { return Some(()) };
+        self.send(Request::NoteUnborn(copy, unix_ms.min(origin))).await
+    }
+
+    /// Of a cut that was begun at that time, and is done.
+    fn check_against_alarms(&self, began: i64, vouched: i64, had_cut: bool) {
+        let World { history, now, .. } = &*self.world.get();
+        let open = history.alarms.iter().find(|(times, _)| times.contains(&began) && times.contains(now));
+        let Some(&(_, alarm)) = open.filter(|_| self.site == 1) else { return };
+        if had_cut && vouched >= began {
+            broken!(Durability, "a cut vouches for a source that has a loss alarm");
+        } else if alarm == Alarm::Decisions && self.writer.borrow().due_starts().is_some() {
+            broken!(Deletion, "a standby repeats the deletions of a source that has lost decisions");
+        }
     }
 
     /// Each in a request of its own, in any order.
@@ -233,7 +267,8 @@ impl Session {
         while !self.is_displaced() {
             pause().await;
             let step = self.writer.borrow().step();
-            if let Step::Done { .. } = step {
+            if let Step::Done { unix_ms } = step {
+                self.check_against_alarms(now, unix_ms, self.has_cut.replace(true));
                 mark!("standby: a cut is done");
                 mark!("standby: a standby's standby has a cut", if self.site == 2);
                 return self.delete().await;

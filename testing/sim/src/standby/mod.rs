@@ -4,6 +4,9 @@
 //! is read apart. Mirrors are paused, killed and replaced, and their requests are lost, repeated and late. Every few steps a forced
 //! promotion is tried on a clone of each standby, and is [checked](check). A history ends with a real promotion.
 //!
+//! Topics are hidden from the mirror until it is granted them. The last standby promotes single topics, in drills or for good, and
+//! deletes them. The source has loss alarms.
+//!
 //! The standbys' brokers are not run: `chaos/mirrored` tests those.
 
 mod check;
@@ -102,7 +105,7 @@ fn run_history(mut dice: Dice) {
     let world = World { dice, now: 0, sites, history, late: Vec::new(), losses };
     let world = Shared(Rc::new(RefCell::new(world)));
     let mut others = source::actors(&world);
-    others.extend((1..=last_site).map(|site| Actor::new(&[6], site::run(world.clone(), site))));
+    others.extend((1..=last_site).map(|site| Actor::new(&[6], site::run(world.clone(), site, site == last_site))));
     // The newest of each site's is the first. One that it has displaced may live on.
     let mut mirrors = Vec::from_iter((1..=last_site).map(|site| vec![Mirror::start(&world, site)]));
     while world.get().now < STEPS {

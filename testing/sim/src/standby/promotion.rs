@@ -111,6 +111,7 @@ async fn promote(world: Shared, mirror: Mirror) {
                 if world.get().history.is_closed && world.get().dice.chance(0.2) {
                     world.get().write_plainly(PLAIN);
                 }
+                world.get().sites[0].hidden.clear();
                 let objection = world.get().objection(session);
                 planned.handle_look(objection.map(Into::into), true);
                 continue;
@@ -135,7 +136,10 @@ async fn promote(world: Shared, mirror: Mirror) {
 impl World {
     fn objection(&self, session: &Session) -> Option<&'static str> {
         let [source, standby, _] = &self.sites;
-        let is_copied = |it| standby.log(it).map(|log| log.end) == source.log(it).map(|log| log.end);
+        let moved = standby.moved();
+        let is_copied = |it: super::site::Partition| {
+            moved.contains(&source.topics[&it.0].id) || standby.log(it).map(|log| log.end) == source.log(it).map(|log| log.end)
+        };
         let is_open = |it| source.log(it).is_some_and(|log| !Outcomes::of(&log.records).open.is_empty());
         if session.writer.borrow().undrained().next().is_some() {
             Some("a stage is not empty")

@@ -1,10 +1,10 @@
 //! A cluster in the model, and the rules by which a standby's brokers take a mirror's requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_base::{Offset, mark};
-use shoal_cuts::{Candidate, Verdict, judge};
-use shoal_metadata::{CopyView, Cut, CutHead, CutId, Purpose, Tenure, Term};
+use shoal_cuts::{Candidate, Verdict, is_to_be_copied, judge};
+use shoal_metadata::{Alarm, CopyView, Cut, CutHead, CutId, Move, Purpose, Tenure, Term};
 use uuid::Uuid;
 
 use super::log::{Log, Record};
@@ -37,7 +37,13 @@ pub struct Site {
     /// When each group's commit was made at the source.
     pub commits: BTreeMap<i64, i64>,
     pub compacts: bool,
+    /// Of the source: the topics that the mirror may not describe, and its open loss alarm.
+    pub hidden: BTreeSet<Uuid>,
+    pub alarm: Alarm,
 
+    /// By their ids at the site before, the topics that have been promoted alone, each with what its deletion will leave.
+    pub promoted: BTreeMap<Uuid, Move>,
+    pub moves: BTreeMap<Uuid, Move>,
     pub term: Term,
     pub tenure: Option<Tenure>,
     pub is_sealed: bool,
@@ -68,6 +74,7 @@ pub enum Request {
         compacts: bool,
     },
     MakeStage(Uuid),
+    NoteUnborn(Uuid, i64),
     Write {
         copy: Uuid,
         index: usize,
@@ -130,17 +137,21 @@ impl Site {
         self.topics.iter().find(|(_, topic)| topic.id == id).map(|(&name, topic)| (name, topic))
     }
 
-    /// Every mirror in the model copies all topics.
-    pub fn elder(&self) -> Option<&CopyView> {
-        self.topics.values().map(|it| &it.view).find(|it| it.done.is_some())
+    /// Every mirror in the model chooses all topics.
+    pub fn candidate<'a>(&'a self, topic: &'a Topic) -> Candidate<'a> {
+        let elder = self.topics.values().map(|it| &it.view).max_by_key(|it| it.done.map(|done| done.id));
+        Candidate { name: "a topic", view: &topic.view, elder }
     }
 
     pub fn verdict(&self) -> Verdict {
-        judge(self.topics.values().map(|it| Candidate {
-            name: "a topic",
-            view: &it.view,
-            elder: self.elder(),
-        }))
+        judge(self.topics.values().map(|it| self.candidate(it)))
+    }
+
+    /// The source's topics that no mirror copies any more.
+    pub fn moved(&self) -> BTreeSet<Uuid> {
+        let has_taken_over = self.topics.is_empty() && !self.promoted.is_empty();
+        let deleted = self.moves.iter().filter(|&(_, &it)| !is_to_be_copied(Some(it), has_taken_over));
+        deleted.chain(&self.promoted).map(|(&source, _)| source).collect()
     }
 
     pub fn take_term(&mut self, purpose: Purpose) -> Option<Term> {
@@ -185,6 +196,7 @@ impl World {
                 (tenure.serial <= serial).then_some(())?;
                 (tenure.serial, site.compacts) = (serial, compacts);
             }
+            Request::NoteUnborn(copy, unix_ms) => find(topics, copy)?.1.view.unborn_unix_ms = Some(unix_ms),
             Request::MakeStage(copy) => {
                 let topic = find(topics, copy)?.1;
                 topic.stages.resize_with(topic.logs.len(), Log::default);
@@ -225,6 +237,17 @@ impl World {
         Some(())
     }
 
+    /// It takes the mirror's term away, and from then on no promotion of the other topics speaks for it.
+    fn promote_one(&mut self, site: usize) -> Option<()> {
+        let site = Some(&mut self.sites[site]).filter(|it| !it.is_sealed && !it.is_promoted)?;
+        let name = self.dice.pick_any(site.topics.keys().copied().filter(|&it| it > COMPACTED))?;
+        let deletion = self.dice.pick(&[Move::DeletedAfterForce, Move::DeletedAfterForce, Move::Deleted]);
+        site.promoted.insert(site.topics.remove(&name)?.source, deletion);
+        site.tenure = None;
+        self.history.unvouched.insert(name);
+        Some(())
+    }
+
     fn compact_copy(&mut self, site: usize) -> Option<()> {
         // The checks go by the source's history, and a promoted standby has begun its own.
         (!self.sites[1].is_promoted).then_some(())?;
@@ -243,12 +266,16 @@ impl World {
 }
 
 /// What a standby does by itself, and what its operator does.
-pub async fn run(world: Shared, site: usize) {
+pub async fn run(world: Shared, site: usize, is_last: bool) {
     loop {
         pause().await;
         let world = &mut *world.get();
         match world.dice.between(0, 299) {
             0..150 => _ = world.compact_copy(site),
+            297 if is_last && world.losses > 0 => _ = world.promote_one(site),
+            285..297 if let Some((source, deletion)) = world.sites[site].promoted.pop_first() => {
+                world.sites[site].moves.insert(source, deletion);
+            }
             150..299 if !world.late.is_empty() => {
                 let at = world.dice.between(0, world.late.len() as u64 - 1) as usize;
                 let (site, term, request) = world.late.swap_remove(at);

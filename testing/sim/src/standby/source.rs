@@ -1,8 +1,10 @@
 //! The source's clients, and the history that the checks go by.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use shoal_base::{Offset, ProducerEpoch};
+use shoal_metadata::Alarm;
 
 use super::log::{Kind, Outcomes, Record};
 use super::site::{COMPACTED, FIRST_TOPICS, INPUT, PLAIN, Partition, Topic};
@@ -33,6 +35,10 @@ pub struct History {
     /// When each of a producer's transactions was confirmed. Its group's commit comes later, in the same order.
     pub confirmed: BTreeMap<i64, Vec<i64>>,
     pub deleted: BTreeMap<(Partition, Offset), i64>,
+    /// The topics that have been hidden, or promoted alone. A standby promises nothing of one that it lacks.
+    pub unvouched: BTreeSet<u8>,
+    /// The times in which the source has had a loss alarm, each with its gravity.
+    pub alarms: Vec<(Range<i64>, Alarm)>,
     /// When the source last stopped compacting.
     pub compacted_until: i64,
     /// By producer, the markers that are under way. `None` stands for its group's partition.
@@ -160,7 +166,7 @@ impl World {
         }
         let (dice, history, now) = (&mut self.dice, &mut self.history, self.now);
         let [source, standby, _] = &mut self.sites;
-        match dice.between(0, 39) {
+        match dice.between(0, 41) {
             0..16 => {
                 let topic = dice.pick(&[INPUT, PLAIN, COMPACTED, COMPACTED]);
                 self.write_plainly(topic);
@@ -188,6 +194,10 @@ impl World {
                     source.topics.remove(&dice.pick(&added[..added.len() - 1]));
                 } else if let name @ ..MOST_TOPICS = added.last().map_or(FIRST_TOPICS, |last| last + 1) {
                     source.topics.insert(name, Topic::at_source(name));
+                    if dice.chance(0.4) {
+                        source.hidden.insert(source.topics[&name].id);
+                        history.unvouched.insert(name);
+                    }
                 }
             }
             37 => {
@@ -198,6 +208,15 @@ impl World {
             38..40 => {
                 standby.waiting_commit.get_or_insert(now);
                 self.write_plainly(PLAIN);
+            }
+            40 => _ = source.hidden.pop_first(),
+            41 if source.alarm > Alarm::None => {
+                history.alarms.last_mut().expect("it is open").0.end = now;
+                source.alarm = Alarm::None;
+            }
+            41 if dice.chance(0.2) => {
+                source.alarm = dice.pick(&[Alarm::Records, Alarm::Decisions]);
+                history.alarms.push((now..i64::MAX, source.alarm));
             }
             _ => {}
         }
