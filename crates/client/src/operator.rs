@@ -81,6 +81,10 @@ fn seal(question: &Question) -> EnvelopeRequest {
 }
 
 fn open<T: DeserializeOwned>(response: EnvelopeResponse) -> Result<T> {
+    // Early releases of KRaft list the request, and take it only at their controllers.
+    if response.error_code == kafka_protocol::ResponseError::UnsupportedVersion.code() {
+        return Err(Error::Unsupported(ApiKey::Envelope as i16));
+    }
     let body = response.response_data.unwrap_or_default();
     check(response.error_code, str::from_utf8(&body).ok())?;
     serde_json::from_slice(&body).map_err(Error::OtherRelease)

@@ -347,8 +347,8 @@ impl Session {
     }
 
     async fn delete(&self) -> Option<()> {
-        let (cut, starts) = self.writer.borrow().due_starts()?;
-        for (place, start) in starts {
+        let due = self.writer.borrow().due_starts();
+        for (cut, (place, start)) in due.into_iter().flat_map(|(cut, it)| std::iter::repeat(cut).zip(it)) {
             let (copy, index) = self.copy_of(place)?;
             self.send(Request::RaiseStart { cut, copy, index, start }).await?;
             self.if_still(place, copy, |writer| writer.handle_start(place, start));
