@@ -6,7 +6,8 @@
 //! 3. Run a [round](crate::rounds): read all ends, ask the coordinators who is committing, and read all ends again.
 //! 4. List the partitions. A new one counts as 0 in the first ends. Wait until the copies or their stages have the second ends.
 //! 5. Repeat from step 3 until each producer has a bound.
-//! 6. Begin again if, since step 1, a gap was met before the last ends, or a partition was attached anew.
+//! 6. Begin again if, since step 1, a gap was met before the last ends, a partition was attached anew, or a topic has come
+//!    into view that is not [known to be new](Writer::handle_young).
 //! 7. Record the cut. The stages may now be drained by its bounds.
 //! 8. Write the commits, and mark the cut as done. Its time now counts, and the starts [may be raised](Writer::due_starts).
 //!
@@ -159,6 +160,8 @@ pub(crate) struct Attempt {
     gaps: Offsets,
     /// The topics of which a partition has been attached anew, or whose copy has been replaced.
     pub restarted: BTreeSet<Uuid>,
+    /// Those that the source is known to have made since the survey.
+    young: BTreeSet<Uuid>,
     /// Those that the source has deleted since the survey.
     deleted: BTreeSet<Uuid>,
     is_void: bool,
@@ -280,6 +283,7 @@ impl Writer {
             ends: BTreeMap::new(),
             gaps: Offsets::new(),
             restarted: BTreeSet::new(),
+            young: BTreeSet::new(),
             deleted: BTreeSet::new(),
             is_void: false,
             awaited: None,
@@ -326,6 +330,14 @@ impl Writer {
     /// Gives whether the source has deleted any of the cut's topics, so that the step is worth another try.
     pub fn handle_deletions(&mut self, outline: &Outline) -> bool {
         self.attempt.as_mut().is_some_and(|attempt| attempt.leave_out_deleted(outline))
+    }
+
+    /// These topics have been [proved](crate::Sightings) to be new. Any other that a cut meets late may have been hidden or promoted
+    /// until then, and have commits and markers from before the cut's first ends.
+    pub fn handle_young(&mut self, topics: impl IntoIterator<Item = Uuid>) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.young.extend(topics);
+        }
     }
 
     /// What the cut under way has last waited for.
@@ -443,6 +455,11 @@ impl Writer {
         // What was made of missing records, or what has replaced them, may lie beyond the ends.
         if attempt.is_void || has_gap || attempt.restarted.iter().any(|it| attempt.outline.contains_key(it)) {
             mark!("cuts: a gap voids a cut", if has_gap);
+            return Phase::Void;
+        }
+        let is_surveyed = |topic| attempt.surveyed.binary_search(&Place { topic, index: 0 }).is_ok();
+        if attempt.outline.keys().any(|it| !is_surveyed(*it) && !attempt.young.contains(it)) {
+            mark!("cuts: an old topic comes into view amid a cut");
             return Phase::Void;
         }
         let is_unread = |topic| self.topics.get(topic).is_some_and(|it| it.first_unread().is_some());

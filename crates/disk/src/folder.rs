@@ -239,6 +239,10 @@ impl Disk for FolderDisk {
         self.sync_watermark.as_ref().map(SyncWatermark::read).unwrap_or_default()
     }
 
+    fn has_replaced_a_folder(&self) -> bool {
+        self.sync_watermark.as_ref().is_some_and(SyncWatermark::was_another_folders)
+    }
+
     fn leave_sync_watermark(&self, bytes: &[u8]) {
         self.sync_watermark.iter().for_each(|sync_watermark| sync_watermark.write(bytes));
     }

@@ -52,6 +52,10 @@ pub trait Disk: Send + Sync {
 
     /// Begins with what was last left in the machine's memory for this folder, unless that has been lost.
     fn sync_watermark(&self) -> Vec<u8>;
+    /// Whether the sync watermark that this process has found was left for another folder at the same path, such as a clone's original.
+    fn has_replaced_a_folder(&self) -> bool {
+        false
+    }
     /// It outlives the process, but not a reboot, and no copy of the folder has it. An older sync watermark never comes back.
     fn leave_sync_watermark(&self, bytes: &[u8]);
     /// For a process that is about to exit, and whose sync watermarks must not be believed.

@@ -1,11 +1,15 @@
 //! A few bytes about a folder that the machine keeps in its memory, as a file in `/dev/shm`.
 //!
 //! They outlive the process, but no backup of the folder has them, and a reboot ends them. Having none is always safe.
+//!
+//! They go by the folder's path, so an exact clone that takes its place finds them too. So they end with the folder's identity.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::UNIX_EPOCH;
 
 const FOLDER: &str = "/dev/shm";
 const LARGEST: usize = 512;
@@ -14,6 +18,24 @@ const LONGEST_NAME: usize = 200;
 pub struct SyncWatermark {
     path: PathBuf,
     file: File,
+    /// Of the folder that is at the path now.
+    identity: Identity,
+    /// It is left with the first sync watermark.
+    is_identified: AtomicBool,
+    was_another_folders: bool,
+}
+
+/// A folder's inode and time of birth, and the number that the kernel has given its device when that was attached.
+/// None changes with a restart, or when a container mounts the folder anew. Each is 0 if the machine does not tell it.
+type Identity = [[u8; 8]; 3];
+
+fn identity_of(folder: &Path) -> Identity {
+    let Ok(found) = fs::metadata(folder) else { return Identity::default() };
+    let born = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    let device = format!("/sys/dev/block/{}:{}", rustix::fs::major(found.dev() as _), rustix::fs::minor(found.dev() as _));
+    // A partition has the number of its disk.
+    let read = |file| fs::read_to_string(format!("{device}/{file}")).ok()?.trim().parse().ok();
+    [found.ino(), born.as_nanos() as u64, read("diskseq").or_else(|| read("../diskseq")).unwrap_or(0)].map(u64::to_be_bytes)
 }
 
 /// Where the sync watermark of the folder with this absolute path is. If two folders share it, only one has it at a time.
@@ -49,7 +71,15 @@ impl SyncWatermark {
             // With its room taken now, no later write can lack any.
             file.write_all_at(&[0; LARGEST], 0)?;
         }
-        Ok(Self { path, file })
+        // Release 0.5.0 left no identity.
+        let (identity, mut left) = (identity_of(folder), Identity::default());
+        let was_another_folders = file.read_exact_at(left.as_flattened_mut(), LARGEST as u64).is_ok() && left != identity;
+        Ok(Self { path, file, identity, is_identified: false.into(), was_another_folders })
+    }
+
+    /// Whether what was there at the opening had been left for another folder of this path.
+    pub fn was_another_folders(&self) -> bool {
+        self.was_another_folders
     }
 
     pub fn read(&self) -> Vec<u8> {
@@ -59,7 +89,11 @@ impl SyncWatermark {
 
     pub fn write(&self, bytes: &[u8]) {
         assert!(bytes.len() <= LARGEST);
-        if self.file.write_all_at(bytes, 0).is_err() {
+        let identify = |()| match self.is_identified.swap(true, Ordering::Relaxed) {
+            true => Ok(()),
+            false => self.file.write_all_at(self.identity.as_flattened(), LARGEST as u64),
+        };
+        if self.file.write_all_at(bytes, 0).and_then(identify).is_err() {
             self.discard();
         }
     }
@@ -86,6 +120,24 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+
+    /// `journal/bugs/clone-on-the-same-machines-deletes-production-objects.md`
+    #[test]
+    fn a_sync_watermark_tells_its_folder_from_another_at_the_same_path() {
+        let parent = tempfile::tempdir().unwrap();
+        let folder = parent.path().join("metadata");
+        let restart = || {
+            let sync_watermark = SyncWatermark::open(&folder).unwrap();
+            sync_watermark.write(b"kept");
+            sync_watermark.was_another_folders()
+        };
+        fs::create_dir(&folder).unwrap();
+        assert_eq!([restart(), restart()], [false, false]);
+        fs::rename(&folder, parent.path().join("original")).unwrap();
+        fs::create_dir(&folder).unwrap();
+        assert_eq!([restart(), restart()], [true, false]);
+        remove_sync_watermarks_under(parent.path());
+    }
 
     #[test]
     fn a_sync_watermark_outlives_its_writer_unless_it_was_discarded_or_others_could_write_it() {

@@ -76,6 +76,8 @@ pub(crate) struct Plan {
     /// The source's topics that have a copy.
     pub copies: BTreeMap<String, (Topic, MirroredTopic)>,
     pub moves: Moves,
+    /// The source's topics that are known to have been made since the term's last plan.
+    pub young: BTreeSet<Uuid>,
     /// The target has been given some topic of this source before.
     pub is_resumed: bool,
     /// Of the source.

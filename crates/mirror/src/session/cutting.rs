@@ -1,6 +1,6 @@
 //! Carries out the [steps of a cut](shoal_cuts::Step).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -9,7 +9,6 @@ use shoal_client::{BrokerId, Edge};
 use shoal_cuts::{Answer, Awaited, Compaction, End, Place, Step, Survey};
 use shoal_metadata::Purpose;
 use tokio::time::{Instant, sleep};
-use uuid::Uuid;
 
 use super::intake::place_of;
 use super::{BETWEEN_PLANS, Session};
@@ -48,8 +47,6 @@ struct Attempt {
     serial: u64,
     /// The source's, as they were last read.
     ends: BTreeMap<Place, Offset>,
-    /// The source's topics whose commits it has.
-    surveyed: BTreeSet<Uuid>,
     /// Once the commits have been read, when to look whether any has gone back.
     rewinds_due: Option<Instant>,
 }
@@ -65,7 +62,7 @@ impl Session {
     pub(crate) async fn take_cut(&self, cutting: &mut Cutting) -> Result<bool> {
         let (began, arrived) = (Instant::now(), self.target.arrivals().await);
         let mut attempt =
-            Attempt { began, listed: began, arrived, serial: 0, ends: BTreeMap::new(), surveyed: BTreeSet::new(), rewinds_due: None };
+            Attempt { began, listed: began, arrived, serial: 0, ends: BTreeMap::new(), rewinds_due: None };
         let outcome = self.take_steps(&mut attempt, cutting).await;
         if !matches!(outcome, Ok(true)) && attempt.rewinds_due.is_some() {
             self.copy_rewinds(cutting).await;
@@ -102,7 +99,6 @@ impl Session {
                 let plan = self.plan().await?;
                 plan.preview.refuse_obstacles()?;
                 attempt.serial = plan.stamp.serial;
-                attempt.surveyed = plan.outline.0.keys().copied().collect();
                 let compacted = plan.copies.values().filter_map(|(it, _)| Some((it.id, compaction_of(it)?)));
                 Answer::Survey(Survey {
                     outline: plan.outline.0.clone(),
@@ -146,7 +142,6 @@ impl Session {
                 if !self.outline.borrow().has_all_of(&outline) {
                     self.plan().await?.preview.refuse_obstacles()?;
                 }
-                self.refuse_old_commits(&mut attempt.surveyed).await?;
                 attempt.listed = Instant::now();
                 Answer::Outline(outline.0)
             }
@@ -181,21 +176,6 @@ impl Session {
             Step::FinishCut(cut) => target.finish_cut(cut, &attempt.arrived).await.map(|()| Answer::Done)?,
             Step::Done { .. } | Step::BeginAgain => unreachable!("the cut has ended"),
         })
-    }
-
-    /// A topic that shows amid a cut gets no commits from it. That will not do for one that may only have been hidden until now.
-    async fn refuse_old_commits(&self, surveyed: &mut BTreeSet<Uuid>) -> Result<()> {
-        let plan = self.last_plan();
-        let late = plan.copies.values().filter(|(topic, _)| surveyed.insert(topic.id));
-        let unproved = late.filter(|(_, copy)| plan.target.of(copy).unborn_unix_ms.is_none());
-        let unproved = BTreeSet::from_iter(unproved.map(|(_, copy)| &copy.name));
-        if !unproved.is_empty() {
-            let groups = self.source.groups().await?;
-            if let Some(name) = groups.values().flat_map(|it| it.commits.keys()).find(|it| unproved.contains(it)) {
-                bail!("{name} has come into view amid the cut, with commits that this lacks");
-            }
-        }
-        Ok(())
     }
 
     /// Gives whether the source has deleted any of the cut's topics.

@@ -162,6 +162,7 @@ impl Session {
             self.intake.tell(&key, |writer, place| writer.handle_source_end(place, end));
         }
         self.intake.writer().handle_plan(copies_of(&plan), promoted_of(&plan));
+        self.intake.writer().handle_young(plan.young.iter().copied());
         self.keys.replace(plan.held().flat_map(keys).map(|key| (place_of(&key), key)).collect());
         let topics = plan.copies.values().map(|(topic, _)| topic).chain(plan.moves.deleted.values());
         self.outline.replace(Outline(topics.map(|it| (it.id, it.partitions)).collect()));

@@ -34,20 +34,18 @@ impl Mirror {
             }
             _ => a == b,
         });
-        young.retain(|topic, _| {
-            before.target.view.has_version_13() && !before.copies.contains_key(names[topic])
-        });
+        young.retain(|topic, _| !before.copies.contains_key(names[topic]));
         // A standby's new topic may be the copy of an old one.
         let origins = if young.is_empty() { BTreeMap::new() } else { self.source.origins().await? };
+        young.retain(|topic, _| origins.get(topic).is_none_or(Option::is_some));
 
         let mut plan = self.planner.carry_out(&catalog, before).await?;
+        plan.young = young.keys().copied().collect();
         let facts = young.into_iter().filter_map(|(topic, unix_ms)| {
-            let unix_ms = unix_ms.min(origins.get(&topic).copied().unwrap_or(Some(unix_ms))?);
-            let copy = plan.copies.get(names[&topic])?.1.id;
-            plan.target.view.topics.get_mut(&copy)?.unborn_unix_ms = Some(unix_ms);
-            Some(Fact::Unborn(copy, unix_ms))
+            let unix_ms = origins.get(&topic).copied().flatten().map_or(unix_ms, |it| it.min(unix_ms));
+            Some(Fact::Unborn(plan.copies.get(names[&topic])?.1.id, unix_ms))
         });
-        self.target.note_facts(facts.collect()).await?;
+        self.target.note_facts(facts.filter(|_| plan.target.view.has_version_13()).collect()).await?;
         Ok(plan)
     }
 }

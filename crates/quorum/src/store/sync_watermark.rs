@@ -88,7 +88,8 @@ pub fn take_back(disk: &dyn Disk, cluster: ClusterId, witnessed: Position) {
     }
 }
 
-/// The line that this run continues, with itself at the end. It is empty if the disk may have forgotten something.
+/// The line that this run continues, with itself at the end. It is empty if the disk may have forgotten something,
+/// or is a clone, whose original may go on as well.
 pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarnation> {
     let Some(SyncWatermark { mut line, shared, applied, .. }) =
         read_both(disk).find(|it| it.is_honoured_by(stored))
@@ -96,7 +97,7 @@ pub fn inherit(disk: &dyn Disk, stored: &Stored, me: Incarnation) -> Vec<Incarna
         return Vec::new();
     };
     line.retain(|run| *run != me);
-    if line.is_empty() {
+    if line.is_empty() || disk.has_replaced_a_folder() {
         return Vec::new();
     }
     line.truncate(LONGEST_LINE - 1);

@@ -218,7 +218,7 @@ impl Session {
                 self.send(Request::Follow { name, source, partitions: partitions as usize }).await?;
             }
             if let Some(&unix_ms) = young.get(&source).filter(|_| present.is_none()) {
-                self.note_unborn(name, unix_ms).await?;
+                self.note_unborn(name, source, unix_ms).await?;
             }
             let configs = Compaction { lag_ms: 0, tombstone_life_ms: 0 };
             compacted.extend((name == COMPACTED && compacts).then_some((source, configs)));
@@ -227,11 +227,12 @@ impl Session {
         Some(Survey { outline, compacted, upstream: Upstream::default() })
     }
 
-    async fn note_unborn(&self, name: u8, unix_ms: i64) -> Option<()> {
+    async fn note_unborn(&self, name: u8, source: Uuid, unix_ms: i64) -> Option<()> {
         let copy = self.world.get().sites[self.site].topics.get(&name)?.id;
         // A standby's new topic may be the copy of an old one.
         let origin = self.world.get().sites[self.site - 1].topics.get(&name)?.view.unborn_unix_ms;
         let Some(origin) = origin.or((self.site == 1).then_some(unix_ms)) else { return Some(()) };
+        self.writer.borrow_mut().handle_young([source]);
         self.send(Request::NoteUnborn(copy, unix_ms.min(origin))).await
     }
 
