@@ -128,6 +128,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [holes-and-gaps](holes-and-gaps.md): one marker that aborts all where records were deleted, and made-up tombstones where they were compacted.
 - [backups-of-standbys](backups-of-standbys.md): a backup takes its standby's cut over, and inherits nothing from a stage.
 - [closing-kafka](closing-kafka.md): two configs make Kafka refuse every record and still take markers; the obvious one hangs transactions.
+- [proof-of-copies](proof-of-copies.md): a copy claims only what was seen, and nothing is deleted for being absent.
 - [overtaken-copies](overtaken-copies.md): what a mirror and a backup do where compaction has purged a marker or a tombstone.
 - [copies-and-deletions](copies-and-deletions.md): a copy repeats a deletion only once it has all that its source held by then.
 - [copy-storm](copy-storm.md): the real mirror, backup and restore are killed and paused at requests that a seed chooses.

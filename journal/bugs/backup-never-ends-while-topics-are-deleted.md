@@ -4,11 +4,11 @@
 
 **Feature:** mirroring. **Title:** Backups do not bear deletions or a missing leader.
 
-**What is left:** A backup fails or never ends while topics are deleted or a partition has no leader. Once a topic of `--topics` is deleted, it takes another destination.
+**What is left:** A backup fails or never ends while topics are deleted or a partition has no leader.
 
 **Met:** in one fault.
 
-**Test:** `backup-never-ends-while-topics-are-deleted`, `deleted-compacted-topic-fails-a-backup`, `deleted-named-topic-stops-every-backup`, `leaderless-partition-stops-every-backup`.
+**Test:** `backup-never-ends-while-topics-are-deleted`, `deleted-compacted-topic-fails-a-backup`, `leaderless-partition-stops-every-backup`.
 
 **Found by:** an independent check of 0.5.0.
 

@@ -14,4 +14,4 @@
 
 **Found by:** an independent check of 0.4.0, as the rest of [drill-deletes-production-objects](drill-deletes-production-objects.md).
 
-A [timeline](../timelines.md) begins when the voters' machines no longer vouch for their disks. So an exact clone of a stopped cluster's volumes that is started on the very same machines, without a reboot, is such a clone too. To exit when the hypervisor's generation id changes would narrow this.
+A [timeline](../timelines.md) begins when the voters' machines no longer vouch for their disks. So an exact clone of a stopped cluster's volumes is such a clone too, if it is written over them on the same devices, without a reboot. [One on other devices](clone-on-the-same-machines-deletes-production-objects.md) is not. To exit when the hypervisor's generation id changes would narrow this.

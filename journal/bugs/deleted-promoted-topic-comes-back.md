@@ -1,19 +1,15 @@
 # deleted-promoted-topic-comes-back
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** mirroring. **Title:** A deleted topic comes back after its promotion.
-
-**What is left:** A promoted topic that is deleted comes back with its old records, if the mirror still runs for other topics.
-
-**Met:** in one fault.
-
-**Test:** `deleted-promoted-topic-comes-back`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.5.0.
 
-**How it showed.** It was back within seconds, and could not be created anew. It breaks Q38, P53.
+**How it showed.** A promoted topic that is deleted comes back with its old records, if the mirror still runs for other topics. It was back within seconds, and could not be created anew. It broke Q38, P53.
 
-**The cause,** by reading. `Planner::plan` copies whatever lacks a copy, and the memory of the promotion goes with the topic.
+**The cause.** The planner made a copy of whatever lacked one, and the memory of a promotion went with its topic.
 
-**A fix to try.** Keep promoted source ids in the metadata.
+**The fix.** The controller notes the deletion under the id of the source's topic, and refuses to make that copy again. `shoal mirror reopen` calls the move off. A topic that was promoted by force is copied again, as a drill needs, unless all the mirror's other topics are promoted too. See [the design](../proof-of-copies.md).
+
+**The tests.** `a_promoted_topic_that_is_deleted_is_copied_again_only_once_its_move_is_called_off`, and the case.
+
+**The cost.** It takes cluster version 13, and about 70 bytes of metadata for each such topic.

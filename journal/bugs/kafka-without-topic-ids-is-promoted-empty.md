@@ -1,19 +1,15 @@
 # kafka-without-topic-ids-is-promoted-empty
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** mirroring. **Title:** Kafka without topic ids is promoted empty.
-
-**What is left:** Of a Kafka whose `inter.broker.protocol.version` is below 2.8 only one topic is copied, and a forced promotion says that all is here.
-
-**Met:** in one fault.
-
-**Test:** `kafka-without-topic-ids-is-promoted-empty`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.5.0.
 
-**How it showed.** Two of three topics were empty. It breaks M6, N80.
+**How it showed.** Of a Kafka whose `inter.broker.protocol.version` is below 2.8 only one topic is copied, and a forced promotion says that all is here. Two of three topics were empty. It broke M6, N80.
 
-**The cause,** by reading. Every topic has the nil id, and the mirror goes by ids.
+**The cause.** All that a mirror knows of a topic goes by its id at the source, and such a Kafka gives every topic the nil id.
 
-**A fix to try.** Refuse nil or repeated ids.
+**The fix.** `Cluster::catalog` refuses an id that is nil or repeated, and every command reads the catalog before it makes anything.
+
+**The tests.** The case.
+
+**The cost.** Such a Kafka must first get `inter.broker.protocol.version=2.8`.

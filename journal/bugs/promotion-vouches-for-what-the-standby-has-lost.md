@@ -1,19 +1,15 @@
 # promotion-vouches-for-what-the-standby-has-lost
 
-**Status:** open, no time. **Kind:** B.
-
-**Feature:** mirroring. **Title:** A forced promotion vouches for what the standby has lost.
-
-**What is left:** After a forced leader at a standby, a forced promotion still says that all is here.
-
-**Met:** in rare faults.
-
-**Test:** `promotion-vouches-for-what-the-standby-has-lost`.
+**Status:** fixed. **Kind:** B.
 
 **Found by:** an independent check of 0.5.0.
 
-**How it showed.** Ten transactions were in one topic and not in the other. It breaks M6, Q34.
+**How it showed.** After a forced leader at a standby, a forced promotion still says that all is here. Ten transactions were in one topic and not in the other. It broke M6, Q34.
 
-**The cause,** by reading. `cuts::judge` sees only cuts and flaws, and an override voids no cut.
+**The cause.** Only the deletion of a copy voided its cut.
 
-**A fix to try.** Let an override, a skip or a recovery void the cut.
+**The fix.** So does a forced leader of a copy, a stage or `__consumer_offsets`. It also ends the term, whose holder would vouch again by the ends that it remembers. Records that the standby cannot read, or has given up, are an objection to both promotions.
+
+**The tests.** `a_forced_leader_of_a_copy_voids_its_cut_and_ends_its_term`, and the case.
+
+**The cost.** If the source is lost before the next cut, the promotion needs `--accept-loss`, even if the forced leader had everything.

@@ -32,10 +32,15 @@ type Identity = [[u8; 8]; 3];
 fn identity_of(folder: &Path) -> Identity {
     let Ok(found) = fs::metadata(folder) else { return Identity::default() };
     let born = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-    let device = format!("/sys/dev/block/{}:{}", rustix::fs::major(found.dev() as _), rustix::fs::minor(found.dev() as _));
+    let device = format!(
+        "/sys/dev/block/{}:{}",
+        rustix::fs::major(found.dev() as _),
+        rustix::fs::minor(found.dev() as _)
+    );
     // A partition has the number of its disk.
     let read = |file| fs::read_to_string(format!("{device}/{file}")).ok()?.trim().parse().ok();
-    [found.ino(), born.as_nanos() as u64, read("diskseq").or_else(|| read("../diskseq")).unwrap_or(0)].map(u64::to_be_bytes)
+    [found.ino(), born.as_nanos() as u64, read("diskseq").or_else(|| read("../diskseq")).unwrap_or(0)]
+        .map(u64::to_be_bytes)
 }
 
 /// Where the sync watermark of the folder with this absolute path is. If two folders share it, only one has it at a time.
@@ -73,7 +78,8 @@ impl SyncWatermark {
         }
         // Release 0.5.0 left no identity.
         let (identity, mut left) = (identity_of(folder), Identity::default());
-        let was_another_folders = file.read_exact_at(left.as_flattened_mut(), LARGEST as u64).is_ok() && left != identity;
+        let was_another_folders =
+            file.read_exact_at(left.as_flattened_mut(), LARGEST as u64).is_ok() && left != identity;
         Ok(Self { path, file, identity, is_identified: false.into(), was_another_folders })
     }
 

@@ -61,7 +61,7 @@ def deleted_compacted_topic_fails_a_backup(cluster):
     return done.returncode and said(done)
 
 
-@case(fails="without it")
+@case
 def deleted_named_topic_stops_every_backup(cluster):
     """Backups name two topics with --topics, and one of those is deleted. The control chooses them by a prefix."""
     source, _ = two_sites(cluster, "app-old", "app-new")

@@ -11,7 +11,7 @@ from support.standbys import site
 from support.tiering import Relay
 
 
-@case(fails="the backups end with")
+@case(ci=True)
 def overlapping_backups_leave_none(cluster):
     """A full and a regular backup overlap, with --keep 1, at a store that is slow for moments. In the control one follows the other."""
     cluster.grow(1), cluster.create("t"), put_lines(cluster, "t", range(100))

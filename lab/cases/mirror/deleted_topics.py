@@ -17,7 +17,7 @@ from support.standbys import mirror, site
 from support.stock_clients import servers
 
 
-@case(fails="the deleted topic is back")
+@case
 def deleted_promoted_topic_comes_back(cluster):
     """One of a mirror's two topics is promoted, used and then deleted. The control has a mirror for each."""
     source, target = two_sites(cluster, "billing", "orders")

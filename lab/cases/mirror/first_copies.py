@@ -31,7 +31,7 @@ def lose_site_amid_billing(source, standby):
     return is_wrong and f"billing has {count} of 30010 records, but: {done.stderr.split('. Groups')[0]}"
 
 
-@case(fails="of 30010 records")
+@case
 def rehearsed_topic_passes_for_whole(cluster):
     """In a drill one topic is promoted by force, and deleted. The site is lost while it is copied again. The control only deletes it."""
     source, standby = two_sites(cluster, "orders", "billing")
@@ -43,7 +43,7 @@ def rehearsed_topic_passes_for_whole(cluster):
     return lose_site_amid_billing(source, standby)
 
 
-@case(fails="of 30010 records")
+@case
 def newly_granted_topic_passes_for_whole(cluster):
     """The mirror gets its rights to an old topic, and the site is lost amid that first copy. The control widens --topics too."""
     source, standby = sites_with_logins(cluster, "orders", "billing")

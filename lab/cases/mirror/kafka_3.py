@@ -40,7 +40,7 @@ def start_kafka_3(cluster, version, has_zookeeper, more=""):
     return broker
 
 
-@case(fails="of 10 records each")
+@case(ci=True)
 def kafka_without_topic_ids_is_promoted_empty(cluster):
     """Kafka 3.0 still has the protocol version 2.7, so its topics have no ids. It is mirrored and lost, and the standby takes over."""
     kafka = start_kafka_3(cluster, "3.0.2", True, "inter.broker.protocol.version=2.7" * FAULT)
@@ -53,21 +53,21 @@ def kafka_without_topic_ids_is_promoted_empty(cluster):
     return is_wrong and f"the topics have {counts} of 10 records each, but: {done.stderr.split('. Groups')[0]}"
 
 
-@case(fails="the mirror ends with")
+@case(ci=True)
 def kafka_3_on_zookeeper_cannot_be_mirrored(cluster):
     """Kafka 3.9 runs on ZooKeeper, with its defaults, and is mirrored. The control runs on KRaft."""
     start_kafka_3(cluster, "3.9.1", FAULT)
     return unless_copied_once(site(cluster, 1), OF_KAFKA)
 
 
-@case(fails="the mirror ends with")
+@case
 def early_kraft_cannot_be_mirrored(cluster):
     """Kafka 3.0 runs on KRaft, which has no request for users before 3.5, and is mirrored. The control runs on ZooKeeper."""
     start_kafka_3(cluster, "3.0.2", not FAULT)
     return unless_copied_once(site(cluster, 1), OF_KAFKA)
 
 
-@case(fails="records of the deleted topic")
+@case(ci=True)
 def copy_of_kafka_3_0_joins_two_topics(cluster):
     """The mirror stalls for some seconds, in which Kafka 3.0 deletes a topic, makes it anew and fills it. In the control it runs."""
     start_kafka_3(cluster, "3.0.2", True)

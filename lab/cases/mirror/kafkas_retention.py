@@ -20,7 +20,7 @@ def write_to_kafka(topic, count):
     assert not writer.flush(30) and errors == [None] * count, "Kafka takes no writes"
 
 
-@case(fails="the promoted copies have")
+@case
 def another_kafka_brokers_retention_empties_the_copy(cluster):
     """One of Kafka's two brokers has a short retention in its own file, and no copy of the topics. In the control the files agree."""
     own = f"process.roles=broker\nnode.id=2\nlisteners=PLAINTEXT://{host(8)}:9092\n"
@@ -48,7 +48,7 @@ def another_kafka_brokers_retention_empties_the_copy(cluster):
     )
 
 
-@case(fails="Kafka still serves every record")
+@case
 def planned_promotion_expires_what_a_group_has_yet_to_read(cluster):
     """Kafka still serves overdue records from its open segment, and a stopped group has not read them. The control promotes by force."""
     admin = start_kafka(cluster, PROPERTIES + "log.retention.check.interval.ms=1000\nlog.initial.task.delay.ms=1000\n")

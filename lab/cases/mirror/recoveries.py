@@ -30,7 +30,7 @@ def standby_with_t_apart(cluster):
     return second, running
 
 
-@case(fails="and it exits with 0")
+@case
 def promotion_vouches_for_what_the_standby_has_lost(cluster):
     """The source is lost, and a partition of the standby needs a forced leader. The standby is promoted. In the control that broker only restarts."""
     second, running = standby_with_t_apart(cluster)
@@ -49,7 +49,7 @@ def promotion_vouches_for_what_the_standby_has_lost(cluster):
     )
 
 
-@case(fails="after two promotions")
+@case
 def forced_leader_at_a_standby_bars_its_promotion(cluster):
     """A copy with a stage gets a forced leader. The source is lost, and the operator accepts the loss. The control's topic has no stage."""
     second, running = standby_with_t_apart(cluster)
@@ -63,7 +63,7 @@ def forced_leader_at_a_standby_bars_its_promotion(cluster):
     return closed and f"{closed} take no writes after two promotions: {said(done)}"
 
 
-@case(fails="a planned promotion leaves")
+@case(ci=True)
 def mirror_drains_its_stage_over_a_hole(cluster):
     """While no cut comes, a transaction waits in a stage. The copy gets a forced leader, and the mirror is restarted. The control has no transaction."""
     second, running = standby_with_t_apart(cluster)
@@ -80,7 +80,7 @@ def mirror_drains_its_stage_over_a_hole(cluster):
     assert not done.returncode or FAULT, said(done)
 
 
-@case(fails="are left anywhere")
+@case
 def recovered_sources_old_retention_empties_the_standby(cluster):
     """The source is recovered from a backup with a shorter retention, and the standby is promoted by force. In the control the mirror is stopped first."""
     cluster.grow(1), cluster.create("t", "--partitions 1 --set retention.ms=10000")
@@ -100,7 +100,7 @@ def recovered_sources_old_retention_empties_the_standby(cluster):
     return (found := len(second.read("t"))) < 100 and f"{found} of 100 records are left anywhere, after {claim}"
 
 
-@case(fails="alarm is open")
+@case
 def mirror_deletes_the_commits_that_its_source_has_lost(cluster):
     """The source's survivor has missed a group's first commit, and takes over. The standby has the last copy. In the control the mirror is stopped first."""
     cluster.grow(3), cluster.create("t"), cluster.create("u"), put_lines(cluster, "t", range(100))
@@ -116,7 +116,7 @@ def mirror_deletes_the_commits_that_its_source_has_lost(cluster):
     return (found := stored_commit(second)) != 60 and f"the source's alarm is open, and the standby's commit is {found}"
 
 
-@case(fails="of 110 records")
+@case
 def reopened_topic_passes_for_copied(cluster):
     """A move of t is called off with `mirror reopen`. The mirror runs on, and later the source is lost. The control also deletes the promoted copy."""
     cluster.grow(1), [(cluster.create(it), put_lines(cluster, it, range(10))) for it in "tu"]

@@ -137,11 +137,11 @@ def safe_commit_of_a_group_that_went_back(cluster):
 
 
 @case(ci=True)
-def seek_after_the_last_cut_is_lost(cluster):
-    """M6. The seek comes after the last cut. The group stands as it did then, and the promotion names a time before the seek."""
+def read_seek_is_lost_in_a_promotion(cluster):
+    """M6. The seek comes after the last cut. The group stands where the mirror has read it, and the promotion names a time before the seek."""
     second, sought = go_back_and_work(cluster, is_cut_between=False)
     named, found = time_of_cut(take_over(second).stderr), committed(servers(second))[0]
-    if named >= sought or found != 500:
+    if named >= sought or found != 100:
         return f"the group is at {found}, and the promotion names a time {named - sought:.1f} s after the seek"
 
 

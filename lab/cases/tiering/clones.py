@@ -12,7 +12,7 @@ from support.rig import FAULT, case
 from support.tiering import await_cold, fill_tiered, with_store
 
 
-@case(fails="nobody claimed the store")
+@case
 def clone_on_the_same_machines_deletes_production_objects(cluster):
     """In a maintenance window, clones of the volumes are mounted for a rehearsal, which deletes a topic. The control reboots first."""
     small_disks(cluster, 3, 300), with_store(cluster, 3)

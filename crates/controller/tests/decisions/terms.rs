@@ -4,11 +4,11 @@ use shoal_base::{LeaderEpoch, PartitionId, Version, encode};
 use shoal_metadata::RefusalKind::{Displaced, InvalidRequest};
 use shoal_metadata::{
     Admin, Allowance, Closure, CopyNote, CopyView, Copying, Cut, CutId, CutPart, Delta, Fact, Floor, Image,
-    MirrorChange, Promotion, Purpose, RefusalKind, RightState, Stamp, Step, Term, Topic, Warrant,
+    MirrorChange, Move, Promotion, Purpose, RefusalKind, RightState, Stamp, Step, Term, Topic, Warrant,
 };
 use uuid::Uuid;
 
-use crate::world::World;
+use crate::world::{P, World};
 
 type Outcome = Result<(), RefusalKind>;
 
@@ -320,4 +320,36 @@ fn what_release_0_4_0_has_noted_outlives_the_raise_and_its_requests_are_refused_
     assert_eq!([noting, creation("b")].map(|old| world.admin(old)), [Err(Displaced); 2]);
     let term = world.take(Purpose::Mirror, &["a"]).unwrap();
     world.done_cut(term, 1, &["a"]);
+}
+
+/// `journal/bugs/promotion-vouches-for-what-the-standby-has-lost.md`
+#[test]
+fn a_forced_leader_of_a_copy_voids_its_cut_and_ends_its_term() {
+    let (mut world, term) = standby();
+    world.done_cut(term, 1, &["a", "b"]);
+    assert_eq!(world.topic("a").id, P.topic);
+    world.fence([1, 2, 3]);
+    world.restart([1]);
+    world.report(1, 0, 0);
+    world.admin(Admin::ElectUnvouched(P, Vec::new())).unwrap();
+    assert_eq!(["a", "b"].map(|name| world.copy(name).state.lost), [Some("a".into()), Some("a".into())]);
+    assert_eq!(world.cut(term, 2, &["a", "b"]), Err(Displaced));
+}
+
+/// `journal/bugs/deleted-promoted-topic-comes-back.md`
+#[test]
+fn a_promoted_topic_that_is_deleted_is_copied_again_only_once_its_move_is_called_off() {
+    let (mut world, _) = standby();
+    let call_off = || Copying::CallOff { sources: vec!["far".into()], is_called_off: true };
+    assert_eq!(world.copying(call_off()), Err(InvalidRequest));
+    world.admin(Admin::RaiseVersion(Version::V13)).unwrap();
+    let term = world.take(Purpose::Promotion, &["a"]).unwrap();
+    world.promote(term, "a").unwrap();
+    world.admin(Admin::DeleteTopic(world.topic("a").id)).unwrap();
+    assert_eq!(through_a_snapshot(&world.image).copies.moves["far"], Move::Deleted);
+    assert_eq!(world.admin(stamped(term, 1, creation("again"))), Err(InvalidRequest));
+
+    world.copying(call_off()).unwrap();
+    world.admin(stamped(term, 1, creation("again"))).unwrap();
+    assert!(world.image.copies.moves.is_empty());
 }

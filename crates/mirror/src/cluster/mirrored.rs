@@ -205,3 +205,33 @@ impl Cluster {
         Ok(keys.iter().zip(told).map(|(key, told)| noted(key).unwrap_or(told)).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_metadata::{CutHead, CutId, Mirror};
+
+    use super::*;
+
+    /// `journal/bugs/reopened-topic-passes-for-copied.md`
+    #[test]
+    fn a_forced_promotion_does_not_speak_for_an_earlier_one_and_objects_if_that_was_called_off() {
+        let mut mirrored = Mirrored::default();
+        for (id, name, is_promoted) in [(1, "t", true), (2, "u", false)] {
+            let (id, mirror) = (
+                Uuid::from_u128(id),
+                Mirror { source: name.into(), first_epoch: Default::default(), is_promoted },
+            );
+            let done = Some(CutHead { id: CutId { term: Term(1), number: 1 }, unix_ms: 5 });
+            mirrored.topics.insert(name.into(), MirroredTopic { name: name.into(), id, mirror });
+            mirrored.view.topics.insert(id, CopyView { done, ..CopyView::default() });
+        }
+        let all = Selection::default();
+        assert_eq!(
+            mirrored.promoted_together(&all),
+            (vec![&mirrored.topics["u"]], vec![&mirrored.topics["t"]])
+        );
+        assert_eq!(mirrored.forced_verdict(&all).objections, []);
+        mirrored.view.moves.insert("t".into(), Move::CalledOff);
+        assert_eq!(mirrored.forced_verdict(&all).objections, [Objection::Flaw(called_off("t"))]);
+    }
+}

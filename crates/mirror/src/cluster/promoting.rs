@@ -142,18 +142,12 @@ impl Cluster {
     }
 
     /// Of a mirror's partitions: the names of the topics whose retention must begin anew with their promotion.
-    ///
-    /// Nothing has expired here by itself. A source serves overdue records until their whole segment is, and a standby
-    /// holds them while no cut comes, so these would go at once. Compaction need wait only for groups.
     pub(crate) async fn topics_to_renew(
         &self,
         keys: &[Key],
         selection: &Selection,
     ) -> Result<BTreeSet<String>> {
-        let expires =
-            |topic: &Topic| topic.configs.get("cleanup.policy").is_none_or(|it| it.contains("delete"));
-        let expiring = self.catalog(selection, false).await?.topics.into_iter().filter(|(_, it)| expires(it));
-        Ok(expiring.map(|(name, _)| name).chain(self.unread_topics(keys).await?).collect())
+        Ok(to_renew(self.catalog(selection, false).await?.topics, self.unread_topics(keys).await?))
     }
 
     /// The names of the topics in which some group has yet to read to these partitions' ends.
@@ -211,6 +205,13 @@ impl Cluster {
     }
 }
 
+/// Nothing expires in a copy by itself. A source serves overdue records until their whole segment is, and a standby holds them
+/// while no cut comes, so these would go at once. Compaction need wait only in the topics that some group has left `unread`.
+fn to_renew(topics: BTreeMap<String, Topic>, unread: BTreeSet<String>) -> BTreeSet<String> {
+    let expires = |topic: &Topic| topic.configs.get("cleanup.policy").is_none_or(|it| it.contains("delete"));
+    topics.into_iter().filter(|(_, it)| expires(it)).map(|(name, _)| name).chain(unread).collect()
+}
+
 /// The keys are all partitions of their topics.
 fn by_copy(keys: &[Key], offsets: &[Offset]) -> BTreeMap<Uuid, Vec<Offset>> {
     let mut all = BTreeMap::<_, BTreeMap<_, _>>::new();
@@ -218,4 +219,23 @@ fn by_copy(keys: &[Key], offsets: &[Offset]) -> BTreeMap<Uuid, Vec<Offset>> {
         all.entry(key.topic.copy_id).or_default().insert(key.index, offset);
     }
     all.into_iter().map(|(topic, offsets)| (topic, offsets.into_values().collect())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `journal/bugs/planned-promotion-expires-what-a-group-has-yet-to-read.md`
+    #[test]
+    fn retention_begins_anew_wherever_records_could_expire_or_are_unread() {
+        let topics = [("a", "delete"), ("b", "compact,delete"), ("c", "compact"), ("d", "compact")].map(
+            |(name, policy)| {
+                (
+                    name.into(),
+                    Topic { configs: [("cleanup.policy".into(), policy.into())].into(), ..Topic::default() },
+                )
+            },
+        );
+        assert_eq!(Vec::from_iter(to_renew(topics.into(), ["d".into()].into())), ["a", "b", "d"]);
+    }
 }

@@ -75,7 +75,8 @@ fn check(World { sites, history, .. }: &World, site: &Site, time: i64) {
         if partition.0 != COMPACTED {
             let is_deleted =
                 Some(offset) < site.source_starts.get(partition) || sites[0].log(*partition).is_none();
-            let is_left_out = history.unvouched.contains(&partition.0) && !site.topics.contains_key(&partition.0);
+            let is_left_out =
+                history.unvouched.contains(&partition.0) && !site.topics.contains_key(&partition.0);
             return is_served(written) || is_deleted || is_left_out;
         }
         let is_deleted =

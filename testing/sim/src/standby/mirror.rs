@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use shoal_base::{Offset, mark};
 use shoal_cuts::{
-    Answer, Compaction, Copy, End, Outline, Piece, Place, Rivals, Route, Sighting, Sightings, Step, Survey, Tails, Upstream,
-    Writer,
+    Answer, Compaction, Copy, End, Outline, Piece, Place, Rivals, Route, Sighting, Sightings, Step, Survey,
+    Tails, Upstream, Writer,
 };
 use shoal_metadata::{Alarm, Purpose, Term};
 use uuid::Uuid;
@@ -83,7 +83,8 @@ impl Mirror {
         let writer =
             Writer::new(term, Default::default(), Vec::new(), BTreeSet::new(), BTreeMap::new()).into();
         let (copies, attached, is_planning, has_cut, sightings) = Default::default();
-        let session = Rc::new(Session { world, site, term, writer, copies, attached, is_planning, has_cut, sightings });
+        let session =
+            Rc::new(Session { world, site, term, writer, copies, attached, is_planning, has_cut, sightings });
         let outline = session.plan().await?.outline;
         let (copies, places) = (session.copies_now(&outline), places_of(&outline));
         let moved = session.moved();
@@ -204,7 +205,8 @@ impl Session {
         pause().await;
         let rights = Some(self.world.get().sites[self.site - 1].hidden.clone());
         let sighting = Sighting { unix_ms: serial as i64, topics: outline.keys().copied().collect(), rights };
-        let young = self.sightings.borrow_mut().handle(sighting, |it, a, b| a.contains(&it) == b.contains(&it));
+        let young =
+            self.sightings.borrow_mut().handle(sighting, |it, a, b| a.contains(&it) == b.contains(&it));
         let (mut compacted, moved) = (BTreeMap::new(), self.moved());
         for (&source, &partitions) in outline.iter().filter(|(it, _)| !moved.contains(it)) {
             let (name, _) = self.at_source(Place { topic: source, index: 0 })?;

@@ -105,7 +105,9 @@ fn run_history(mut dice: Dice) {
     let world = World { dice, now: 0, sites, history, late: Vec::new(), losses };
     let world = Shared(Rc::new(RefCell::new(world)));
     let mut others = source::actors(&world);
-    others.extend((1..=last_site).map(|site| Actor::new(&[6], site::run(world.clone(), site, site == last_site))));
+    others.extend(
+        (1..=last_site).map(|site| Actor::new(&[6], site::run(world.clone(), site, site == last_site))),
+    );
     // The newest of each site's is the first. One that it has displaced may live on.
     let mut mirrors = Vec::from_iter((1..=last_site).map(|site| vec![Mirror::start(&world, site)]));
     while world.get().now < STEPS {

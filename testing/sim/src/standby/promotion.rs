@@ -138,7 +138,8 @@ impl World {
         let [source, standby, _] = &self.sites;
         let moved = standby.moved();
         let is_copied = |it: super::site::Partition| {
-            moved.contains(&source.topics[&it.0].id) || standby.log(it).map(|log| log.end) == source.log(it).map(|log| log.end)
+            moved.contains(&source.topics[&it.0].id)
+                || standby.log(it).map(|log| log.end) == source.log(it).map(|log| log.end)
         };
         let is_open = |it| source.log(it).is_some_and(|log| !Outcomes::of(&log.records).open.is_empty());
         if session.writer.borrow().undrained().next().is_some() {
