@@ -1,8 +1,8 @@
 # abandoned-commit
 
-**Status:** limit. **Kind:** B.
+**Status:** open, tried. **Kind:** B.
 
-**Feature:** consuming.
+**Feature:** consuming. **Title:** A commit that a proxy has held undoes a later one.
 
 **What is left:** A commit of offsets that its client has given up can undo a later one, if a proxy holds it and does not pass the close on. A consumer that starts just then reads records again, or skips what it was to read again.
 
@@ -58,3 +58,5 @@ excuses an offset that goes back to an unanswered commit. `operators::so_is_a_co
 - An offset takes 48 bytes more memory, which the limits on groups do not count.
 
 This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Refusing broke three stock clients. It could still be tried for client ids that are not a library's default.

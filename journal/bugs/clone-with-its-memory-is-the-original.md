@@ -1,8 +1,8 @@
 # clone-with-its-memory-is-the-original
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
-**Feature:** tiering.
+**Feature:** tiering. **Title:** A clone with its machines' memory deletes the original's objects.
 
 **What is left:** A clone of a majority of the voters' running machines, with their memory, deletes its original's objects. Give such a clone a copy of the object store.
 
@@ -10,8 +10,10 @@
 
 **Two histories:** In one, the voters are paused and go on. In the other they are paused, copied with their memory, and both copies go on. Each copy has the same bytes in its memory and on its disks as the cluster of the first history, which must go on deleting. The original calls the objects missing once it comes to them.
 
-**Test:** `a_clone_with_the_memory_of_its_voters_has_its_originals_timeline_and_deletes_its_objects`.
+**Test:** `a_clone_with_the_memory_of_its_voters_leaves_its_originals_objects_alone`.
 
 **Found by:** an independent check of 0.4.0, as the rest of [drill-deletes-production-objects](drill-deletes-production-objects.md).
 
 A [timeline](../timelines.md) begins when the voters' machines no longer vouch for their disks. So an exact clone of a stopped cluster's volumes that is started on the very same machines, without a reboot, is such a clone too. To exit when the hypervisor's generation id changes would narrow this.
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Exit when the hypervisor's generation id changes. Or put a fresh token in the store before each round of deletions, and stop at a foreign one.

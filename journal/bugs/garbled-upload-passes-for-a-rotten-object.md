@@ -1,8 +1,8 @@
 # garbled-upload-passes-for-a-rotten-object
 
-**Status:** limit. **Kind:** B.
+**Status:** open, no time. **Kind:** B.
 
-**Feature:** tiering.
+**Feature:** tiering. **Title:** A garbled upload of expired records stops readers.
 
 **What is left:** Readers stop at a corrupt object, with an alarm, although its records had expired. That takes a newly tiered topic whose leader has missed a deletion, a garbled first upload, and a blackout before it is made again. DeleteRecords ends it.
 
@@ -10,8 +10,10 @@
 
 **Two histories:** In one, an upload is garbled, the power fails, and a replica then shows that those records were deleted before tiering. In the other the upload is sound, the logs are trimmed, the object rots, and the metadata goes back to before the topic was tiered. In both the logs begin behind a corrupt object that is not on record, and in the second it is the only copy.
 
-**Test:** `after_a_blackout_a_corrupt_object_that_is_not_on_record_is_kept_with_an_alarm`.
+**Test:** `after_a_blackout_a_corrupt_object_is_kept_and_stops_readers_only_if_its_records_count`.
 
 **Found by:** [the model of tiers](../tiered-storage.md#what-the-model-found), as the rest of [other-false-alarms](other-false-alarms.md).
 
 The object is kept in both. The leader does not try to tell the rollbacks that forget the tiering from those that forget only the upload, and the test plays one of the latter.
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Let the leader tell the two histories apart by what it has deleted.

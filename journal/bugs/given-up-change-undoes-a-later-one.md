@@ -1,14 +1,14 @@
 # given-up-change-undoes-a-later-one
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
-**Feature:** admin.
+**Feature:** admin. **Title:** A change that has timed out can undo a later one.
 
 **What is left:** A change that has timed out can still take effect and undo a later one, while its socket stays open, as at a proxy. One that destroys or grants can do so only if its client sends it without any handshake, and a proxy opens that connection late. Close an admin client after a time-out.
 
 **Met:** in rare faults.
 
-**Test:** `first-timed-out-retention-undoes-a-later-one`, `a_change_that_destroys_is_refused_over_any_connection_that_is_older_than_the_decision`.
+**Test:** `first-timed-out-retention-undoes-a-later-one`.
 
 **On Kafka:** `first-timed-out-retention-undoes-a-later-one` ends the same. So does `timed-out-retention-of-librdkafka-undoes-a-later-one`, which loses all 100 records there and none on Shoal.
 
@@ -59,3 +59,5 @@ A client that leaves so many answers unread that its kernel takes no more gets R
 Without the margin of a second, a client's own last change could pass for a later one.
 
 This was filed as a limit. An independent check of 0.3.0 showed that it can be fixed or narrowed, at the price of a wait, an error or a new format.
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Watch every connection that has neither produced nor fetched. At a proxy, fence every change by its connection's opening. What a broker does today is held by `a_change_that_destroys_is_refused_over_any_connection_that_is_older_than_the_decision`.

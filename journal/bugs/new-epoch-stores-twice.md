@@ -1,14 +1,14 @@
 # new-epoch-stores-twice
 
-**Status:** limit. **Kind:** B.
+**Status:** open, no time. **Kind:** B.
 
-**Feature:** producing.
+**Feature:** producing. **Title:** A batch that is sent again in a new epoch is stored twice.
 
 **What is left:** A client that takes a new epoch, as after a delivery time-out, can store unacknowledged records twice. Make the delivery time-out longer than any outage, or set librdkafka's `message.timeout.ms=0`.
 
 **Met:** in rare faults.
 
-**Test:** `stored-again-in-a-new-epoch`, `stored-again-in-spite-of-the-gapless-guarantee`, `the_same_records_in_a_new_epoch_are_a_new_write`.
+**Test:** `stored-again-in-a-new-epoch`, `stored-again-in-spite-of-the-gapless-guarantee`.
 
 **On Kafka:** `stored-again-in-a-new-epoch` stores the record twice there too. `stored-once-without-a-delivery-time-out` shows the remedy on both. We used to advise librdkafka's gapless guarantee, which helps on neither.
 
@@ -31,3 +31,5 @@ which closes a way in which it still did.
 **The client is at fault.** Its id, epoch and sequence are all that marks a batch as a retry, and it changes two of them while it does not know the batch's outcome. [Comparing records](other-contents-pass-for-a-retry.md) cannot help, since they are equal in both histories.
 
 A test was expected to fail on the first history. It became `produce::the_same_records_in_a_new_epoch_are_a_new_write`, which sends the same bytes, and demands what the second needs.
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Refuse a new epoch's first batch if it equals one of the last five, timestamps included. What a broker does today is held by `the_same_records_in_a_new_epoch_are_a_new_write`.

@@ -1,8 +1,8 @@
 # position-without-an-epoch-skips-new-records
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
-**Feature:** mirroring.
+**Feature:** mirroring. **Title:** An old position without its epoch skips new records.
 
 **What is left:** After a restore or a forced promotion, a program that keeps its old position without its leader epoch, although the operator has confirmed that all were reset, misses the new records before that position.
 
@@ -10,8 +10,10 @@
 
 **Two histories:** A topic is restored to 100 records, and gets 100 more. One consumer reads those up to 150, and commits 150. Another had read up to 150 before the loss, and commits 150 now, or fetches from there. Without a leader epoch, both send the same bytes.
 
-**Test:** `position-without-an-epoch-skips-new-records`, `an_old_place_without_its_epoch_passes_once_the_log_has_regrown`.
+**Test:** `position-without-an-epoch-skips-new-records`.
 
 **Found by:** reasoning, as the rest of [old-place-passes-once-the-log-has-regrown](old-place-passes-once-the-log-has-regrown.md).
 
 While the log is still shorter than such a commit, it is taken back to the copied end. A gap in the offsets would end this limit, and [was turned down](../mirror-terms.md).
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Refuse a group's jump over the copied end until one of its clients has fetched across it. What a broker does today is held by `an_old_place_without_its_epoch_passes_once_the_log_has_regrown`.

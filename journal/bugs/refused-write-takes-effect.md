@@ -2,7 +2,15 @@
 
 **Status:** limit. **Kind:** E.
 
-**What is left:** A write or a commit that was refused after its leader had appended it may still be stored, as in Kafka. Retry it with an idempotent producer, and it is stored once. `answers::a_leader_cannot_tell_whether_a_write_that_it_refuses_will_take_effect` shows it.
+**What is left:** A write or a commit that was refused after its leader had appended it may still be stored, as in Kafka. Retry it with an idempotent producer, and it is stored once.
+
+**Feature:** producing.
+
+**Met:** in one fault.
+
+**Two histories:** A leader's batch was lost on its way, or only its followers' answers were. It must answer within 5 s in both, and in the second its successor must keep the batch.
+
+**Test:** `a_leader_cannot_tell_whether_a_write_that_it_refuses_will_take_effect`.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 

@@ -1,8 +1,8 @@
 # reverted-machine-stays-trusted
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
-**Feature:** disks.
+**Feature:** disks. **Title:** A machine that is reverted with its memory stays trusted.
 
 **What is left:** A machine that is reverted to a snapshot with its memory goes on as trusted, if no broker that remembers more is in reach. What it has forgotten is then lost, until a holder returns, sets it aside, and raises an alarm. Take snapshots without memory.
 
@@ -10,7 +10,7 @@
 
 **Two histories:** In one, follower B is paused, and leader A dies. In the other both confirm a write, A dies, and B is put back with its memory to before that write. All that run are in the same state, and to wait for A would end all failover.
 
-**Test:** `a_paused_or_reverted_follower_leads_and_a_holder_that_returns_sets_aside_what_it_has_forgotten`.
+**Test:** `a_reverted_follower_gives_no_offset_out_again_and_a_holder_that_returns_keeps_its_records`.
 
 It takes a revert with memory, every other holder away until it is dropped, and no witness or recorded count that remembers. To exit when the hypervisor's generation id changes would narrow that, and is not built.
 
@@ -52,3 +52,5 @@ The metadata now [has each disk's count within 3 s](recent-rollback-is-unseen-be
 | A run is a suspect unless a witness has an unbroken count of its pongs | It would satisfy the script, but not see a snapshot and a revert between two pings. |
 | A run is a suspect once its clocks part | A paused machine's do too, and a reverted one's may be set right only minutes later. |
 | A third broker stores each high watermark before the acknowledgement | It would close this for replicas, but a topic of two copies would need three brokers for each write. |
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Exit when the hypervisor's generation id changes.

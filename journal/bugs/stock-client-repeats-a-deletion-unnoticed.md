@@ -1,8 +1,8 @@
 # stock-client-repeats-a-deletion-unnoticed
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
-**Feature:** admin.
+**Feature:** admin. **Title:** A repeated deletion takes a new topic of that name.
 
 **What is left:** A stock admin client that loses an answer repeats its request, so one call can also delete a new topic of the same name. Delete topics by their ids, and records by their offsets.
 
@@ -23,3 +23,5 @@ A repeat of DeleteGroups, of DeleteRecords up to the end, or of a change of conf
 
 **Why it stays.** A tool that deletes a topic and exits, and is run again for the next topic of that name, sends the broker the same packets. The guard that was built [already refuses some innocent clients](answered-deletion-bars-the-next.md).
 To cover this too, it would have to refuse every second deletion of a name.
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. If a name is deleted twice within minutes, set the second topic's logs aside, with an alarm.

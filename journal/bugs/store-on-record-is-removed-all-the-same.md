@@ -1,8 +1,8 @@
 # store-on-record-is-removed-all-the-same
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
-**Feature:** tiering.
+**Feature:** tiering. **Title:** Removing the old store too early loses records.
 
 **What is left:** If the old object store is removed before `shoal store claim` has accepted the new one, the records that only the old one had are lost. The claim and the status name their offsets.
 
@@ -10,6 +10,8 @@
 
 **Two histories:** In one, the brokers restart with the store on record, and upload to it. In the other, that store was copied first, and is removed after the uploads. No broker can see the copy or the plan, and in the first history it must upload and free its disk.
 
-**Test:** `store-on-record-is-removed-all-the-same`, `a_store_has_moved_only_once_every_broker_has_the_new_one_and_that_has_every_object`.
+**Test:** `store-on-record-is-removed-all-the-same`.
 
 **Found by:** an independent check of 0.4.0, as the rest of [most-brokers-keep-the-old-store](most-brokers-keep-the-old-store.md).
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Let the operator announce a move first, and trim no local record from then until the claim. What a broker does today is held by `a_store_has_moved_only_once_every_broker_has_the_new_one_and_that_has_every_object`.

@@ -1,8 +1,8 @@
 # timed-out-commit-of-librdkafka-undoes-a-later-one
 
-**Status:** limit. **Kind:** B.
+**Status:** open, no time. **Kind:** B.
 
-**Feature:** admin.
+**Feature:** admin. **Title:** A commit that has timed out can undo a later one.
 
 **What is left:** A change of offsets that has timed out in librdkafka's admin client, whose socket stays open, can undo a later commit if it was the first admin request on its connection, or passed a proxy. Close that client after a time-out.
 
@@ -26,3 +26,5 @@
 Refusing every overtaken commit [was worse than the bug](abandoned-commit.md).
 
 **The tests.** The case of this name. `stock-admins-take-turns` and `reset-refused-in-a-well-cluster` go on holding.
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Watch every connection that has neither produced nor fetched, and not only after its first admin request.

@@ -1,8 +1,8 @@
 # unseen-damage-is-a-second-disk
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
-**Feature:** disks.
+**Feature:** disks. **Title:** Unseen damage and a lost disk cost a record.
 
 **What is left:** A record is lost, with an alarm, if a disk dies or is wiped while every other replica has unseen damage in that same record. With two replicas one bad bit is enough, and Healthy does not rule it out. Keep three replicas, and drain a broker before you wipe it.
 
@@ -10,7 +10,7 @@
 
 **Two histories:** In one, B is wiped. In the other a record on A rots after its last read, and B is wiped. Nothing differs before the wipe, and no sound copy is left after it. Parity within each copy would only move the limit to larger damage.
 
-**Test:** `a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_record_and_an_alarm`.
+**Test:** `a_wipe_costs_nothing_even_if_a_bit_of_the_other_copy_has_just_flipped`.
 
 **Found by:** the survey of `a6a1108`, among the limits that the documents admitted.
 
@@ -46,7 +46,7 @@ shortens that time, which the scrub leaves at about a day for 170 GB. A drain sh
 | The other | A's bytes of it change, after A last read them. | takes the only sound copy | nothing, on any disk or in any memory |
 
 Every input of every broker is equal until the wipe, so every rule acts alike in both. After it, the second history has no input left that depends on the record's contents, so no rule can give them back.
-`a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_record_and_an_alarm` plays both. It replaced `a_wipe_costs_nothing_while_no_damage_is_known`, which demanded the impossible of the second and was
+`a_wipe_costs_nothing_even_if_a_bit_of_the_other_copy_has_just_flipped` plays both. It replaced `a_wipe_costs_nothing_while_no_damage_is_known`, which demanded the impossible of the second and was
 expected to fail. It demands the same of the first, and of the second an alarm and every other record.
 
 That shows that no broker can warn of the loss or prevent the wipe. It does not show that a single copy could not repair itself, which an independent check pointed out. Parity beside each batch would undo a bad bit, or a bad sector.
@@ -56,3 +56,5 @@ for such a flip, and then serve records that nobody wrote, against P11.
 **Limit.** These reads [pass the kernel's cache](scrub-and-move-read-only-the-cache.md), but the newest records, which only the write-ahead log or a checkpoint holds, are not read. Their segment is written from memory.
 
 An independent check of 0.3.0 held that parity would narrow this. One of 0.4.0 judged it a limit all the same.
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Parity in each segment would undo a bad bit or sector.

@@ -1,14 +1,14 @@
 # voters-go-back-beside-one-dead-machine
 
-**Status:** limit. **Kind:** A.
+**Status:** open, no time. **Kind:** A.
 
-**Feature:** disks.
+**Feature:** disks. **Title:** Beside one dead machine, a rollback of all others gives offsets out again.
 
 **What is left:** If every broker that is up has gone back to a snapshot, and the others are one machine or one rack, or joined later, a partition that had moved to those gives offsets out again. Its records are set aside, with an alarm, when their holder returns. Users, ACLs and configs that only a broker without a vote knew of stay lost.
 
 **Met:** in rare faults.
 
-**Test:** `one_dead_machine_is_not_waited_for_and_sets_aside_what_all_others_have_forgotten`.
+**Test:** `beside_one_dead_machine_no_offset_is_given_out_again_and_it_keeps_what_all_others_have_forgotten`.
 
 **Found by:** an independent check of 0.4.0, as the rest of [old-voters-go-on-without-a-later-one](old-voters-go-on-without-a-later-one.md).
 
@@ -17,3 +17,5 @@
 [The rule](../waiting-for-a-later-isr.md) waits for any more than that. Brokers that joined after the snapshot are on no list, so nothing could wait for any number of them.
 
 **What does happen.** The test plays both. The old replicas lead at once. In the second history A's return raises the alarm of lost decisions, and A sets its records aside.
+
+**Why it is open again.** 0.5.0 called this a limit. An independent check of 0.5.0 found that no attempt shows it: where two histories look the same, a broker can still refuse, wait or keep the data. Keep the last metadata index in the object store, if there is one. Offer to wait for every broker.

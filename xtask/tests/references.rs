@@ -108,7 +108,7 @@ fn every_promise_has_one_row_and_a_verdict() {
             assert!(verdicts.iter().any(|it| verdict.starts_with(it)), "{id} has no verdict");
         }
     }
-    assert!(seen.len() >= 278, "no promise may be dropped");
+    assert!(seen.len() >= 343, "no promise may be dropped");
 }
 
 #[test]

@@ -250,18 +250,16 @@ def timed_out_retention_after_a_list_undoes_a_later_one(cluster):
     return retentions_time_out(cluster, [2 * 10**9], lambda admin: admin.list_consumer_groups().result(20))
 
 
-@case
+@case(fails="has replaced the confirmed one, and 100 of 100 records are left")
 def first_timed_out_retention_undoes_a_later_one(cluster):
-    """A limit: the same, but the client had only asked each broker for an offset. The harmless change is obeyed."""
+    """The same, but the client had only asked each broker for an offset."""
 
     def ask_for_offsets(admin):
         lay_out(cluster, "other", [1, 2, 3], [2, 3, 1], [3, 1, 2])
         asked = admin.list_offsets({TopicPartition("other", index): OffsetSpec.latest() for index in range(3)})
         return [it.result(20) for it in asked.values()]
 
-    undone = "the change that timed out has replaced the confirmed one, and 100 of 100 records are left"
-    outcome = retentions_time_out(cluster, [2 * 10**9], ask_for_offsets)
-    return outcome != (undone if FAULT else None) and (outcome or "the change that timed out was not obeyed")
+    return retentions_time_out(cluster, [2 * 10**9], ask_for_offsets)
 
 
 @case(ci=True)

@@ -54,7 +54,7 @@ def answered_deletion_bars_the_next(cluster):
     return error and f"the second deletion fails with {error.args[0].name()}"
 
 
-def repeats_a_deletion(cluster, program, closes, is_due_to_go=False):
+def repeats_a_deletion(cluster, program, closes):
     lose_one_answer(cluster, 20, closes), cluster.create("t")
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
     admin = subprocess.Popen([*program, f"{host(1)}:9192"], text=True, **pipes)
@@ -65,8 +65,7 @@ def repeats_a_deletion(cluster, program, closes, is_due_to_go=False):
     said = admin.communicate(timeout=90)[0].strip() or "no error"
     time.sleep(1)
     is_gone = len(cluster.read("t")) < 100
-    fate = "and its 100 acknowledged records are gone" if is_gone else "has stayed"
-    return is_gone != is_due_to_go and f"the new topic {fate}; the one call gave {said}"
+    return is_gone and f"the new topic and its 100 acknowledged records are gone; the one call gave {said}"
 
 
 @case
@@ -75,10 +74,10 @@ def franz_go_deletes_two_topics(cluster):
     return repeats_a_deletion(cluster, ADMIN_PROGRAMS["franz-go"], closes=False)
 
 
-@case
+@case(fails="acknowledged records are gone")
 def stock_client_repeats_a_deletion_unnoticed(cluster):
-    """A limit: the same with Java, but a proxy takes the answer, and closes both its connections at once. The new topic goes."""
-    return repeats_a_deletion(cluster, ADMIN_PROGRAMS["Java"], closes=True, is_due_to_go=FAULT)
+    """The same with Java, but a proxy takes the answer, and closes both its connections at once."""
+    return repeats_a_deletion(cluster, ADMIN_PROGRAMS["Java"], closes=True)
 
 
 DELETION_BY_ID = """import java.util.*; import org.apache.kafka.clients.admin.*; import org.apache.kafka.common.*;

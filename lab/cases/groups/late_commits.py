@@ -193,10 +193,10 @@ def timed_out_commit_of_librdkafka_undoes_a_later_one(cluster):
     return unless_at(commit_times_out(cluster, is_first=False), 10)
 
 
-@case
+@case(fails="the offset is 90, not 10")
 def first_timed_out_commit_undoes_a_later_one(cluster):
-    """A limit: the same, but the client had only read the offset before. The commit that timed out counts."""
-    return unless_at(commit_times_out(cluster, is_first=True), 90 if FAULT else 10)
+    """The same, but the client had only read the offset before."""
+    return unless_at(commit_times_out(cluster, is_first=True), 10)
 
 
 @case
@@ -205,9 +205,9 @@ def timed_out_commit_of_a_closed_client_undoes_nothing(cluster):
     return unless_at(commit_times_out(cluster, is_first=True, closes=True), 10)
 
 
-@case
+@case(fails="the offset is 20, not 30")
 def commit_is_held_at_a_proxy(cluster):
-    """A limit: a consumer's commit of 20 is held. It times out and connects again, and 30 is confirmed. The proxy then passes the
+    """A consumer's commit of 20 is held. It times out and connects again, and 30 is confirmed. The proxy then passes the
     first on, which counts. In the control the proxy never does."""
     proxy = Proxy(cluster)
     cluster.create("t")
@@ -224,4 +224,4 @@ def commit_is_held_at_a_proxy(cluster):
     with suppress(KafkaException):
         commit_offset(20)
     commit_offset(30), time.sleep(1), FAULT and hold.end(), time.sleep(3)
-    return unless_at(committed(servers(cluster))[0], 20 if FAULT else 30)
+    return unless_at(committed(servers(cluster))[0], 30)

@@ -58,11 +58,11 @@ def old_place_passes_once_the_log_has_regrown(cluster):
     return missed and f"the group misses {missed} of 100 new records"
 
 
-@case(ci=True)
+@case(ci=True, fails="the group misses 50 of")
 def position_without_an_epoch_skips_new_records(cluster):
-    """M7. The same, but the place comes without its leader epoch. That is a limit: the group misses the 50 records before it."""
+    """M7. The same, but the place comes without its leader epoch."""
     missed = missed_after_an_old_commit(cluster, restore_beside_a_consumer(cluster)[0], -1, has_regrown=FAULT)
-    return missed != 50 * FAULT and f"the group misses {missed} of 100 new records"
+    return missed and f"the group misses {missed} of 100 new records"
 
 
 @case(ci=True)

@@ -292,20 +292,22 @@ def restless_java_gets_cuts_from_afar(cluster):
     return not has_cuts and f"no cuts come: {(cluster.folder / 'mirror.log').read_text()[-300:]}"
 
 
-@case
+@case(fails="no cut comes while the producer commits")
 def restless_producer_of_kafka_stops_cuts(cluster):
-    """A limit. librdkafka commits without a pause, and the mirror is half a second away. A cut comes once the producer rests."""
+    """librdkafka commits without a pause, and the mirror is half a second away. A cut comes once the producer rests."""
     source, stop = start_a_far_kafka(cluster), threading.Event()
     (writer := threading.Thread(target=transact, args=(KAFKA, "a", "t", stop))).start()
     is_named = lambda: "has been committing in every round" in (cluster.folder / "mirror.log").read_text()  # noqa: E731
     try:
         assert until(60, lambda: len(everything(KAFKA, "t")) > 0), "nothing is written"
         mirror(source, cluster)
-        if not until(90, is_named) or last_cut(cluster):
+        if not until(90, lambda: is_named() or last_cut(cluster)):
             return f"the last cut is {last_cut(cluster)}, and the mirror says: {(cluster.folder / 'mirror.log').read_text()[-300:]}"
+        stood = not last_cut(cluster)
     finally:
         stop.set(), writer.join()
-    return not until(60, lambda: last_cut(cluster)) and "no cut comes, though the producer rests"
+    assert until(60, lambda: last_cut(cluster)), "no cut comes, though the producer rests"
+    return stood and "no cut comes while the producer commits"
 
 
 @case

@@ -54,16 +54,16 @@ def unless_stored(times, due):
     return times != due and f"a record that was sent once is stored {times} times, not {due}"
 
 
-@case(ci=True)
+@case(ci=True, fails="is stored 2 times")
 def stored_again_in_a_new_epoch(cluster):
-    """A limit: the other record times out, so librdkafka takes a new epoch, and the first is stored twice."""
-    return unless_stored(times_stored(cluster, {}), 1 + FAULT)
+    """The other record times out, so librdkafka takes a new epoch, and the first is stored twice."""
+    return unless_stored(times_stored(cluster, {}), 1)
 
 
-@case
+@case(fails="is stored 2 times")
 def stored_again_in_spite_of_the_gapless_guarantee(cluster):
-    """The same limit: `enable.gapless.guarantee` does not avoid it."""
-    return unless_stored(times_stored(cluster, {"enable.gapless.guarantee": True}), 1 + FAULT)
+    """`enable.gapless.guarantee` does not avoid it."""
+    return unless_stored(times_stored(cluster, {"enable.gapless.guarantee": True}), 1)
 
 
 @case

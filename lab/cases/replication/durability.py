@@ -16,14 +16,13 @@ from support.requests import produce_frame, put
 from support.rig import FAULT, HERE, case, connect, hundred_records, lost
 
 
-@case(ci=True)
+@case(ci=True, fails="10 of 110 acknowledged records cannot be read")
 def every_disk_goes_back(cluster):
-    """The limit of P42. All brokers come back from snapshots. They serve just what those hold, and nothing tells of the rest."""
+    """P42. All brokers come back from snapshots. The loss of what those lack must not pass for healthy."""
     snapshots(cluster, [1, 2, 3, 4, 5], lambda: cluster.write("t", batch(b"k", b"later", 10)))
-    if not cluster.healthy():
+    if not cluster.healthy() and not (FAULT and "open loss" in cluster.cli("losses").stdout):
         return "it is not Healthy"
-    missing, expected = lost(cluster, "t", 110), "10 of 110 acknowledged records cannot be read" if FAULT else None
-    return lost(cluster, "t", 100) or ((missing or None) != expected and f"expected {expected}, but {missing}")
+    return lost(cluster, "t", 100) or "open loss" not in cluster.cli("losses").stdout and lost(cluster, "t", 110)
 
 
 @case

@@ -159,20 +159,23 @@ def most_brokers_keep_the_old_store(cluster):
     return (read := len(committed_values(cluster, "t"))) < 200 and f"{read} of 200 acknowledged records are left"
 
 
-@case
+@case(fails="100 records are lost")
 def store_on_record_is_removed_all_the_same(cluster):
     """The same, but the old store is removed whatever the claim says. Just the records that only it had are gone, and the status and
     the claim name them. Once they are given up, the cluster goes on."""
     old, _ = upload_to_the_old_store(cluster)
     shutil.rmtree(old)
+    lost = 0
     if FAULT:
         assert "offsets 100 to 199 are missing" in cluster.cli("store claim --yes", seconds=40).stderr
         assert len(committed_values(cluster, "t")) == 100 and "are missing" in cluster.cli("status").stdout
+        lost = 200 - len(committed_values(cluster, "t"))
         cluster.delete_records("t", 200)
     claim(cluster)
     values = fill_tiered(cluster, 200, 20)
     await_cold(cluster, 220)
-    return committed_values(cluster, "t")[-20:] != values and "later records are not read"
+    assert committed_values(cluster, "t")[-20:] == values, "later records are not read"
+    return lost and f"{lost} records are lost with the old store"
 
 
 @case

@@ -61,12 +61,12 @@ struct Bug {
 }
 
 /// Whose fault it is.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Owner {
     Shoal,
     /// Every answer of Shoal's is true, and the same case fails on Kafka.
     Client,
-    /// No broker can tell the good history from the bad one.
+    /// No broker can tell the good history from the bad one, and no refusal, wait or kept copy helps.
     Nobody,
 }
 
@@ -145,7 +145,6 @@ impl Bug {
             KINDS.into_iter().find(|it| kinds.starts_with(it.0)).context("the kind is unknown")?;
         let left = match status {
             "fixed" | "not a bug" => None,
-            "limit" if kind > "B" && !entry.contains("**Met:** ") => None,
             "limit" => Some(Left::read(entry, Owner::Nobody)?),
             "client's fault" => Some(Left::read(entry, Owner::Client)?),
             _ => Some(Left::read(entry, Owner::Shoal)?),

@@ -146,3 +146,8 @@ pub fn lose_counts_of_frames(sim: &Sim) {
         sim.lose_requests(broker, |it| matches!(it, Request::ReportFrames(_)));
     }
 }
+
+/// For a harm that a story sees, and that its test objects to once the story's audit has passed.
+pub fn harm() -> &'static std::cell::Cell<bool> {
+    Box::leak(Box::default())
+}

@@ -233,7 +233,9 @@ fn a_move_to_fewer_copies_keeps_what_the_others_cannot_read() {
 
 /// The two histories of `journal/bugs/unseen-damage-is-a-second-disk.md`. In the second no disk has the record any more.
 #[test]
-fn a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_record_and_an_alarm() {
+#[should_panic(expected = "a record is lost")]
+fn a_wipe_costs_nothing_even_if_a_bit_of_the_other_copy_has_just_flipped() {
+    let harm = harm();
     for has_rotted in [false, true] {
         apart(async move |sim| {
             let (partition, _) = on_disk(sim, &[A, B]).await;
@@ -248,9 +250,12 @@ fn a_wipe_costs_nothing_unless_the_other_copy_has_just_rotted_and_then_one_recor
                 assert_eq!(give_up(sim, &partition, A).await, 1);
             }
             sim.sleep(FAILOVER).await;
-            assert_eq!(sim.records_on_disk(B, &partition), 101 - i32::from(has_rotted));
+            let lost = 101 - sim.records_on_disk(B, &partition);
+            assert!((0..=i32::from(has_rotted)).contains(&lost));
+            harm.set(lost > 0);
         });
     }
+    assert!(!harm.get(), "a record is lost");
 }
 
 async fn await_move(sim: &Sim, partition: &TopicPartition) {

@@ -213,9 +213,11 @@ fn a_rack_that_stays_dead_after_a_blackout_stops_no_partition_that_has_no_replic
     });
 }
 
-/// A limit: `journal/bugs/voters-go-back-beside-one-dead-machine.md`. Until A returns, both histories look the same.
+/// `journal/bugs/voters-go-back-beside-one-dead-machine.md`. Until A returns, both histories look the same.
 #[test]
-fn one_dead_machine_is_not_waited_for_and_sets_aside_what_all_others_have_forgotten() {
+#[should_panic(expected = "an offset is given out again")]
+fn beside_one_dead_machine_no_offset_is_given_out_again_and_it_keeps_what_all_others_have_forgotten() {
+    let harm = harm();
     for have_gone_back in [false, true] {
         apart_on(Setup::of(6), async move |sim| {
             let (partition, mut producer) = written(sim, "t", &[BrokerId(0), BrokerId(1)]).await;
@@ -234,7 +236,9 @@ fn one_dead_machine_is_not_waited_for_and_sets_aside_what_all_others_have_forgot
             }
             start_all_but(sim, &[A]);
             let mut another = sim.producer(&partition).await;
-            assert_eq!(sim.within(FAILOVER, "writes resume", another.write()).await, 1);
+            let offset = sim.within(FAILOVER, "writes resume", another.write()).await;
+            assert!(offset == 1 || have_gone_back);
+            harm.set(offset == 1 && have_gone_back);
             assert_eq!(sim.image().losses().open(), 0);
             sim.start(A);
             sim.sleep(FOR_GOOD).await;
@@ -243,6 +247,7 @@ fn one_dead_machine_is_not_waited_for_and_sets_aside_what_all_others_have_forgot
             assert_eq!(image.broker(A).unwrap().set_aside.committed_files, u32::from(have_gone_back));
         });
     }
+    assert!(!harm.get(), "an offset is given out again");
 }
 
 /// `journal/bugs/very-old-log-raises-a-false-alarm.md`

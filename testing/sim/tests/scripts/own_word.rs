@@ -223,9 +223,11 @@ fn a_reverted_leader_learns_of_it_from_a_follower_and_cuts_nothing() {
     }
 }
 
-/// A limit: `journal/bugs/reverted-machine-stays-trusted.md`. Until A returns, both histories look the same.
+/// `journal/bugs/reverted-machine-stays-trusted.md`. Until A returns, both histories look the same.
 #[test]
-fn a_paused_or_reverted_follower_leads_and_a_holder_that_returns_sets_aside_what_it_has_forgotten() {
+#[should_panic(expected = "an offset is given out again")]
+fn a_reverted_follower_gives_no_offset_out_again_and_a_holder_that_returns_keeps_its_records() {
+    let harm = harm();
     for is_reverted in [false, true] {
         apart(async move |sim| {
             let (partition, mut producer) = written(sim, "t", &[A, B]).await;
@@ -248,7 +250,9 @@ fn a_paused_or_reverted_follower_leads_and_a_holder_that_returns_sets_aside_what
             // Only a third copy can vouch for B without A, and so take A's place in the ISR.
             sim.reassign_at(B, &partition, Some(&[B, C, A])).await.unwrap();
             let mut another = sim.producer(&partition).await;
-            assert_eq!(sim.within(FAILOVER, "writes resume", another.write()).await, 1);
+            let offset = sim.within(FAILOVER, "writes resume", another.write()).await;
+            assert!(offset == 1 || is_reverted);
+            harm.set(offset == 1 && is_reverted);
             assert_eq!(sim.image().losses().open(), 0);
             sim.start(A);
             sim.sleep(FOR_GOOD).await;
@@ -257,6 +261,7 @@ fn a_paused_or_reverted_follower_leads_and_a_holder_that_returns_sets_aside_what
             assert_eq!(image.broker(A).unwrap().set_aside.committed_files, u32::from(is_reverted));
         });
     }
+    assert!(!harm.get(), "an offset is given out again");
 }
 
 fn restore_device(sim: &Sim, backup: &Backup) {
@@ -810,9 +815,11 @@ fn a_setting_that_every_voter_has_forgotten_raises_an_alarm() {
     });
 }
 
-/// A limit: `journal/bugs/rollback-unseen.md`. Both histories leave the same bytes on the replicas' disks.
+/// `journal/bugs/rollback-unseen.md`. Both histories leave the same bytes on the replicas' disks.
 #[test]
-fn a_rollback_of_every_copy_passes_for_a_blackout_and_its_offsets_are_given_out_again() {
+#[should_panic(expected = "the rollback is not noticed")]
+fn a_rollback_of_every_copy_raises_an_alarm_and_a_blackout_none() {
+    let harm = harm();
     for goes_back in [false, true] {
         apart(async move |sim| {
             let (partition, mut producer) = written(sim, "t", &[A, B, C]).await;
@@ -829,9 +836,12 @@ fn a_rollback_of_every_copy_passes_for_a_blackout_and_its_offsets_are_given_out_
             sim.settle().await;
             sim.sleep(FOR_GOOD).await;
             assert_eq!(sim.producer(&partition).await.write().await, 1);
-            assert_eq!(sim.image().losses().raised, 0);
+            let is_quiet = sim.image().losses().raised == 0;
+            assert!(is_quiet || goes_back);
+            harm.set(is_quiet && goes_back);
         });
     }
+    assert!(!harm.get(), "the rollback is not noticed");
 }
 
 /// The ledger fails a run in which two producers get one id.

@@ -175,8 +175,10 @@ fn a_running_cluster_neither_reads_nor_deletes_nor_is_alarmed_by_the_objects_of_
 
 /// `journal/bugs/unmet-drill-passes-for-a-forgotten-past.md`
 #[test]
-fn a_drill_that_is_first_met_after_a_blackout_raises_an_alarm_that_names_both_causes_and_costs_no_record() {
-    beside_a_copy(upload_as_a_clone, async |sim, partition, mut producer, theirs| {
+#[should_panic(expected = "the alarm is false")]
+fn a_drill_that_is_first_met_after_a_blackout_raises_no_alarm_and_costs_no_record() {
+    let harm = harm();
+    beside_a_copy(upload_as_a_clone, async move |sim, partition, mut producer, theirs| {
         sim.add_to_store(theirs);
         let objects = sim.objects();
         sim.allow_alarms();
@@ -185,23 +187,31 @@ fn a_drill_that_is_first_met_after_a_blackout_raises_an_alarm_that_names_both_ca
         let image = sim.image();
         let alarms = Vec::from_iter(image.losses().texts());
         assert!(
-            matches!(alarms[..], [it] if it.contains("a drill has uploaded them, or the cluster has forgotten"))
+            alarms.len() < 2
+                && alarms
+                    .iter()
+                    .all(|it| it.contains("a drill has uploaded them, or the cluster has forgotten"))
         );
+        harm.set(!alarms.is_empty());
         assert!(objects.iter().all(|it| sim.objects().contains(it)) && sim.set_aside_in_store().is_empty());
         sim.within(secs(5), "all is read", sim.consumer(&partition).read_to(10)).await;
     });
+    assert!(!harm.get(), "the alarm is false");
 }
 
 /// `journal/bugs/clone-with-its-memory-is-the-original.md`
 #[test]
-fn a_clone_with_the_memory_of_its_voters_has_its_originals_timeline_and_deletes_its_objects() {
+#[should_panic(expected = "the clone has deleted the objects")]
+fn a_clone_with_the_memory_of_its_voters_leaves_its_originals_objects_alone() {
+    let harm = harm();
     let timeline = Rc::new(RefCell::new(None));
     let same = Rc::clone(&timeline);
     beside_a_copy(
         async move |sim, _, _| {
             timeline.replace(sim.image().tiers.ownership.current());
             sim.delete_topic("t").await;
-            sim.expect(secs(5), "the objects go unclaimed", || sim.objects().is_empty()).await;
+            sim.sleep(secs(5)).await;
+            harm.set(sim.objects().is_empty());
         },
         async move |sim, partition, _, _| {
             assert_eq!(sim.image().tiers.ownership.current(), same.take());
@@ -210,6 +220,7 @@ fn a_clone_with_the_memory_of_its_voters_has_its_originals_timeline_and_deletes_
             assert_eq!(sim.status_at(BrokerId(0)).await.unwrap().object_store.unwrap().bad_objects.len(), 1);
         },
     );
+    assert!(!harm.get(), "the clone has deleted the objects");
 }
 
 #[test]

@@ -201,9 +201,11 @@ fn a_garbled_upload_of_records_that_were_deleted_before_tiering_raises_no_alarm(
     });
 }
 
-/// A limit: `journal/bugs/garbled-upload-passes-for-a-rotten-object.md`.
+/// `journal/bugs/garbled-upload-passes-for-a-rotten-object.md`.
 #[test]
-fn after_a_blackout_a_corrupt_object_that_is_not_on_record_is_kept_with_an_alarm() {
+#[should_panic(expected = "readers stop at records that had expired")]
+fn after_a_blackout_a_corrupt_object_is_kept_and_stops_readers_only_if_its_records_count() {
+    let harm = harm();
     for was_forgotten in [false, true] {
         apart_on(with_store(8), async move |sim| {
             sim.expect_bad_objects();
@@ -227,8 +229,12 @@ fn after_a_blackout_a_corrupt_object_that_is_not_on_record_is_kept_with_an_alarm
             let corrupt = sim.objects();
             sim.brokers().into_iter().for_each(|broker| sim.start(broker));
             sim.sleep(secs(10)).await;
-            assert!(finds_a_bad_object(sim, &partition).await);
+            match (finds_a_bad_object(sim, &partition).await, was_forgotten) {
+                (is_found, true) => assert!(is_found),
+                (is_found, false) => harm.set(is_found),
+            }
             assert!(corrupt.iter().all(|key| sim.objects().contains(key)));
         });
     }
+    assert!(!harm.get(), "readers stop at records that had expired");
 }

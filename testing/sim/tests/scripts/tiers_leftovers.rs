@@ -171,8 +171,9 @@ fn a_log_without_its_history_finds_the_objects_before_a_lost_last_one() {
 
 /// `journal/bugs/history-lost-before-version-12.md`
 #[test]
-fn before_version_12_a_log_without_its_history_needs_an_object_of_its_last_leader() {
-    lose_every_log_and_object(2, Versions::OF_VERSION_11, 0);
+#[should_panic(expected = "sound objects are called missing")]
+fn before_version_12_too_a_log_without_its_history_finds_the_objects_before_a_lost_last_one() {
+    lose_every_log_and_object(2, Versions::OF_VERSION_11, 20);
 }
 
 /// `journal/bugs/late-garbled-upload-hides-its-sound-twin.md`. The harm is to a batch, to the index, or to the size.
