@@ -491,8 +491,9 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [slow-crowd-stalls-a-quick-producer](slow-crowd-stalls-a-quick-producer.md), [sometimes-in-time](sometimes-in-time.md),
   [starved-failover-is-late](starved-failover-is-late.md), [unlisted-client-waits](unlisted-client-waits.md).
 
-## Tried without success (5)
+## Tried without success (6)
 
+- **Wrong answers:** [abandoned-commit](abandoned-commit.md).
 - **Crashes and hangs:** [concurrent-kafkajs-is-refused-for-good](concurrent-kafkajs-is-refused-for-good.md),
   [consumer-stands-still-after-a-whole-restart](consumer-stands-still-after-a-whole-restart.md),
   [only-the-last-broker-is-listed](only-the-last-broker-is-listed.md).
@@ -505,38 +506,46 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [refused-voter-cannot-stand-in](refused-voter-cannot-stand-in.md), [two-of-three-return-in-vain](two-of-three-return-in-vain.md),
   [wiped-plus-dead-stops](wiped-plus-dead-stops.md).
 
-## There was no time for these (92)
+## There was no time for these (107)
 
 - **Lost data:** [another-kafka-brokers-retention-empties-the-copy](another-kafka-brokers-retention-empties-the-copy.md),
   [bad-job-takes-its-neighbours-along](bad-job-takes-its-neighbours-along.md),
   [clone-on-the-same-machines-deletes-production-objects](clone-on-the-same-machines-deletes-production-objects.md),
-  [full-disks-tear-a-confirmed-commit](full-disks-tear-a-confirmed-commit.md),
+  [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
+  [full-disks-tear-a-confirmed-commit](full-disks-tear-a-confirmed-commit.md), [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
   [given-up-reset-of-a-share-group-undoes-a-later-one](given-up-reset-of-a-share-group-undoes-a-later-one.md),
   [join-through-a-balancer-forks-the-cluster](join-through-a-balancer-forks-the-cluster.md),
   [kafka-without-topic-ids-is-promoted-empty](kafka-without-topic-ids-is-promoted-empty.md),
   [late-abort-through-haproxy-tears-a-confirmed-commit](late-abort-through-haproxy-tears-a-confirmed-commit.md),
   [mirror-drains-its-stage-over-a-hole](mirror-drains-its-stage-over-a-hole.md), [overlapping-backups-leave-none](overlapping-backups-leave-none.md),
   [planned-promotion-expires-what-a-group-has-yet-to-read](planned-promotion-expires-what-a-group-has-yet-to-read.md),
+  [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
   [rebuilt-copy-compacts-a-committed-record-away](rebuilt-copy-compacts-a-committed-record-away.md),
   [recovered-sources-old-retention-empties-the-standby](recovered-sources-old-retention-empties-the-standby.md),
   [rehearsed-topic-passes-for-whole](rehearsed-topic-passes-for-whole.md),
   [restart-ages-records-after-an-unsteady-clock](restart-ages-records-after-an-unsteady-clock.md),
+  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
   [share-group-skips-new-records-of-a-tiered-topic](share-group-skips-new-records-of-a-tiered-topic.md),
   [stalled-leader-drops-a-dead-letter](stalled-leader-drops-a-dead-letter.md),
+  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
+  [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
   [user-who-may-not-read-a-queue-has-its-records-given-up](user-who-may-not-read-a-queue-has-its-records-given-up.md),
-  [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md).
+  [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md), [waiting-dead-letters-are-dropped](waiting-dead-letters-are-dropped.md).
 - **Wrong answers:** [can-stop-page-says-yes-after-another-broker-has-stopped](can-stop-page-says-yes-after-another-broker-has-stopped.md),
   [copy-of-kafka-3-0-joins-two-topics](copy-of-kafka-3-0-joins-two-topics.md), [dead-letter-copies-a-deleted-record](dead-letter-copies-a-deleted-record.md),
   [dead-letter-is-dated-by-one-clock](dead-letter-is-dated-by-one-clock.md), [deleted-promoted-topic-comes-back](deleted-promoted-topic-comes-back.md),
   [deposed-leader-tells-too-small-a-share-lag](deposed-leader-tells-too-small-a-share-lag.md),
   [first-transaction-stops-a-far-standby](first-transaction-stops-a-far-standby.md),
   [forced-leader-commits-an-aborted-record](forced-leader-commits-an-aborted-record.md),
-  [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
-  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md),
+  [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
+  [history-lost-before-version-12](history-lost-before-version-12.md), [lag-leaves-out-an-added-partition](lag-leaves-out-an-added-partition.md),
+  [losses-read-calls-sound-records-damaged](losses-read-calls-sound-records-damaged.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
   [no-alert-fires-when-every-pod-is-gone](no-alert-fires-when-every-pod-is-gone.md),
   [promotion-vouches-for-what-the-standby-has-lost](promotion-vouches-for-what-the-standby-has-lost.md),
   [reopened-topic-passes-for-copied](reopened-topic-passes-for-copied.md), [saramas-aborted-write-is-committed](saramas-aborted-write-is-committed.md),
-  [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md).
+  [steady-producers-of-the-brief-are-refused](steady-producers-of-the-brief-are-refused.md),
+  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
+  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
 - **Crashes and hangs:** [another-applications-group-stops-cuts](another-applications-group-stops-cuts.md),
   [backlog-becomes-a-storm-of-retries](backlog-becomes-a-storm-of-retries.md),
   [backup-never-ends-while-topics-are-deleted](backup-never-ends-while-topics-are-deleted.md),
@@ -577,18 +586,38 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [erasure-misses-its-deadline-among-many-logs](erasure-misses-its-deadline-among-many-logs.md), [frozen-rack-loses-leaders](frozen-rack-loses-leaders.md),
   [innocent-connections-are-closed](innocent-connections-are-closed.md), [kafkajs-reads-across-racks](kafkajs-reads-across-racks.md),
   [long-tail-is-not-calm](long-tail-is-not-calm.md), [newcomer-waits-behind-a-flood](newcomer-waits-behind-a-flood.md),
+  [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md),
   [slow-journal-costs-a-follower-its-place](slow-journal-costs-a-follower-its-place.md), [stall-of-two-seconds-demotes](stall-of-two-seconds-demotes.md),
   [stock-clients-wait-a-minute](stock-clients-wait-a-minute.md),
   [topic-replicas-pins-two-replicas-to-one-rack](topic-replicas-pins-two-replicas-to-one-rack.md),
   [topic-replicas-takes-back-a-leave-to-stop](topic-replicas-takes-back-a-leave-to-stop.md), [upload-outlasts-its-topic](upload-outlasts-its-topic.md).
 
-## No test shows these yet (7)
+## No test shows these yet (34)
 
-- **Crashes and hangs:** [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md), [starved-writes-expire](starved-writes-expire.md).
+- **Lost data:** [backup-of-the-last-second-passes-for-a-move](backup-of-the-last-second-passes-for-a-move.md),
+  [two-stale-brokers-of-kafka-mislead-a-mirror](two-stale-brokers-of-kafka-mislead-a-mirror.md).
+- **Wrong answers:** [apply-leaves-a-quota-of-a-literal-star](apply-leaves-a-quota-of-a-literal-star.md),
+  [consume-passes-a-deleted-offset-in-silence](consume-passes-a-deleted-offset-in-silence.md),
+  [deposed-leader-tells-idle-fetches-of-no-change](deposed-leader-tells-idle-fetches-of-no-change.md),
+  [healthy-while-nothing-commits](healthy-while-nothing-commits.md), [init-beside-an-old-seed-ends-with-zero](init-beside-an-old-seed-ends-with-zero.md),
+  [list-names-a-transaction-twice](list-names-a-transaction-twice.md), [replicas-of-0-4-0-stay-wrong](replicas-of-0-4-0-stay-wrong.md),
+  [two-histories-still-share-an-epoch](two-histories-still-share-an-epoch.md).
+- **Crashes and hangs:** [arriving-replica-mends-without-end](arriving-replica-mends-without-end.md),
+  [groups-stand-amid-dense-faults](groups-stand-amid-dense-faults.md), [groups-wait-long-under-repeated-faults](groups-wait-long-under-repeated-faults.md),
+  [late-messages-put-off-elections-after-an-adoption](late-messages-put-off-elections-after-an-adoption.md),
+  [old-metadata-bars-a-start](old-metadata-bars-a-start.md), [returned-rack-stays-behind-at-full-size](returned-rack-stays-behind-at-full-size.md),
+  [starved-writes-expire](starved-writes-expire.md), [transaction-after-an-abort-can-fail](transaction-after-an-abort-can-fail.md),
+  [transactions-of-librdkafka-fail-untraced](transactions-of-librdkafka-fail-untraced.md),
+  [two-replicas-stop-the-charts-upgrade](two-replicas-stop-the-charts-upgrade.md).
 - **Security holes:** [flood-sidelines-a-broker](flood-sidelines-a-broker.md).
-- **Other broken promises:** [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
+- **Other broken promises:** [arriving-replica-seems-to-differ](arriving-replica-seems-to-differ.md), [calm-cluster-is-not-calm](calm-cluster-is-not-calm.md),
+  [commands-say-the-wrong-words](commands-say-the-wrong-words.md), [controller-begins-many-timelines](controller-begins-many-timelines.md),
+  [erasure-behind-a-damaged-bundle-is-late](erasure-behind-a-damaged-bundle-is-late.md), [folder-outgrows-its-records](folder-outgrows-its-records.md),
+  [follower-leaves-as-its-leader-is-demoted](follower-leaves-as-its-leader-is-demoted.md),
   [four-tests-fail-on-a-starved-machine](four-tests-fail-on-a-starved-machine.md), [leader-that-two-cannot-reach-stays](leader-that-two-cannot-reach-stays.md),
-  [rare-seeds-stall](rare-seeds-stall.md).
+  [rare-seeds-stall](rare-seeds-stall.md), [share-member-without-rights-asks-in-a-loop](share-member-without-rights-asks-in-a-loop.md),
+  [uncommitted-batch-stays-in-a-shared-file](uncommitted-batch-stays-in-a-shared-file.md),
+  [uploading-deciders-pass-their-budget](uploading-deciders-pass-their-budget.md).
 
 ## Faults of client libraries (11)
 
@@ -599,26 +628,15 @@ Each has a file that tells how it showed, what caused it, how it was fixed, whic
   [librdkafka-rereads](librdkafka-rereads.md), [lost-refusal-lets-kafkajs-store-twice](lost-refusal-lets-kafkajs-store-twice.md).
 - **Crashes and hangs:** [abort-of-librdkafka-hangs-after-a-reset](abort-of-librdkafka-hangs-after-a-reset.md), [librdkafka-deadlock](librdkafka-deadlock.md).
 
-## Limits that no broker can lift (23)
+## Limits that no broker can lift (7)
 
-- **Lost data:** [clone-with-its-memory-is-the-original](clone-with-its-memory-is-the-original.md),
-  [cluster-of-one-returns-with-its-flags](cluster-of-one-returns-with-its-flags.md),
-  [given-up-change-undoes-a-later-one](given-up-change-undoes-a-later-one.md),
-  [position-without-an-epoch-skips-new-records](position-without-an-epoch-skips-new-records.md),
-  [reverted-machine-stays-trusted](reverted-machine-stays-trusted.md), [rollback-unseen](rollback-unseen.md),
-  [stock-client-repeats-a-deletion-unnoticed](stock-client-repeats-a-deletion-unnoticed.md),
-  [store-on-record-is-removed-all-the-same](store-on-record-is-removed-all-the-same.md), [unseen-damage-is-a-second-disk](unseen-damage-is-a-second-disk.md),
-  [unseen-rewind-passes-for-progress](unseen-rewind-passes-for-progress.md), [voters-go-back-beside-one-dead-machine](voters-go-back-beside-one-dead-machine.md).
-- **Wrong answers:** [abandoned-commit](abandoned-commit.md), [garbled-upload-passes-for-a-rotten-object](garbled-upload-passes-for-a-rotten-object.md),
-  [history-lost-before-version-12](history-lost-before-version-12.md),
-  [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md), [new-epoch-stores-twice](new-epoch-stores-twice.md),
-  [second-given-up-offsets-count](second-given-up-offsets-count.md),
-  [timed-out-commit-of-librdkafka-undoes-a-later-one](timed-out-commit-of-librdkafka-undoes-a-later-one.md),
-  [unmet-drill-passes-for-a-forgotten-past](unmet-drill-passes-for-a-forgotten-past.md).
+- **Lost data:** [cluster-of-one-returns-with-its-flags](cluster-of-one-returns-with-its-flags.md),
+  [unseen-rewind-passes-for-progress](unseen-rewind-passes-for-progress.md).
+- **Wrong answers:** [late-end-of-kafkajs-outlasts-its-coordinator](late-end-of-kafkajs-outlasts-its-coordinator.md),
+  [second-given-up-offsets-count](second-given-up-offsets-count.md).
 - **Crashes and hangs:** [abort-after-a-commit-ends-librdkafka](abort-after-a-commit-ends-librdkafka.md),
   [first-retry-after-an-abort-is-refused](first-retry-after-an-abort-is-refused.md).
-- **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md),
-  [restless-producer-of-kafka-stops-cuts](restless-producer-of-kafka-stops-cuts.md).
+- **Other broken promises:** [refused-write-takes-effect](refused-write-takes-effect.md).
 
 ## Not bugs (3)
 

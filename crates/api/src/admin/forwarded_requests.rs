@@ -54,6 +54,10 @@ struct ForwardedRequest {
     fencing_token: Option<FencingToken>,
     /// The steps that the controller has fenced, by token. They are sent again if the client is shown to be there.
     fenced: Vec<(u64, Fenced)>,
+    /// The steps that wait for the verdict on those that look fenced. `None` until its steps are first sent.
+    withheld: Option<Vec<Output>>,
+    /// Whether its client would do harm by sending it again whole.
+    is_unrepeatable: bool,
     /// A step that the controller has not answered shows a time-out.
     outcomes: Vec<Result<(), Failure>>,
     deleted_acls: Vec<Acl>,
@@ -71,6 +75,41 @@ struct ForwardedRequest {
 }
 
 impl ForwardedRequest {
+    /// Clients take NOT_CONTROLLER for any part to mean that nothing was done, and send the whole request again. So the steps
+    /// that look fenced go first, and the others share their fate. Gives those to send now.
+    fn first_round(&mut self, image: &Image, steps: Vec<Output>) -> Vec<Output> {
+        let looks_fenced = |step: &Output| match step {
+            Output::Admin { admin, fencing_token: Some(token), .. } => {
+                self.is_unrepeatable && Subjects::of(image, admin).fence(image, token, admin).is_some()
+            }
+            _ => false,
+        };
+        let (first, rest): (Vec<_>, Vec<_>) = steps.into_iter().partition(looks_fenced);
+        let (first, rest) = if first.is_empty() { (rest, first) } else { (first, rest) };
+        self.withheld = Some(rest);
+        first
+    }
+
+    /// The refusals of its fenced steps stand. If a race has let another step through, they must not invite a repeat.
+    fn refuse_whole(&mut self) {
+        let place = |token: u64| (token - self.first_token) as usize;
+        let Some(&(token, _)) = self.fenced.first() else { return };
+        for step in self.withheld.iter().flatten() {
+            if let Output::Admin { token: other, .. } = step {
+                self.outcomes[place(*other)] = self.outcomes[place(token)].clone();
+            }
+        }
+        let may_be_done = |it: &Result<(), Failure>| {
+            it.as_ref().err().is_none_or(|it| it.code == ErrorCode::RequestTimedOut)
+        };
+        if self.is_unrepeatable && self.outcomes.iter().any(may_be_done) {
+            let why = "This part may be older than a change that it would undo, so it did nothing; send it again alone.";
+            for &(token, _) in &self.fenced {
+                self.outcomes[place(token)] = Err(Failure::new(ErrorCode::PolicyViolation, why));
+            }
+        }
+    }
+
     /// A fenced step that has been overwritten while it was here counts as done, and then undone.
     fn confirm_overwritten(&mut self, image: &Image, arrived_by: u64) {
         let Some(FencingToken { author, .. }) = self.fencing_token else { return };
@@ -150,6 +189,7 @@ impl ForwardedRequests {
         self.steps.change(account, 0, unanswered);
         let is_audited = to.rights.are_audited() && !steps.iter().flatten().all(audit::is_part_of_a_write);
         let audited = is_audited.then(|| to.rights.clone());
+        let is_unrepeatable = unanswered > 1 && steps.iter().flatten().any(is_unrepeatable);
         let of_others = self.unsent.len();
         let outcomes = (first_token..).zip(steps).map(|(token, step)| {
             self.unsent.push(Output::Admin { token, admin: step?, fencing_token: fencing_token.clone() });
@@ -168,6 +208,8 @@ impl ForwardedRequests {
                 account,
                 fencing_token,
                 fenced: Vec::new(),
+                withheld: None,
+                is_unrepeatable,
                 outcomes,
                 deleted_acls: Vec::new(),
                 unheard: BTreeSet::new(),
@@ -264,9 +306,13 @@ impl ForwardedRequests {
         let forwarded_request =
             self.forwarded_requests.get_mut(&connection).expect("a forwarded request takes its hold with it");
         forwarded_request.unanswered -= 1;
-        if forwarded_request.unanswered == 0 {
-            if forwarded_request.fenced.is_empty() { &mut self.answered } else { &mut self.fenced }
-                .push(connection);
+        if forwarded_request.unanswered > forwarded_request.withheld.as_ref().map_or(0, Vec::len) {
+            return;
+        }
+        match &mut forwarded_request.withheld {
+            _ if !forwarded_request.fenced.is_empty() => self.fenced.push(connection),
+            Some(rest) if !rest.is_empty() => self.unsent.append(rest),
+            _ => self.answered.push(connection),
         }
     }
 
@@ -329,6 +375,23 @@ impl ForwardedRequests {
         self.look_at_log = self.unlogged.front().map(|_| now + AuditProgress::LOOK_AGAIN);
     }
 
+    fn send(&mut self, image: &Image, outputs: &mut Vec<Output>) {
+        let connection_of = |step: &Output| match step {
+            Output::Admin { token, .. } => self.tokens.get(token).copied(),
+            _ => None,
+        };
+        let mut unsent = self.unsent.drain(..).peekable();
+        while let Some(connection) = unsent.peek().map(connection_of) {
+            let steps = std::iter::from_fn(|| unsent.next_if(|it| connection_of(it) == connection));
+            match connection.and_then(|it| self.forwarded_requests.get_mut(&it)) {
+                Some(request) if request.withheld.is_none() => {
+                    outputs.extend(request.first_round(image, steps.collect()))
+                }
+                _ => outputs.extend(steps),
+            }
+        }
+    }
+
     pub fn poll(
         &mut self,
         now: Now,
@@ -337,10 +400,10 @@ impl ForwardedRequests {
         outputs: &mut Vec<Output>,
     ) {
         self.send_once_logged(now.at, image);
-        outputs.append(&mut self.unsent);
         while let Some(connection) = self.holds.take_due(now.at) {
             self.count_answer(connection);
         }
+        self.send(image, outputs);
         while let Some(connection) = self.fenced.pop() {
             self.review_fenced(now.at, connection, connections);
         }
@@ -378,6 +441,7 @@ impl ForwardedRequests {
                     *outcome = Err(timed_out());
                 }
             }
+            forwarded_request.refuse_whole();
             if let Some(fence) = connections.fence(connection) {
                 forwarded_request.confirm_overwritten(image, fence.index_of_request());
             }
@@ -435,6 +499,17 @@ fn refuse_repeats(steps: &mut [Result<Admin, Failure>]) {
             *step = Err(named_twice());
         }
     }
+}
+
+/// Its repeat would take what has been made since, or be told that there was nothing to do.
+fn is_unrepeatable(step: &Admin) -> bool {
+    matches!(
+        step.bare(),
+        Admin::CreateTopic { .. }
+            | Admin::DeleteTopic(_)
+            | Admin::DeleteAcls(_)
+            | Admin::SetCredential { credential: None, .. }
+    )
 }
 
 fn timed_out() -> Failure {
