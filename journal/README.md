@@ -144,6 +144,7 @@ The [bugs](bugs/README.md) have an index of their own, which says what is fixed 
 - [absent-replicas](absent-replicas.md): the same wait among replicas, and a restart that counts at once.
 - [check-of-absent-replicas](check-of-absent-replicas.md): an independent check of that.
 - [check-of-waits-and-histories](check-of-waits-and-histories.md): one of absent voters, ages, epochs and generations.
+- [check-of-clients-0.5.0](check-of-clients-0.5.0.md): one of stock clients, their groups and their admin calls.
 - [check-of-founding-and-copies](check-of-founding-and-copies.md): one of founding, copied folders, upgrades and listeners.
 - [check-of-fences-and-clients](check-of-fences-and-clients.md): one of late requests, passwords and quotas.
 - [check-of-one-round-and-transfers](check-of-one-round-and-transfers.md): one of writes in one round, transfers, reads at followers, erasure and the policy of health.
