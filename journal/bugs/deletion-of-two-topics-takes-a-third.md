@@ -1,14 +1,6 @@
 # deletion-of-two-topics-takes-a-third
 
-**Status:** open, no time. **Kind:** A.
-
-**Feature:** admin. **Title:** One deletion of two topics can delete one of them twice.
-
-**What is left:** If a client deletes several topics by name, and another has made one of them anew since the first connected, the whole call is repeated. Java then calls the other topics unknown, or deletes their successors too. Delete one topic in each call, or delete by id.
-
-**Met:** in one fault.
-
-**Test:** `deletion-of-two-topics-takes-a-third` and `deletion-of-two-topics-calls-one-unknown`.
+**Status:** fixed. **Kind:** A.
 
 **Found by:** an independent check of 0.5.0, the second.
 
@@ -16,4 +8,11 @@
 
 **The cause,** by reading. `ForwardedRequests::run` sends each step to the controller by itself, so `a` is deleted while `b` is fenced. The answer has NOT_CONTROLLER for `b` alone. With Kafka that code means that nothing happened, so Java sends the whole request again if any part has it. `RepeatedDeletions` takes the first answer for read, and the new connection is past every fence.
 
-**A fix to try.** Fence a request as a whole, before any step is made. Or never give NOT_CONTROLLER beside a step that took effect. By reading, DeleteAcls with several filters then omits the ACLs that the first try deleted, and AlterUserScramCredentials calls a deleted user unknown. By its source, kafka-python repeats a whole request too.
+**The fix.** Of a request with several creations or deletions, the steps that look fenced in the broker's own image go to the controller first. If they are refused, so are all the others, and the client's repeat is then the only try.
+If a decision races in between and a step has got through, the fenced ones get POLICY_VIOLATION, which no client repeats. No test reaches that race.
+
+**The test.** The cases `deletion-of-two-topics-calls-one-unknown` and `deletion-of-two-topics-takes-a-third` fail on 0.5.0.
+
+**The cost.** A second round trip to the controller, for such a request with a step that looks fenced.
+
+Only changing the error would have been less code, but Java's call would then fail where it succeeds on Kafka.

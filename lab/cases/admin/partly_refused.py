@@ -53,7 +53,7 @@ def cleaner_of_two_topics(cluster):
     return step
 
 
-@case(fails="Java is told UnknownTopicOrPartitionException")
+@case(ci=True)
 def deletion_of_two_topics_calls_one_unknown(cluster):
     """Java deletes a and b in one call, after another client has made b anew. In the control nobody has."""
     told = cleaner_of_two_topics(cluster)("delete a b")
@@ -62,7 +62,7 @@ def deletion_of_two_topics_calls_one_unknown(cluster):
     return told != "ok" and f"Java is told {told}, and {len(left)} of the 2 topics are left"
 
 
-@case(fails="acknowledged records")
+@case
 def deletion_of_two_topics_takes_a_third(cluster):
     """The same, while a service makes a anew as soon as it is gone, and writes to it."""
     step, admin, over, written = cleaner_of_two_topics(cluster), AdminClient(servers(cluster)), Event(), []
