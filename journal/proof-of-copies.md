@@ -16,6 +16,8 @@ Now each claim rests on something that was seen. `cuts::judge` is the one place 
 
 The ACLs are read after each list, so it takes three readings: a grant may come between a list and the reading that follows it. The proof is kept for one copy only. A second copy of the same topic follows cuts that named the first.
 
+That alone left no proof for a topic that is made while no mirror runs, and `remade-topic-keeps-the-doubt-of-another` failed. So the target also notes the terms whose source had no ACLs. Their cuts lack only what is younger or was promoted, and the latter is remembered. With ACLs, the next mirror may be another user.
+
 I first thought that the proof was needed only in the verdict. When the simulator got hidden and drilled topics, 2 of 1,500 seeds tore a transaction: the cut itself counts a late topic from offset 0, and has none of its commits. Now a late topic without proof voids the cut, which 144 of 2,000 seeds reach. An earlier try voided it only if the topic had commits, which those seeds refute.
 
 ## A source that has lost something

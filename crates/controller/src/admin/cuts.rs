@@ -47,7 +47,7 @@ pub fn change(draft: &mut Draft, layout: &mut Option<Layout>, rng: &mut SmallRng
                 return refuse(RefusalKind::Displaced, "A later note has replaced this one.");
             }
             set_tenure(draft, term, Tenure { noted: serial, ..tenure });
-            facts.into_iter().for_each(|fact| note(draft, fact));
+            facts.into_iter().for_each(|fact| note(draft, term, fact));
         }
         Step::MakeStage(copy) => {
             let (topic, state) = held(draft.image(), term, copy)?;
@@ -174,14 +174,12 @@ pub fn remember_deletion(draft: &mut Draft, deleted: &Topic) {
     let Some(mirror) = deleted.mirror.as_ref().filter(|it| it.is_promoted) else { return };
     let copies = &draft.image().copies;
     let state = copies.state(deleted.uuid).cloned().unwrap_or_default();
-    let deletion = match state.is_sealed {
-        true => Move::DeletedAfterForce,
-        // It was restored.
-        false if !state.reused.is_empty() => return,
-        false => Move::Deleted,
-    };
-    if draft.image().version >= Version::V13 && !copies.moves.contains_key(&mirror.source) {
-        push(draft, CopyRecord::Move(mirror.source.clone(), Some(deletion)));
+    let deletion =
+        if state.is_sealed || !state.reused.is_empty() { Move::DeletedAfterForce } else { Move::Deleted };
+    // A restored topic's names its backup too.
+    let source = mirror.source.split('@').next().unwrap_or_default();
+    if draft.image().version >= Version::V13 && !copies.moves.contains_key(source) {
+        push(draft, CopyRecord::Move(source.into(), Some(deletion)));
     }
 }
 
@@ -225,6 +223,10 @@ fn promote(draft: &mut Draft, term: Term, tenure: Tenure, promotion: Promotion) 
         );
     }
     mirrors::promote(draft, copy.id, source_epoch)?;
+    let source = &copy.mirror.as_ref().expect("it is held").source;
+    if image.copies.moves.contains_key(source) {
+        push(draft, CopyRecord::Move(source.clone(), None));
+    }
     let promoted_unix_ms = Some(draft.unix_ms());
     let renewed_unix_ms = promoted_unix_ms.filter(|_| renews_retention);
     edit(draft, topic, |state| {
@@ -252,7 +254,7 @@ fn check_ends(topic: &Topic, ends: &[Offset]) -> Answer {
     if ends.len() == topic.partitions.len() { Ok(()) } else { refuse(RefusalKind::Displaced, message) }
 }
 
-fn note(draft: &mut Draft, fact: Fact) {
+fn note(draft: &mut Draft, term: Term, fact: Fact) {
     let exists = |topic| draft.image().topic_with_uuid(topic).is_some();
     match fact {
         Fact::Flaw { topic, .. } | Fact::Alone(topic) | Fact::Unborn(topic, _) if !exists(topic) => {}
@@ -264,6 +266,10 @@ fn note(draft: &mut Draft, fact: Fact) {
         }),
         Fact::Alone(topic) => edit(draft, topic, |state| state.is_alone = true),
         Fact::Unborn(topic, unix_ms) => push(draft, CopyRecord::Unborn(topic, unix_ms)),
+        Fact::SawAll if draft.image().copies.scopes.contains_key(&term) => {
+            push(draft, CopyRecord::SawAll(term))
+        }
+        Fact::SawAll => {}
         Fact::Restored => push(draft, CopyRecord::Restored),
         Fact::Right { source, mark, state } => push(draft, CopyRecord::Right { source, mark, state }),
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use shoal_base::{LeaderEpoch, TopicId, mark};
 use shoal_metadata::{
-    Admin, CopyNote, CopyRecord, Image, Mirror, MirrorChange, Move, NewPartitions, Partition, Record,
-    RefusalKind, Term, Topic,
+    Admin, CopyNote, Image, Mirror, MirrorChange, Move, NewPartitions, Partition, Record, RefusalKind, Term,
+    Topic,
 };
 use uuid::Uuid;
 
@@ -34,8 +34,7 @@ pub fn change(
             if source.len() > LONGEST_SOURCE {
                 return refuse(RefusalKind::InvalidRequest, "The name of the source is too long.");
             }
-            let earlier = draft.image().copies.moves.get(&source).copied();
-            if earlier == Some(Move::Deleted) {
+            if draft.image().copies.moves.get(&source) == Some(&Move::Deleted) {
                 return refuse(
                     RefusalKind::InvalidRequest,
                     "It has been promoted and deleted, and stays so.",
@@ -43,11 +42,10 @@ pub fn change(
             }
             let first_epoch = epoch_above(draft, source_epoch)?;
             let partitions = NewPartitions::Placed { count: Some(partitions), copies };
-            let mirror = Some(Mirror { source: source.clone(), first_epoch, is_promoted: false });
+            let mirror = Some(Mirror { source, first_epoch, is_promoted: false });
             topics::create(draft, layout, rng, NewTopic { name: name.clone(), partitions, config, mirror })?;
             let made = draft.image().topic_named(&name).expect("it was just made").uuid;
             terms::edit(draft, made, |state| state.term = term);
-            earlier.into_iter().for_each(|_| terms::push(draft, CopyRecord::Move(source.clone(), None)));
         }
         MirrorChange::Follow { topic, source_epoch, partitions } => {
             let (id, existing, mirror) = find(draft.image(), topic)?;

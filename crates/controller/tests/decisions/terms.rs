@@ -351,5 +351,6 @@ fn a_promoted_topic_that_is_deleted_is_copied_again_only_once_its_move_is_called
 
     world.copying(call_off()).unwrap();
     world.admin(stamped(term, 1, creation("again"))).unwrap();
+    world.promote(term, "again").unwrap();
     assert!(world.image.copies.moves.is_empty());
 }

@@ -31,6 +31,8 @@ pub struct Copies {
     pub is_restored: bool,
     /// See [`CopyView::unborn_unix_ms`].
     pub(super) unborn: OrdMap<Uuid, i64>,
+    /// See [`CopiesView::saw_all`]. Each goes with its scope.
+    pub(super) saw_all: OrdSet<Term>,
     /// By [`Mirror::source`](super::Mirror::source), so each outlasts its copy.
     pub moves: OrdMap<String, Move>,
     pub(super) old_notes: OldNotes,
@@ -97,11 +99,16 @@ pub enum CopyRecord {
     Restored,
     Unborn(Uuid, i64),
     Move(String, Option<Move>),
+    SawAll(Term),
 }
 
 impl CopyRecord {
     pub fn since(&self) -> Version {
-        if matches!(self, Self::Unborn(..) | Self::Move(..)) { Version::V13 } else { Copies::SINCE }
+        if matches!(self, Self::Unborn(..) | Self::Move(..) | Self::SawAll(_)) {
+            Version::V13
+        } else {
+            Copies::SINCE
+        }
     }
 }
 
@@ -125,6 +132,9 @@ pub struct CopiesView {
     /// By [`Mirror::source`](super::Mirror::source).
     #[serde(default)]
     pub moves: BTreeMap<String, Move>,
+    /// The terms whose source had no ACLs, so that it hid no topic from their cuts.
+    #[serde(default)]
+    pub saw_all: BTreeSet<Term>,
 }
 
 impl CopiesView {
@@ -222,7 +232,11 @@ impl Copies {
             CopyRecord::Tenure(term, Some(tenure)) => _ = self.terms.insert(term, tenure),
             CopyRecord::Tenure(term, None) => _ = self.terms.remove(&term),
             CopyRecord::Scope(term, Some(scope)) => _ = self.scopes.insert(term, Arc::new(scope)),
-            CopyRecord::Scope(term, None) => _ = self.scopes.remove(&term),
+            CopyRecord::Scope(term, None) => {
+                self.scopes.remove(&term);
+                self.saw_all.remove(&term);
+            }
+            CopyRecord::SawAll(term) => _ = self.saw_all.insert(term),
             CopyRecord::State(topic, state) => {
                 self.topics.remove(&topic);
                 self.topics.extend((state != CopyState::default()).then(|| (topic, Arc::new(state))));
@@ -290,6 +304,7 @@ impl Copies {
         records.extend(self.is_restored.then_some(CopyRecord::Restored));
         records.extend(self.unborn.iter().map(|(&topic, &unix_ms)| CopyRecord::Unborn(topic, unix_ms)));
         records.extend(self.moves.iter().map(|(source, &it)| CopyRecord::Move(source.clone(), Some(it))));
+        records.extend(self.saw_all.iter().copied().map(CopyRecord::SawAll));
         notes.chain(records.into_iter().map(|it| Record::Copying(it.into()))).collect()
     }
 }
@@ -341,6 +356,7 @@ impl Image {
             rights,
             is_restored: copies.is_restored,
             version: Some(self.version),
+            saw_all: copies.saw_all.iter().copied().collect(),
             moves: copies.moves.iter().map(|(source, &it)| (source.clone(), it)).collect(),
         }
     }

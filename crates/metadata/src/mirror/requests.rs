@@ -29,7 +29,7 @@ impl Copying {
         match self {
             Self::CallOff { .. } => Version::V13,
             Self::InTerm(_, Step::Note { facts, .. })
-                if facts.iter().any(|it| matches!(it, Fact::Unborn(..))) =>
+                if facts.iter().any(|it| matches!(it, Fact::Unborn(..) | Fact::SawAll)) =>
             {
                 Version::V13
             }
@@ -43,7 +43,7 @@ impl Copying {
 pub enum Move {
     /// It was promoted as planned, and has been deleted. No mirror copies it again.
     Deleted,
-    /// It was promoted by force, which may have been a drill, and has been deleted.
+    /// It was restored, or promoted by force, which may have been a drill, and has been deleted.
     DeletedAfterForce,
     /// The source's topic is in use again. The promoted one is no copy of it, and a mirror makes a new one once that is deleted.
     CalledOff,
@@ -99,6 +99,8 @@ pub enum Fact {
     Right { source: String, mark: String, state: Option<RightState> },
     /// See [`CopyView::unborn_unix_ms`](super::CopyView::unborn_unix_ms).
     Unborn(Uuid, i64),
+    /// See [`CopiesView::saw_all`](super::CopiesView::saw_all). It counts from the term's first cut on.
+    SawAll,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,6 +55,14 @@ impl Mirrored {
         siblings.rfind(|((_, term), _)| fits(term)).map(|(_, elder)| &self.view.topics[elder])
     }
 
+    /// For a copy that has just been made, of a source without ACLs: a time at which an earlier cut shows that its topic did not exist.
+    pub fn unborn_by_its_elder(&self, copy: &MirroredTopic) -> Option<i64> {
+        let was_copied = self.view.moves.contains_key(&copy.mirror.source);
+        let done =
+            self.elder_of(copy).filter(|it| it.lost.is_none() && it.cut == it.done && !was_copied)?.done?;
+        self.view.saw_all.contains(&done.id.term).then_some(done.unix_ms)
+    }
+
     pub fn candidate<'a>(&'a self, copy: &'a MirroredTopic) -> Candidate<'a> {
         Candidate { name: &copy.name, view: self.of(copy), elder: self.elder_of(copy) }
     }

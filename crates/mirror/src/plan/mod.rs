@@ -78,6 +78,8 @@ pub(crate) struct Plan {
     pub moves: Moves,
     /// The source's topics that are known to have been made since the term's last plan.
     pub young: BTreeSet<Uuid>,
+    /// The source has no ACLs, and the target can [note that](shoal_metadata::Fact::SawAll).
+    pub saw_all: bool,
     /// The target has been given some topic of this source before.
     pub is_resumed: bool,
     /// Of the source.

@@ -33,6 +33,9 @@ impl Moves {
             let (key, closure) = (source.source_of(topic), source.closures.get(&topic.id).copied());
             let (noted, copy) = (target.view.moves.get(&key).copied(), target.topics.get(name));
             let copy = copy.filter(|it| it.mirror.source == key);
+            if copy.is_some_and(|it| !it.mirror.is_promoted) {
+                continue;
+            }
             let has_moved =
                 copy.map_or(noted.is_some(), |it| it.mirror.is_promoted && !target.of(it).is_sealed);
             let mut state = noted;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use shoal_base::Offset;
 use shoal_client::{BrokerId, Edge};
 use shoal_cuts::{Answer, Awaited, Compaction, End, Place, Step, Survey};
-use shoal_metadata::Purpose;
+use shoal_metadata::{Fact, Purpose};
 use tokio::time::{Instant, sleep};
 
 use super::intake::place_of;
@@ -160,7 +160,14 @@ impl Session {
                 }
                 Answer::Joined(self.flow.joined().map(|(key, epoch)| (place_of(&key), epoch)).collect())
             }
-            Step::RecordCut(cut) => target.record_cut(&cut, attempt.serial).await.map(|()| Answer::Done)?,
+            Step::RecordCut(cut) => {
+                target.record_cut(&cut, attempt.serial).await?;
+                let plan = self.last_plan();
+                if plan.saw_all && !plan.target.view.saw_all.contains(&target.term()) {
+                    target.note_facts(vec![Fact::SawAll]).await?;
+                }
+                Answer::Done
+            }
             Step::WriteCommits(cut, places) => {
                 self.intake.has_more.notify_one();
                 // A commit beyond the end would skip what is written after the promotion.

@@ -26,26 +26,40 @@ impl Mirror {
             Some(access) => Some(access.is_enforced.then(|| access.acls.clone())),
             None => self.source.enforced_acls().await.ok(),
         };
+        let hides_nothing = rights == Some(None);
         let names = BTreeMap::from_iter(catalog.topics.iter().map(|(name, topic)| (topic.id, name)));
         let sighting = Sighting { unix_ms, topics: names.keys().copied().collect(), rights };
-        let mut young = sightings.borrow_mut().handle(sighting, |topic, a, b| match (a, b) {
+        let young = sightings.borrow_mut().handle(sighting, |topic, a, b| match (a, b) {
             (Some(a), Some(b)) => {
                 !a.symmetric_difference(b).any(|it| it.is_about_topics() && it.covers(names[&topic]))
             }
             _ => a == b,
         });
-        young.retain(|topic, _| !before.copies.contains_key(names[topic]));
-        // A standby's new topic may be the copy of an old one.
-        let origins = if young.is_empty() { BTreeMap::new() } else { self.source.origins().await? };
-        young.retain(|topic, _| origins.get(topic).is_none_or(Option::is_some));
-
+        let new =
+            Vec::from_iter(catalog.topics.iter().filter(|(name, _)| !before.copies.contains_key(*name)));
         let mut plan = self.planner.carry_out(&catalog, before).await?;
-        plan.young = young.keys().copied().collect();
-        let facts = young.into_iter().filter_map(|(topic, unix_ms)| {
-            let unix_ms = origins.get(&topic).copied().flatten().map_or(unix_ms, |it| it.min(unix_ms));
-            Some(Fact::Unborn(plan.copies.get(names[&topic])?.1.id, unix_ms))
-        });
-        self.target.note_facts(facts.filter(|_| plan.target.view.has_version_13()).collect()).await?;
+        let new =
+            Vec::from_iter(new.into_iter().filter_map(|(name, it)| Some((it.id, &plan.copies.get(name)?.1))));
+        // A standby's new topic may be the copy of an old one.
+        let origins = if new.is_empty() { BTreeMap::new() } else { self.source.origins().await? };
+        let mut unborn = Vec::new();
+        for (topic, copy) in new {
+            let Some(origin) = origins.get(&topic).copied().unwrap_or(Some(i64::MAX)) else { continue };
+            plan.young.extend(young.contains_key(&topic).then_some(topic));
+            let seen = young
+                .get(&topic)
+                .copied()
+                .or(plan.target.unborn_by_its_elder(copy).filter(|_| hides_nothing));
+            unborn.extend(seen.map(|unix_ms| (copy.id, unix_ms.min(origin))));
+        }
+        if plan.target.view.has_version_13() {
+            for &(copy, unix_ms) in &unborn {
+                plan.target.view.topics.entry(copy).or_default().unborn_unix_ms = Some(unix_ms);
+            }
+            let facts = unborn.into_iter().map(|(copy, unix_ms)| Fact::Unborn(copy, unix_ms));
+            self.target.note_facts(facts.collect()).await?;
+            plan.saw_all = hides_nothing;
+        }
         Ok(plan)
     }
 }
