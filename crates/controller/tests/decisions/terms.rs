@@ -328,7 +328,8 @@ fn a_forced_leader_of_a_copy_voids_its_cut_and_ends_its_term() {
     let (mut world, term) = standby();
     world.done_cut(term, 1, &["a", "b"]);
     assert_eq!(world.topic("a").id, P.topic);
-    world.fence([1, 2, 3]);
+    world.fence([0, 2]);
+    world.fence([1]);
     world.restart([1]);
     world.report(1, 0, 0);
     world.admin(Admin::ElectUnvouched(P, Vec::new())).unwrap();

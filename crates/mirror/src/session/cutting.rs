@@ -26,6 +26,7 @@ const BACKLOG: Duration = Duration::from_secs(5);
 const BACKOFF: Duration = Duration::from_millis(200);
 /// Each trim of a partition is a decision of the target's controller.
 const BETWEEN_TRIMS: Duration = Duration::from_secs(10);
+pub(super) const UNANSWERED: &str = "a request of the cut is not answered";
 const VOID: &str =
     "the source keeps deleting or compacting records before they are copied, or its leaders keep changing";
 
@@ -315,7 +316,7 @@ impl Session {
                 )
             }
             (_, Some(words)) => words,
-            (_, None) => "a request of the cut is not answered".into(),
+            (_, None) => UNANSWERED.into(),
         }
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::cutting::UNANSWERED;
 use super::{BETWEEN_PLANS, Cutting, Session};
 use crate::flow::LASTING;
 use crate::mirror::{News, Warnings};
@@ -81,15 +82,18 @@ impl Session {
             }
         };
         let reporting = async {
-            let mut warned = None;
+            let (mut warned, mut is_explained) = (None, true);
             loop {
                 sleep(BETWEEN_REPORTS).await;
                 report(News::Progress(self.progress()));
                 // The obstacle may change from one look to the next.
                 let since = warned.unwrap_or(last_cut.get()).max(last_cut.get());
-                if since.elapsed() > if Some(since) == warned { 20 * LATE_CUT } else { LATE_CUT } {
-                    report(News::Warning(format!("{NO_CUT}: {}", self.obstacle())));
-                    warned = Some(Instant::now());
+                let is_warned = Some(since) == warned;
+                let is_due = since.elapsed() > if is_warned { 20 * LATE_CUT } else { LATE_CUT };
+                if is_due || is_warned && !is_explained && self.obstacle() != UNANSWERED {
+                    let obstacle = self.obstacle();
+                    report(News::Warning(format!("{NO_CUT}: {obstacle}")));
+                    (warned, is_explained) = (Some(Instant::now()), obstacle != UNANSWERED);
                 }
             }
         };
