@@ -136,8 +136,8 @@ fn encoded_parts(layouts: &str) -> Vec<(&str, Vec<&str>)> {
 
 /// The first is read as `Owned`, and a `Subject` is only hashed. The others are only ever JSON.
 const WITHOUT_BYTES: [&str; 8] = [
-    "metadata::Borrowed",
     "metadata::Alarm",
+    "metadata::Borrowed",
     "metadata::CopiesView",
     "metadata::CopyView",
     "metadata::QuorumStatus",
