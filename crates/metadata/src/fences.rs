@@ -76,6 +76,11 @@ impl Fences {
         self.newer
             .insert(subject, self.remembered(subject).and(LastChange { index, author, others_index: 0 }));
         if self.newer.len() >= KEPT.get() {
+            for id in crate::Plan::lasting_grounds() {
+                if let Some(last) = self.older.remove(&id) {
+                    self.newer.entry(id).or_insert(last);
+                }
+            }
             self.forgotten = self.older.values().copied().fold(self.forgotten, LastChange::and);
             self.older = std::mem::take(&mut self.newer);
         }

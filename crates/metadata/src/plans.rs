@@ -33,15 +33,25 @@ impl Plan {
 
     /// Whether anybody else has since changed what this step rests on.
     pub fn is_outdated(self, image: &Image, step: &Admin) -> bool {
-        let grounds = match step.bare() {
-            Admin::ConfigureCluster { .. } => vec![Subject::AnySetting, Subject::AnyConfig(None)],
-            Admin::ConfigureTopic { topic, .. } => {
-                vec![Subject::AnySetting, Subject::AnyConfig(Some(*topic))]
+        let has_changed = |it: Subject| image.fences.known_against(self.author, it.id()) > self.index;
+        match step.bare() {
+            Admin::ConfigureCluster { .. } => {
+                has_changed(Subject::AnySetting) || has_changed(Subject::AnyConfig(None))
             }
-            Admin::CreateAcl(_) | Admin::DeleteAcls(_) => vec![Subject::AnyAcl],
-            _ => Vec::new(),
-        };
-        grounds.into_iter().any(|it| image.fences.against(self.author, it.id()) > self.index)
+            Admin::ConfigureTopic { topic, .. } => {
+                // A topic's own fence may have been forgotten.
+                let may_have_changed =
+                    image.fences.against(self.author, Subject::AnyConfig(Some(*topic)).id()) > self.index;
+                has_changed(Subject::AnySetting) || may_have_changed && has_changed(Subject::AnyConfig(None))
+            }
+            Admin::CreateAcl(_) | Admin::DeleteAcls(_) => has_changed(Subject::AnyAcl),
+            _ => false,
+        }
+    }
+
+    /// The fences that are never forgotten, since a large plan's own steps would otherwise stand in for them.
+    pub(crate) fn lasting_grounds() -> [SubjectId; 3] {
+        [Subject::AnySetting, Subject::AnyConfig(None), Subject::AnyAcl].map(Subject::id)
     }
 
     /// What any plan may rest on, of all that this request changes.

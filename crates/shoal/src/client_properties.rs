@@ -41,8 +41,8 @@ type Variables = Vec<(&'static str, Option<String>)>;
 pub unsafe fn load(arguments: &[OsString]) -> Result<()> {
     let Some(path) = only_one_in(FLAG, arguments)? else { return Ok(()) };
     let text = fs::read(&path).with_context(|| format!("cannot read {FLAG} {}", path.display()))?;
-    let variables = translate(&text).with_context(|| path.display().to_string())?;
     let has_flag = arguments.iter().any(|it| it.as_encoded_bytes().starts_with(b"--bootstrap"));
+    let variables = translate(&text, has_flag).with_context(|| path.display().to_string())?;
     if !has_flag
         && variables.iter().all(|it| it.0 != BOOTSTRAP)
         && let Ok(brokers) = env::var(BOOTSTRAP)
@@ -57,7 +57,8 @@ pub unsafe fn load(arguments: &[OsString]) -> Result<()> {
 }
 
 /// Takes only what is about connecting, as each of Kafka's tools takes only its own. No error quotes a password.
-fn translate(text: &[u8]) -> Result<Variables> {
+/// If a flag names the brokers, the file's own do not count.
+fn translate(text: &[u8], has_flag: bool) -> Result<Variables> {
     let properties = read(text.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(text))?;
     ensure!(
         properties.iter().all(|(name, value)| !name.contains('\0') && !value.contains('\0')),
@@ -65,7 +66,8 @@ fn translate(text: &[u8]) -> Result<Variables> {
     );
     let get = |names: &[&str]| names.iter().find_map(|name| Some(properties.get(*name)?.trim().to_owned()));
 
-    let mut variables = Variables::from_iter(brokers(&properties)?.map(|it| (BOOTSTRAP, Some(it))));
+    let brokers = brokers(&properties).or_else(|error| if has_flag { Ok(None) } else { Err(error) })?;
+    let mut variables = Variables::from_iter(brokers.map(|it| (BOOTSTRAP, Some(it))));
     let (tls, sasl) = match get(&["security.protocol"]).map(|it| it.to_uppercase()).as_deref() {
         None => {
             let is_idle = |name: &String| name.starts_with("sasl.") || name.starts_with("ssl.");
@@ -151,14 +153,23 @@ fn brokers(properties: &Properties) -> Result<Option<String>> {
         let is_meant = |word: &str| {
             let letters = String::from_iter(word.chars().filter(char::is_ascii_alphabetic)).to_lowercase();
             ["bootstrapserver", "brokerlist"].iter().any(|it| letters.contains(it))
+                || ["bootstrapservers", "metadatabrokerlist"]
+                    .iter()
+                    .any(|it| strsim::damerau_levenshtein(it, &letters) <= 3)
                 || ["bootstrap", "brokers", "servers"].contains(&&*letters)
         };
-        is_meant(name) || value.contains('=') && is_meant(&line)
+        let is_address = |it: &str| {
+            it.trim()
+                .rsplit_once(':')
+                .is_some_and(|(host, port)| !host.contains('/') && port.parse::<u16>().is_ok())
+        };
+        let is_of_a_login = name.starts_with("sasl.") || name.starts_with("ssl.");
+        !is_of_a_login && value.split(',').all(is_address)
+            || is_meant(name)
+            || value.contains('=') && is_meant(&line)
     };
     if let Some((name, _)) = properties.iter().find(is_near).filter(|_| named.is_empty()) {
-        bail!(
-            "{name:?} names no brokers; write bootstrap.servers=HOST:PORT, with no other characters in the name"
-        );
+        bail!("{name:?} names no brokers; write bootstrap.servers=HOST:PORT, or give --bootstrap");
     }
     Ok(named.pop_first().map(String::from))
 }
@@ -208,7 +219,7 @@ mod tests {
     use super::*;
 
     fn set_by(text: &str) -> String {
-        let set = translate(text.as_bytes()).unwrap().into_iter();
+        let set = translate(text.as_bytes(), false).unwrap().into_iter();
         Vec::from_iter(set.filter_map(|(name, value)| Some(format!("{}={}", &name[6..], value?)))).join(" ")
     }
 
@@ -243,8 +254,10 @@ mod tests {
         }
         let near = "Bootstrap.Servers=a:1|bootstrap.servers\u{a0}=a:1|\u{a0}bootstrap.servers=a:1|bootstrap.server=a:1|\
                     BOOTSTRAP_SERVERS=a:1|export BOOTSTRAP_SERVERS=a:1|kafka.bootstrap.servers=a:1|broker.list=a:1|\
+                    boostrap.servers=a|bootstrap.controllers=a:1,b:2|\
                     bootstrap.servers=|bootstrap.servers=a:1\nmetadata.broker.list=b:1";
-        near.split('|').for_each(|it| assert!(translate(with_protocol(it).as_bytes()).is_err(), "{it}"));
+        near.split('|')
+            .for_each(|it| assert!(translate(with_protocol(it).as_bytes(), false).is_err(), "{it}"));
         assert_eq!(set_by(&with_protocol("metadata.recovery.rebootstrap.trigger.ms=1")), "");
     }
 
@@ -275,7 +288,7 @@ mod tests {
             ("sasl.jaas.config=secret\\u12", "line 1"),
             ("sasl.password=a\nsecret", "line 2"),
         ] {
-            let refusal = format!("{:#}", translate(text.as_bytes()).unwrap_err());
+            let refusal = format!("{:#}", translate(text.as_bytes(), false).unwrap_err());
             assert!(refusal.contains(reason) && !refusal.contains("secret"), "{refusal}");
         }
     }

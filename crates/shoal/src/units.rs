@@ -29,6 +29,9 @@ pub fn slip_in_retention(name: &str, typed: &str) -> Option<String> {
         "ms" if number < 1_000 => (format!("records for {number} ms"), "ms", "d"),
         "ms" if is_in_seconds => (format!("records for only {} s", number / 1_000), "ms", "s"),
         "bytes" if number < 1_000 => (format!("{number} bytes of each partition"), "B", "GB"),
+        "hours" | "minutes" if number == 0 => {
+            return Some(format!("{name}=0 keeps no record. Give -1 for no limit"));
+        }
         _ => return None,
     };
     let meant =
@@ -45,7 +48,7 @@ mod tests {
         let is_slip =
             |text: &str| text.split_once('=').and_then(|it| slip_in_retention(it.0, it.1)).is_some();
         let slips = "retention.ms=7 retention.ms=0 log.retention.ms=168 retention.ms=604800 retention.ms=2592000 \
-                     retention.bytes=10";
+                     retention.bytes=10 log.retention.hours=0 log.retention.minutes=00";
         let meant = "retention.ms=7ms retention.ms=-1 retention.ms=1000 retention.ms=3600000 retention.ms=604800000 \
                      retention.bytes=10B log.retention.hours=7 local.retention.ms=7 delete.retention.ms=100";
         slips.split(' ').for_each(|it| assert!(is_slip(it), "{it}"));

@@ -506,6 +506,8 @@ fn is_unrepeatable(step: &Admin) -> bool {
     matches!(
         step.bare(),
         Admin::CreateTopic { .. }
+            | Admin::AddPartitions { .. }
+            | Admin::Reassign { replicas: None, .. }
             | Admin::DeleteTopic(_)
             | Admin::DeleteAcls(_)
             | Admin::SetCredential { credential: None, .. }

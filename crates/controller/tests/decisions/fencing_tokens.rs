@@ -309,3 +309,23 @@ fn a_default_retention_of_zero_is_refused_in_every_unit() {
         world.admin(default_retention(unit, "-1")).unwrap();
     }
 }
+
+#[test]
+fn a_plan_is_fenced_after_any_number_of_other_decisions_and_not_by_them() {
+    for is_fenced in [false, true] {
+        let mut world = World::with_one_partition(4);
+        world.admin(Admin::RaiseVersion(Plan::SINCE)).unwrap();
+        let plan = Plan { index: world.image.index, author: Author(7) };
+        if is_fenced {
+            world.admin(Admin::CreateAcl(right(Operation::Read))).unwrap();
+        }
+        let groups = (0..4000).map(|it| Admin::ConfigureGroup {
+            group: format!("g{it}"),
+            changes: Default::default(),
+            replace: true,
+        });
+        groups.for_each(|it| world.admin(it).unwrap());
+        world.admin(Admin::Planned(plan, Box::new(retention("5000")))).unwrap();
+        assert_eq!(world.admin(Admin::Planned(plan, Box::new(revocation()))).is_err(), is_fenced);
+    }
+}

@@ -104,7 +104,9 @@ pub async fn rehearse(client: &Client, step: &Step) -> Result<()> {
         Step::Resize(topic, to) => begin_resizing(client, topic, (*to).into(), true).await?,
         Step::AddAcl(binding) => {
             let acl = binding.to_acl()?;
-            if let Some(flaw) = acl.flaw().or(acl.void_denial()) {
+            let star =
+                (acl.prefixed && acl.name.ends_with('*')).then_some("Write a prefix without its star.");
+            if let Some(flaw) = acl.flaw().or(star).or(acl.void_denial()) {
                 bail!("{binding}: {flaw}");
             }
         }

@@ -3,6 +3,7 @@
 
 mod writer;
 
+use std::cell::Cell;
 use std::io::{self, BufRead, BufReader, IsTerminal, Stdin};
 use std::mem;
 use std::pin::pin;
@@ -74,12 +75,14 @@ pub fn run(
         }
 
         let mut input = read_in_thread(key.as_ref().map_or(0, String::len) + header_bytes, raw);
+        let has_dropped = Cell::new(false);
         let add = |round: &mut Round, text: Vec<u8>| -> Result<()> {
             let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as i64;
             let mut start = 0;
             for end in memchr::memchr_iter(b'\n', &text) {
                 let line = &text[mem::replace(&mut start, end + 1)..end];
-                let line = line.strip_suffix(b"\r").filter(|_| !raw).unwrap_or(line);
+                let bare = line.strip_suffix(b"\r").filter(|_| !raw);
+                let line = bare.inspect(|_| has_dropped.set(true)).unwrap_or(line);
                 let (own_key, value) = split(line, separator.as_deref());
                 let key = own_key.or(key.as_deref().map(str::as_bytes));
                 let at = partition.or(key.map(|key| partition_of(key, partitions))).unwrap_or(keyless);
@@ -112,7 +115,12 @@ pub fn run(
             written += lines;
         }
         input.thread.join().expect("reading does not panic")?;
-        eprintln!("Wrote {} to {name}.", count(written, "record"));
+        let note = if has_dropped.get() {
+            ", without the carriage returns that ended lines; --raw keeps those"
+        } else {
+            ""
+        };
+        eprintln!("Wrote {} to {name}{note}.", count(written, "record"));
         Ok(())
     })
 }
